@@ -22,23 +22,24 @@ type cellController struct {
 	// has been silent for the suspect timeout. Nothing is planned or removed before that.
 	hasAllReports bool
 
-	events     *eventLog
-	directory  *directory
-	members    *membership
-	caches     *cacheSet
-	feed       *feed
-	ranges     *rangeTable
-	coverage   *coverage
-	pins       *pinSet
-	uplink     *uplink
-	stores     *storeCaller
-	scheduler  *scheduler
-	operator   *operator
-	cleaner    *cleaner
-	verifier   *verifier
-	alarms     *alarmSet
-	recoveries *recoverySet
-	migrations *migrationLog
+	events        *eventLog
+	directory     *directory
+	members       *membership
+	caches        *cacheSet
+	feed          *feed
+	ranges        *rangeTable
+	coverage      *coverage
+	pins          *pinSet
+	uplink        *uplink
+	stores        *storeCaller
+	scheduler     *scheduler
+	operator      *operator
+	cleaner       *cleaner
+	verifier      *verifier
+	alarms        *alarmSet
+	recoveries    *recoverySet
+	migrations    *migrationLog
+	foreignVoters *foreignVoterMonitor
 }
 
 func newCellController(env *environment, state *persistentState) *cellController {
@@ -46,6 +47,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.scheduler = newScheduler(c)
 	c.pins = &pinSet{cell: c, expiries: state.pins}
 	c.alarms = &alarmSet{cell: c, spans: state.alarms, legacyRangeIDs: state.inconsistentRangeIDs}
+	c.foreignVoters = &foreignVoterMonitor{cell: c, isUnreachable: map[uint32]bool{}, isPinging: map[uint32]bool{}}
 	c.ranges = newRangeTable(c)
 	c.coverage = newCoverage(c)
 	c.feed = newFeed(c)
@@ -79,6 +81,7 @@ func (c *cellController) tick() {
 		c.cleaner.tick()
 		c.recoveries.tick()
 		c.migrations.tick()
+		c.foreignVoters.tick()
 		c.scheduler.tick()
 		c.finishDrain()
 	}

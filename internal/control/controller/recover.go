@@ -22,12 +22,15 @@ func handleRecover(c *cellController, r request, query *zephyrv1.RecoverRequest)
 	case earlier != nil && (record == nil || earlier.canSurvivorFinish()):
 		answerRecover(c, r, query, earlier.RecoveryRecord)
 	default:
-		planRecovery(c, r, record, func(plan *wire.RecoveryRecord) {
-			if c.recoveries.find(record.id) != earlier || record.index < 0 || record.route.Range.Generation != plan.Range.Generation {
-				r.fail(wire.Code_CODE_UNAVAILABLE, "range %d has changed during the planning", record.id)
-			} else {
-				answerRecover(c, r, query, plan)
-			}
+		d := record.route.Range
+		findDestroyedReplicas(c, d, func(destroyed []*wire.Replica) {
+			planRecovery(c, r, d, destroyed, func(plan *wire.RecoveryRecord) {
+				if c.recoveries.find(record.id) != earlier || record.index < 0 || record.route.Range.Generation != d.Generation {
+					r.fail(wire.Code_CODE_UNAVAILABLE, "range %d has changed during the planning", record.id)
+				} else {
+					answerRecover(c, r, query, plan)
+				}
+			})
 		})
 	}
 }
@@ -44,15 +47,43 @@ func answerRecover(c *cellController, r request, query *zephyrv1.RecoverRequest,
 	}
 }
 
+// findDestroyedReplicas calls done with the replicas of d whose stores have a tombstone for them. There are
+// some if d is from a survivor that has missed a move. Without a tombstone, the store awaits a snapshot.
+func findDestroyedReplicas(c *cellController, d *wire.Descriptor, done func(destroyed []*wire.Replica)) {
+	missing := slices.DeleteFunc(slices.Clone(d.Replicas), func(replica *wire.Replica) bool {
+		n := c.members.find(replica.Store.Id)
+		return n == nil || !n.isWorking() || n.replicas[d.RangeId].descriptor != nil
+	})
+	pendingCount := len(missing)
+	if pendingCount == 0 {
+		done(nil)
+	}
+	var destroyed []*wire.Replica
+	for _, replica := range missing {
+		query := &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: &wire.EvidenceRequest{RangeIds: []uint64{d.RangeId}}}}
+		c.stores.peers.GetMember(replica.Store).Call(query, offerTimeout, func(reply *wire.Message) {
+			if answers := reply.GetEvidenceResponse().GetReplicas(); len(answers) > 0 && answers[0].Tombstone >= replica.Id {
+				destroyed = append(destroyed, replica)
+			}
+			if pendingCount--; pendingCount == 0 {
+				done(destroyed)
+			}
+		})
+	}
+}
+
 // planRecovery calls done with a plan, or fails r. It changes nothing.
-func planRecovery(c *cellController, r request, record *rangeRecord, done func(plan *wire.RecoveryRecord)) {
-	d, earlier := record.route.Range, c.recoveries.find(record.id)
-	if failure := checkRecoverable(c, d, earlier != nil); failure != nil {
+func planRecovery(c *cellController, r request, d *wire.Descriptor, destroyed []*wire.Replica, done func(plan *wire.RecoveryRecord)) {
+	earlier := c.recoveries.find(d.RangeId)
+	if failure := checkRecoverable(c, d, destroyed, earlier != nil); failure != nil {
 		r.send(failure)
 		return
 	}
-	// A stopped or fenced replica is of no use, although its store is reachable.
-	ignoresMajority := earlier != nil || len(c.ranges.getSummary(record).StoppedStores) > 0
+	// A stopped, destroyed or fenced replica is of no use, although its store is reachable.
+	ignoresMajority := earlier != nil || len(destroyed) > 0 || slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
+		n := c.members.find(replica.Store.Id)
+		return n != nil && n.replicas[d.RangeId].isStopped
+	})
 	findBestSurvivor(c, r, d, ignoresMajority, func(survivor *wire.Member, position routing.Position) {
 		replicationFactor := len(c.term.Bootstrap.Stores)
 		request := &wire.Recover{
@@ -76,7 +107,7 @@ func planRecovery(c *cellController, r request, record *rangeRecord, done func(p
 		checkWitnesses(c, r, func() {
 			c.migrations.checkTargets(r, d, func() {
 				checkLostStores(c, r, func() {
-					if failure := checkRecoverable(c, d, earlier != nil); failure != nil { // A store has returned meanwhile.
+					if failure := checkRecoverable(c, d, destroyed, earlier != nil); failure != nil { // A store has returned meanwhile.
 						r.send(failure)
 					} else {
 						done(&wire.RecoveryRecord{Range: d, Request: request, Response: response})
@@ -98,10 +129,10 @@ func getBaseGeneration(c *cellController, d *wire.Descriptor) uint64 {
 }
 
 // checkRecoverable returns why the range of d must not be recovered now, or nil.
-func checkRecoverable(c *cellController, d *wire.Descriptor, isFenced bool) (failure *wire.Message) {
+func checkRecoverable(c *cellController, d *wire.Descriptor, destroyed []*wire.Replica, isFenced bool) (failure *wire.Message) {
 	mayVote := func(replica *wire.Replica) bool {
 		n := c.members.find(replica.Store.GetId())
-		return n != nil && n.state != placement.Dead && !n.replicas[d.RangeId].isStopped
+		return n != nil && n.state != placement.Dead && !n.replicas[d.RangeId].isStopped && !slices.Contains(destroyed, replica)
 	}
 	switch {
 	case routing.IsSystem(d):
@@ -167,7 +198,11 @@ func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresM
 			done(best, routing.Position(bestPosition))
 			return
 		}
-		store, request := candidates[index].Store, newRecoverRequest(d.RangeId, &wire.Recover{IsDryRun: true, IgnoresMajority: ignoresMajority})
+		store := candidates[index].Store
+		// A survivor that has missed a move would count the replaced stores.
+		n := c.members.find(store.Id)
+		hasMissedMove := n != nil && !haveSameVoters(n.replicas[d.RangeId].descriptor, d)
+		request := newRecoverRequest(d.RangeId, &wire.Recover{IsDryRun: true, IgnoresMajority: ignoresMajority || hasMissedMove})
 		c.stores.call(store, request, operationTimeout, func(reply *wire.Message) {
 			if failure := reply.GetError(); failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION || failure != nil && !isForeign(store) {
 				r.fail(failure.Code, "inspect range %d on %s: %s", d.RangeId, c.members.getName(store), failure.Message)

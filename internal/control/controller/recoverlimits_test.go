@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -267,4 +268,77 @@ func TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown(t *testing.T) {
 		f.transferController(2)
 	})
 	require.Contains(t, f.recoverRange(rangeID).GetMessage(), "of cell 2, which is down")
+}
+
+func (f *fixture) getRangeStatus(cell uint32, key string) *zephyrv1.RangeStatus {
+	query := &wire.ListRanges{IsLookup: true, StartKey: keys.Encode(simulation.Bucket, key)}
+	return f.requireCall(&wire.Control{Cell: cell, Body: &wire.Control_ListRanges{ListRanges: query}}).GetListRanges().Ranges[0]
+}
+
+// The replaced store runs, and has deleted its replica.
+func TestRecoverAcceptsASurvivorThatHasMissedAMove(t *testing.T) {
+	t.Parallel()
+	for _, changesController := range []bool{false, true} {
+		t.Run(fmt.Sprint("changesController=", changesController), func(t *testing.T) {
+			f := newFixture(t, simulation.Options{StoreCount: 7})
+			stores := f.GetNodes(1, simulation.RoleStore)
+			replaced, survivor, lost := stores[3], stores[4], stores[5:]
+			f.blockPlannedMoves()
+			f.moveRange("key", replaced, survivor, lost[0])
+			f.requireService("key")
+			f.RunFor(2 * time.Second)
+			rangeID := f.findRoute("key").Range.RangeId
+			survivor.Kill()
+			f.moveRange("key", stores[4:]...)
+			f.waitUntil("the removal", func() bool { return !f.hasReplica(replaced, rangeID) })
+			for _, store := range lost {
+				store.Kill()
+			}
+			if changesController {
+				f.transferController(1)
+			}
+			survivor.Start()
+			f.waitUntilDead(lost...)
+			f.RunFor(5 * time.Second)
+
+			require.Equal(t, "unavailable", f.getRangeStatus(1, "key").State)
+			require.Nil(t, f.recoverRange(rangeID))
+			f.waitUntil("a read", func() bool { return f.client.GetAndWait("key") == nil })
+			f.requireService("key")
+		})
+	}
+}
+
+func TestRangeThatHasLostItsOldVotersInAMigrationIsUnavailable(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2, StoreCount: 5})
+	stores := f.GetNodes(1, simulation.RoleStore)
+	f.split(1, 1)
+	f.moveRange(rightKey, stores[2:]...)
+	f.RunFor(5 * time.Second)
+	f.startMigration(2)
+	require.True(t, f.RunUntil(func() bool { return f.findRoute(rightKey).Range.Cell == 2 }, time.Minute))
+	f.Filter = func(packet *simloop.Packet) bool { // The configuration stays joint.
+		return packet.To != stores[3].Address && packet.To != stores[4].Address
+	}
+	f.RunFor(100 * time.Millisecond)
+	f.killUntilDead(stores[3:]...)
+	status := f.getRangeStatus(2, rightKey)
+	require.Len(t, status.Voters, 6)
+	require.Equal(t, "unavailable", status.State)
+	require.ElementsMatch(t, []string{stores[3].Address, stores[4].Address}, status.DownNodes)
+	require.EqualValues(t, 1, f.getStatus(2).UnavailableRangeCount)
+
+	f.Filter = nil
+	f.StartAll()
+	f.waitUntil("the end of the migration", func() bool { return f.getRangeStatus(2, rightKey).State == "healthy" })
+}
+
+func TestRecoverRefusesARangeWhoseVotersAwaitTheirSnapshots(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	f.moveRange("key", stores[2:]...)
+	f.killUntilDead(stores[3:]...)
+	f.Filter = func(packet *simloop.Packet) bool { return packet.Message.GetStoreRequest().GetOfferSnapshot() == nil }
+	require.Nil(t, f.recoverRange(f.findRoute("key").Range.RangeId))
+	f.RunFor(5 * time.Second)
+	require.Contains(t, f.recoverRange(f.findRoute("key").Range.RangeId).GetMessage(), "has a majority on stores")
 }

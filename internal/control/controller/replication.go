@@ -15,16 +15,28 @@ type reportedReplica struct {
 }
 
 // summarizeReports sets the fields of summary that follow from the reports of the range's stores.
-func summarizeReports(summary *placement.Range, route *wire.Route, findNode func(id uint32) *node) {
+// isUnreachable, which may be nil, marks stores of other cells.
+func summarizeReports(summary *placement.Range, route *wire.Route, findNode func(id uint32) *node, isUnreachable map[uint32]bool) {
 	d := route.Range
-	summary.IsConfigurationPending, summary.IsLeaderUnconfirmed = isConfigurationPending(d, findNode), true
+	var leading reportedReplica
+	if leader := findNode(route.LeaderStoreId); leader != nil {
+		leading = leader.replicas[d.RangeId]
+	}
+	summary.IsConfigurationPending, summary.IsLeaderUnconfirmed = isConfigurationPending(d, findNode), !leading.isLeader || leading.isStopped
+	isJoint := slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool { return replica.Role == wire.ReplicaRole_REPLICA_ROLE_OUTGOING })
 	for _, replica := range d.Replicas {
-		switch store := findNode(replica.Store.GetId()); {
-		case store == nil:
-		case store.replicas[d.RangeId].isStopped:
-			summary.StoppedStores = append(summary.StoppedStores, store.Id)
-		case store.Id == route.LeaderStoreId:
-			summary.IsLeaderUnconfirmed = !store.replicas[d.RangeId].isLeader
+		id := replica.Store.GetId()
+		if isJoint && routing.IsVoter(replica) && replica.Role != wire.ReplicaRole_REPLICA_ROLE_INCOMING {
+			if summary.OldStores = append(summary.OldStores, id); routing.GetIssuingCell(id) != d.Cell && !isUnreachable[id] {
+				summary.ForeignStores = append(summary.ForeignStores, id)
+			}
+		}
+		if store := findNode(id); store != nil {
+			// The descriptor may be from a survivor that has missed the removal of this voter.
+			held := store.replicas[d.RangeId]
+			if held.isStopped || summary.IsLeaderUnconfirmed && routing.IsVoter(replica) && store.replicas != nil && held.descriptor == nil {
+				summary.StoppedStores = append(summary.StoppedStores, id)
+			}
 		}
 	}
 }
@@ -72,7 +84,7 @@ func (t *rangeTable) reviewReports(rangeID uint64) {
 		return
 	}
 	previous, current := t.getSummary(record), &placement.Range{}
-	summarizeReports(current, record.route, t.cell.members.find)
+	summarizeReports(current, record.route, t.cell.members.find, nil)
 	if previous.IsConfigurationPending != current.IsConfigurationPending || previous.IsLeaderUnconfirmed != current.IsLeaderUnconfirmed ||
 		!slices.Equal(previous.StoppedStores, current.StoppedStores) {
 		t.refresh(record)

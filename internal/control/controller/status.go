@@ -125,7 +125,7 @@ func newRangeStatus(route *wire.Route, summary *placement.Range, replicationFact
 		}
 		*names = append(*names, name)
 		switch id := listed.GetId(); {
-		case routing.GetIssuingCell(id) == d.Cell && !isWorking(id):
+		case !isWorking(id) && !slices.Contains(summary.ForeignStores, id) && (routing.GetIssuingCell(id) == d.Cell || slices.Contains(summary.OldStores, id)):
 			status.DownNodes = append(status.DownNodes, name)
 		case id == summary.Leader && !health.IsUnavailable && !health.IsLeaderless:
 			status.Leader = name

@@ -194,7 +194,7 @@ func (s *Survey) resolveState(n node) *node {
 func (s *Survey) summarizeRange(route *wire.Route) *placement.Range {
 	d := route.Range
 	summary := &placement.Range{ID: d.RangeId, Placement: getPlacement(route), IsSystem: routing.IsSystem(d)}
-	if summarizeReports(summary, route, s.findNode); summary.IsLeaderUnconfirmed {
+	if summarizeReports(summary, route, s.findNode, nil); summary.IsLeaderUnconfirmed {
 		summary.Leader = 0
 	}
 	return summary

@@ -51,7 +51,7 @@ func (h Health) String() string {
 func AssessRange(r *Range, replicationFactor int, isWorking func(id uint32) bool) Health {
 	countWorking := func(ids []uint32) (count int) {
 		for _, id := range ids {
-			if isWorking(id) && !slices.Contains(r.StoppedStores, id) {
+			if (isWorking(id) || slices.Contains(r.ForeignStores, id)) && !slices.Contains(r.StoppedStores, id) {
 				count++
 			}
 		}
@@ -59,7 +59,7 @@ func AssessRange(r *Range, replicationFactor int, isWorking func(id uint32) bool
 	}
 	voterCount := countWorking(r.Stores)
 	return Health{
-		IsUnavailable:     voterCount <= len(r.Stores)/2,
+		IsUnavailable:     voterCount <= len(r.Stores)/2 || len(r.OldStores) > 0 && countWorking(r.OldStores) <= len(r.OldStores)/2,
 		IsLeaderless:      r.Target == nil && (!isWorking(r.Leader) || r.IsLeaderUnconfirmed),
 		IsUnderReplicated: voterCount < max(replicationFactor, len(r.Stores)) || r.IsConfigurationPending,
 		IsUnderWitnessed:  !r.IsSystem && countWorking(r.Witnesses) < routing.WitnessCount,

@@ -85,8 +85,12 @@ type Range struct {
 
 	// IsLeaderUnconfirmed means that the store Leader does not itself report that it leads.
 	IsLeaderUnconfirmed bool
-	// StoppedStores holds the stores whose replica takes no part in the range.
+	// StoppedStores holds the stores whose replica takes no part in the range. Without a confirmed
+	// leader, that includes the voters that have no replica.
 	StoppedStores []uint32
+	// OldStores holds the voters before a move while its configuration is joint. Those of another cell
+	// are also in ForeignStores if they count as working.
+	OldStores, ForeignStores []uint32
 	// FailedTargets holds the stores to which a move of the range has failed since its last successful operation.
 	FailedTargets []uint32
 	// IsInconsistent means that the replicas differ. The range then moves only for a repair, because
