@@ -20,3 +20,5 @@
 ## A crash during a restore
 
 All stores and the command were killed while the stores installed an upload into ranges from a recent split. In three of three runs the repetition succeeded, with all 30,000 objects on equal replicas. A restore uses the same staging as an import, so [that fix](bug-staged-files-deleted-during-replay.md) covers it.
+
+The case needs a slow replay before the split, and a restore needs an empty cluster. Refused puts replayed too fast, and with a thousand deletes the stores flushed, so the second version passed both. With 1,500 large puts to 20 keys that were then deleted, the repetition failed on the second version in two of two runs, and succeeds now.
