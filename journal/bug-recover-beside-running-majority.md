@@ -51,4 +51,4 @@ For the command: `TestRecoverRefusesWhileACutOffMajorityMayBeRunning`, `TestReco
 
 For the boot: `TestLostStoreThatRestartsBehindAPartitionServesNothing`, `TestLostRangeThatRestartsWithAllItsVotersServesNothing`, `TestSupersededReplicasThatReachTheControllerElectNoLeader`, `TestOnlyACurrentControllerListsTheRecoveriesToAMember`, and the mutants `booted-store-needs-no-controller` and `superseded-replica-is-admitted`. `TestWithoutAControllerARestartedStoreJoinsAQuorumButCompletesNone` shows the wait and its end.
 
-The earlier tests of `recover` now remove their silent stores first, and those of the fence thus show a false removal. Three tests restarted a majority without a controller. `TestScriptReplicaWithOutdatedDescriptorVotes` now keeps the system range on other stores. In `TestFrozenRangeMergesWithoutController` and `TestFrozenRangeUnfreezesWithoutController`, the controller receives the requests for its list and nothing else.
+The earlier tests of `recover` now remove their silent stores first, and those of the fence thus show a false removal. Four tests restarted a majority without a controller. In `TestRestartedWitnessGetsItsBaselineAtOnce` the failing store now also leads the system range. `TestScriptReplicaWithOutdatedDescriptorVotes` now keeps the system range on other stores. In `TestFrozenRangeMergesWithoutController` and `TestFrozenRangeUnfreezesWithoutController`, the controller receives the requests for its list and nothing else.

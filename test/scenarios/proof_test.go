@@ -57,6 +57,8 @@ func TestSilentVoterIsSkippedOnProof(t *testing.T) {
 func TestRestartedWitnessGetsItsBaselineAtOnce(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	silent, restarted, _ := s.getReplicas(leftKey)
+	s.transferLeadership(s.Ranges.FindByID(2), silent) // The restarted store needs the cell's system range too.
+	s.RunFor(settleDelay)
 	witnesses := s.GetNodes(1, simulation.RoleWitness)
 	restartNodes(witnesses...)
 	responses := s.observeMessages(func(p *simloop.Packet) bool { return p.To == silent.Address && p.Message.GetAnnounceResponse() != nil })
