@@ -4,12 +4,16 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| On a link of 250 KB/s, or of 2 MB/s with 16 threads, a flood still left under one put per second. | The limit of each loop never fell below 384 KiB, which took the link longer than a write may wait. | Not fixed: see below. |
+| On a link of 250 KB/s, or of 2 MB/s with 16 threads, a flood still left under one put per second. | The limit of each loop never fell below 384 KiB, which took the link longer than a write may wait. | That minimum falls while one write after another completes too late. See below. |
 | A Go client failed up to 9% of its puts at a cache with a slow link, beside a healthy cache. | The client took every refusal for overload of the cell, and retried at the same cache until its budget was empty. | The refusal says that it is local. The retry goes to the next cache, and the first is avoided for a while if that answers within 60 ms. |
 | Writes that waited for a blocked range got the account's writes to healthy ranges of the same store shed. | Their failures counted as a slow queue. | Only batches with results count. Forwarded writes had the same mistake. |
 
-**Two fixes of the first were undone.** A minimum of 64 KiB for every delay refused sixteen sequential callers whom a store only throttled. The store then reported how long it had held each request, and the lower minimum applied only if the rest of the delay was long. That fixed the slow link. But a pause, a distant store and finally a machine without CPU all look like one, and 256 sequential callers on two busy cores failed in 4 of 4 runs. Such machines are more common than such links, so a link still needs about 500 KB/s for each loop that uses it.
+**Two fixes of the first were undone.** A minimum of 64 KiB for every delay refused sixteen sequential callers whom a store only throttled. The store then reported how long it had held each request, and the lower minimum applied only if the rest of the delay was long. That fixed the slow link. But a pause, a distant store and finally a machine without CPU all look like one, and 256 sequential callers on two busy cores failed in 4 of 4 runs. Such machines are more common than such links.
 
-**Cost.** An error has one more field.
+**The third fix asks only whether the work is wasted.** While one completion after another has taken over 800 ms, the minimum falls by a factor of e in each 800 ms, down to a twentieth. It returns four times as slowly while requests take under 400 ms. Nothing changes where requests are slow but in time, after a pause, whose backlog completes at once, or with a disk that answers only every second. Forwarded gets of 8 KB collapsed on the same link, for the same reason, and have the same fix. With equal speeds in both directions their goodput swung between 2% and 100%. Fetches from a store recovered by themselves, after 5 s.
 
-**Tests.** `TestKnownBugFloodOfWritesTimesOutOnAVerySlowLink`, `clientcore.TestWritesLeaveACacheThatShedsThemForItsOwnQueue`, `TestWritesToABlockedRangeShedNoneToAHealthyOne`.
+In the simulation, four times the capacity of a link of 250 KB/s gets 32, 12 and 16 puts in its first seconds and then 30 or 31 in each, where it got 32, 12 and then none. That onset remains, because the evidence for the fall is the timeouts themselves.
+
+**Cost.** An error has one more field. A machine on which every write takes over 800 ms for seconds on end refuses writes that a retry might have completed.
+
+**Tests.** `TestLastingFloodOnAVerySlowLinkIsShedWithoutCollapse`, `TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood`, `admission.TestMinimumFallsOnlyWhileLateWorkKeepsCompleting`, `clientcore.TestWritesLeaveACacheThatShedsThemForItsOwnQueue`, `TestWritesToABlockedRangeShedNoneToAHealthyOne`.

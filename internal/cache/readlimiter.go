@@ -13,7 +13,7 @@ import (
 // because of congestion, and then complete in bursts.
 var (
 	fetchPolicy         = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: readTimeout / 2, MinLimit: 16}
-	forwardedReadPolicy = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: 2 * rpc.MaxSendInterval, MinLimit: 64}
+	forwardedReadPolicy = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: 2 * rpc.MaxSendInterval, MinLimit: 64, Timeout: lateDelay}
 )
 
 // readLimiter bounds the number of one loop's reads at a store or at a cache of another cell, fairly per account.

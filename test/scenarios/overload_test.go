@@ -142,16 +142,57 @@ func TestFloodOfWritesIsShedWithoutCollapse(t *testing.T) {
 	}
 }
 
-// The link needs longer for the minimum of the limit on writes than a write may wait.
-func TestKnownBugFloodOfWritesTimesOutOnAVerySlowLink(t *testing.T) {
+// verySlowLinkBytesPerSecond needs longer for the minimum of a cache's limits than a request may wait.
+const verySlowLinkBytesPerSecond = 250_000
+
+func TestLastingFloodOnAVerySlowLinkIsShedWithoutCollapse(t *testing.T) {
+	const objectCount, onsetDuration, checkedSeconds = 300, 4 * time.Second, 6
+	newPut := func(index int) *wire.Message { return newLargePut(index % objectCount) }
+	newGet := func(index int) *wire.Message {
+		return &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: largeBucket, Key: getLargeKey(index % objectCount)}}}
+	}
+	for _, test := range []struct {
+		name       string
+		cell       uint32
+		role       wire.NodeRole
+		newRequest func(index int) *wire.Message
+	}{{"puts", 1, simulation.RoleStore, newPut}, {"forwarded puts", 2, simulation.RoleCache, newPut}, {"forwarded gets", 2, simulation.RoleCache, newGet}} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{CellCount: 2, Store: store.Config{MemoryBytes: 256 << 20, DisableLoadSplits: true}})
+			s.fillLargeBucket(objectCount)
+			source, targets := s.GetNodes(test.cell, simulation.RoleCache)[:1], s.GetNodes(1, test.role)
+			s.limitLinks(source, targets, verySlowLinkBytesPerSecond)
+			s.limitLinks(targets, source, verySlowLinkBytesPerSecond)
+			heavy := &tenant{peer: rpc.NewPeer(s.process, source[0].Address), newRequest: test.newRequest}
+			quiet := &tenant{peer: rpc.NewPeer(s.process, source[0].Address), rate: 2, newRequest: func(int) *wire.Message {
+				return &wire.Message{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{Bucket: "quiet", Key: "key"}}}
+			}}
+			capacity := s.measureCapacity(heavy, 6)
+			heavy.rate = 4 * capacity
+			s.runTenants(onsetDuration, heavy)
+			for range checkedSeconds {
+				s.runTenants(time.Second, heavy, quiet)
+				assert.Greater(t, float64(heavy.successCount), 0.7*capacity)
+				assert.Zero(t, quiet.failureCount, "%v", quiet.lastFailure)
+			}
+			heavy.rate = capacity / 2
+			s.runTenants(time.Second, heavy)
+			s.runTenants(time.Second, heavy)
+			assert.Zero(t, heavy.failureCount, "after the flood: %v", heavy.lastFailure)
+		})
+	}
+}
+
+// The minimum falls only once writes have timed out.
+func TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood(t *testing.T) {
 	s := newOverloadScenario(t)
-	s.limitLinks(s.GetNodes(1, simulation.RoleCache), s.GetNodes(1, simulation.RoleStore), 250_000)
+	s.limitLinks(s.GetNodes(1, simulation.RoleCache), s.GetNodes(1, simulation.RoleStore), verySlowLinkBytesPerSecond)
 	heavy := &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), newRequest: func(index int) *wire.Message { return newLargePut(index % 50) }}
 	capacity := s.measureCapacity(heavy, 2)
 	heavy.rate = 4 * capacity
-	s.runTenants(2*time.Second, heavy)
 	s.runTenants(time.Second, heavy)
-	require.Less(t, float64(heavy.successCount), 0.7*capacity)
+	s.runTenants(2*time.Second, heavy)
+	require.Less(t, float64(heavy.successCount), 2*0.7*capacity)
 }
 
 func TestWritesToABlockedRangeShedNoneToAHealthyOne(t *testing.T) {

@@ -133,3 +133,23 @@ func TestDelayLimitIgnoresPauses(t *testing.T) {
 		require.Zero(t, m.runFor(400*time.Millisecond, 2, 0)+m.runFor(200*time.Millisecond, 2, 10))
 	}
 }
+
+func TestMinimumFallsOnlyWhileLateWorkKeepsCompleting(t *testing.T) {
+	policy := DelayPolicy{Threshold: 60 * time.Millisecond, Target: 300 * time.Millisecond, MinLimit: 1000, Timeout: 800 * time.Millisecond}
+	var limit DelayLimit
+	now := time.Minute
+	completeWork := func(count int, interval, delay time.Duration) float64 {
+		for range count {
+			now += interval
+			limit.RecordCompletion(policy, now-delay, now, 1)
+		}
+		return limit.getMinLimit(policy)
+	}
+	require.EqualValues(t, 1000, completeWork(100, 50*time.Millisecond, 700*time.Millisecond), "slow work")
+	require.EqualValues(t, 1000, completeWork(10, time.Second, time.Second), "a disk that syncs once a second")
+	completeWork(1, 5*time.Second, 5*time.Second)
+	require.InDelta(t, 1000, completeWork(100, 100*time.Microsecond, 5*time.Second), 20, "the backlog of a pause")
+	require.InDelta(t, 50, completeWork(100, 50*time.Millisecond, time.Second), 1, "a slow link")
+	require.EqualValues(t, 1000, completeWork(50, 200*time.Millisecond, 350*time.Millisecond))
+	require.GreaterOrEqual(t, limit.GetFreeCost(policy, now), 1000)
+}

@@ -12,6 +12,8 @@ const (
 	growthTargets = 2
 	// overloadInterval is how long all completions must be slow before a DelayLimit falls.
 	overloadInterval = 100 * time.Millisecond
+	// maxMinLimitDecay leaves a twentieth of MinLimit.
+	maxMinLimitDecay = 3.0
 )
 
 // DelayPolicy configures a DelayLimit.
@@ -20,8 +22,10 @@ type DelayPolicy struct {
 	Threshold time.Duration
 	// Target is that time in a full queue. It is above Threshold.
 	Target time.Duration
-	// MinLimit is the cost that may be in flight however long it takes.
+	// MinLimit is the cost that may be in flight, unless the work keeps exceeding Timeout.
 	MinLimit int
+	// Timeout, if positive, is the delay after which the caller of the work no longer waits for it.
+	Timeout time.Duration
 }
 
 // DelayLimit bounds the cost of the work in a queue by its delay. The zero value limits nothing.
@@ -39,6 +43,11 @@ type DelayLimit struct {
 	// slowCost is that of the work that has completed since slowSince, all of it slow. It is 0 after a fast completion.
 	slowCost  int
 	slowSince time.Duration
+	// The minimum is MinLimit divided by e to the power of minLimitDecay.
+	minLimitDecay float64
+	// completedAt is the time of the last completion, and wasLate says whether it exceeded Timeout.
+	completedAt time.Duration
+	wasLate     bool
 }
 
 // GetFreeCost returns how much more may be admitted at now.
@@ -64,12 +73,13 @@ func (l *DelayLimit) Release(cost int) {
 
 // RecordCompletion records that work of the given cost, admitted at admittedAt, has passed the whole queue at now.
 func (l *DelayLimit) RecordCompletion(policy DelayPolicy, admittedAt, now time.Duration, cost int) {
+	l.adjustMinLimit(policy, now-admittedAt, now)
 	if l.raiseGoal(policy, now-admittedAt, now); now-admittedAt <= policy.Threshold {
 		l.slowCost = 0
 		return
 	}
 	if elapsed := now - l.slowSince; l.slowCost > 0 && elapsed >= overloadInterval {
-		l.lowerGoal(max(float64(policy.MinLimit), float64(l.slowCost)*float64(policy.Target)/float64(elapsed)))
+		l.lowerGoal(max(l.getMinLimit(policy), float64(l.slowCost)*float64(policy.Target)/float64(elapsed)))
 		l.slowCost = 0
 	}
 	if l.slowCost == 0 {
@@ -84,7 +94,30 @@ func (l *DelayLimit) RecordRefusal(policy DelayPolicy, cost int) {
 	if l.goal != 0 {
 		goal = min(goal, int(l.goal))
 	}
-	l.lowerGoal(float64(max(policy.MinLimit, goal-cost)))
+	l.lowerGoal(max(l.getMinLimit(policy), float64(goal-cost)))
+}
+
+func (l *DelayLimit) getMinLimit(policy DelayPolicy) float64 {
+	return float64(policy.MinLimit) * math.Exp(-l.minLimitDecay)
+}
+
+// adjustMinLimit lowers the minimum for as long as one completion after another is late, which shows a queue that
+// is served, but only with abandoned work. The backlog of a pause completes at once, so it has no such effect. The
+// minimum returns more slowly, while work takes less than half of Timeout, because a delay shows an earlier queue.
+func (l *DelayLimit) adjustMinLimit(policy DelayPolicy, delay, now time.Duration) {
+	if policy.Timeout == 0 {
+		return
+	}
+	isLate, step := delay > policy.Timeout, float64(now-l.completedAt)/float64(policy.Timeout)
+	switch {
+	case isLate && l.wasLate && step < 0.5:
+		l.minLimitDecay = min(l.minLimitDecay+step, maxMinLimitDecay)
+	case delay < policy.Timeout/2 && l.minLimitDecay > 0:
+		if l.minLimitDecay = max(l.minLimitDecay-step/4, 0); l.goal != 0 {
+			l.goal = max(l.goal, l.getMinLimit(policy))
+		}
+	}
+	l.completedAt, l.wasLate = now, isLate
 }
 
 // getFilledLimit returns the limit at which a FairLimiter admits just the work in flight from a lone account.
