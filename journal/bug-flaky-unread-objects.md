@@ -14,8 +14,6 @@ The other clients send 120,000 gets, of which about 7,700 are answered with 8 KB
 
 Reading the clients with queued input last, and 4,096 of their messages per iteration, changed nothing: 2.6 to 4.8 s. Most of an iteration is the copying of replies to requests that were already admitted. The change was dropped.
 
-## Fix
+## A fix that was undone
 
-Under the race detector, which already turns off the test's check of memory, the healthy client has the timeout that detects a hang. Every call must still succeed. Without the detector, which CI also runs, the 5 s remain.
-
-The 5 s are a speed assertion under the detector, because the put ends when the cache has spent the burst's CPU time, whatever the code does right or wrong. Without the detector the slowest put and get took 0.34 s, so there the same bound is exceeded only by a fault, such as a client that is shed or starved.
+Under the race detector the healthy client got the timeout that detects a hang. A second reader judged that weaker, so the test has its 5 s again, with and without the detector. With the detector, on a loaded host, the slowest put and get together took 2.2 s in two runs. Without it they took 0.34 s. A machine that is over twice as slow can still fail the test.
