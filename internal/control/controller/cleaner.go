@@ -72,7 +72,9 @@ func (l *cleaner) cleanRange(rangeID uint64) (count int) {
 		if newest == nil {
 			continue
 		}
-		if routing.IsReplicaObsolete(held, store.Id, newest) {
+		if c.recoveries.mayBeLastCopy(held) {
+			count++
+		} else if routing.IsReplicaObsolete(held, store.Id, newest) {
 			removal := &wire.StoreRequest_RemoveReplica{RemoveReplica: &wire.RemoveReplica{Evidence: newest}}
 			c.stores.call(store.getMember(), &wire.StoreRequest{RangeId: rangeID, Operation: removal},
 				cleanupDelay, func(*wire.Message) {})

@@ -64,7 +64,9 @@ func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
 		if d == nil {
 			continue
 		}
-		t.updateRoute(route)
+		if !t.cell.recoveries.supersedesPartly(d) { // It would make the other replicas of its remaining keys obsolete.
+			t.updateRoute(route)
+		}
 		if newest := t.routes.FindByID(d.RangeId).GetRange(); newest.GetGeneration() == d.Generation {
 			d = newest // one copy serves all stores
 		}

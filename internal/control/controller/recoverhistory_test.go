@@ -75,12 +75,12 @@ func TestRecoveryOutranksAMergeWithARecoveredRange(t *testing.T) {
 	require.Greater(t, f.getLastVersion(survivor, leftKey), lostVersion+1<<39)
 }
 
-func TestFrozenRangeIsRecoveredAfterItsLeftNeighbour(t *testing.T) {
-	f, stores := newFixtureWithMerges(t, 5)
-	survivor, lost := stores[2], stores[3:]
+// loseMergedRange merges two ranges on survivor and lost, and kills lost. It returns the routes from before.
+func (f *fixture) loseMergedRange(survivor *simulation.Node, lost []*simulation.Node) (left, right *wire.Route) {
+	t := f.t
 	f.moveRange(leftKey, lost[0], lost[1], survivor)
 	f.moveRange(rightKey, lost[0], lost[1], survivor)
-	left, right := f.findRoute(leftKey), f.findRoute(rightKey)
+	left, right = f.findRoute(leftKey), f.findRoute(rightKey)
 	transfer := &wire.Reconfigure{LeaderStoreId: lost[0].GetID()}
 	require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(left, transfer, done) }).GetError())
 	require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Freeze(left.Range, right, done) }).GetError())
@@ -95,7 +95,13 @@ func TestFrozenRangeIsRecoveredAfterItsLeftNeighbour(t *testing.T) {
 	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
 	f.killUntilDead(lost...)
 	f.Filter = nil
+	return left, right
+}
 
+func TestFrozenRangeIsRecoveredAfterItsLeftNeighbour(t *testing.T) {
+	f, stores := newFixtureWithMerges(t, 5)
+	survivor, lost := stores[2], stores[3:]
+	left, right := f.loseMergedRange(survivor, lost)
 	require.Contains(t, f.recoverRange(right.Range.RangeId).GetMessage(), "recover that range first")
 	require.Nil(t, f.recoverRange(left.Range.RangeId))
 	require.Nil(t, f.recoverRange(right.Range.RangeId))
@@ -104,6 +110,25 @@ func TestFrozenRangeIsRecoveredAfterItsLeftNeighbour(t *testing.T) {
 	f.moveRange(rightKey, survivor, lost[0], lost[1])
 	survivor.Kill()
 	f.requireService(rightKey)
+}
+
+func TestLostStoresThatReturnBetweenTheRecoveriesOfAMergeDeleteNoKey(t *testing.T) {
+	f, stores := newFixtureWithMerges(t, 5)
+	survivor, lost := stores[2], stores[3:]
+	f.requireService(rightKey)
+	left, right := f.loseMergedRange(survivor, lost)
+	f.blockPlannedMoves()
+	require.Nil(t, f.recoverRange(left.Range.RangeId))
+	f.StartAll()
+	f.RunFor(30 * time.Second)
+	require.True(t, f.hasReplica(survivor, right.Range.RangeId), "the frozen replica")
+	require.True(t, f.hasReplica(lost[0], left.Range.RangeId), "the merged replica")
+	require.Equal(t, "unavailable", f.getRangeStatus(1, rightKey).State)
+
+	require.Nil(t, f.recoverRange(right.Range.RangeId))
+	f.waitUntil("a read", func() bool { return f.client.GetAndWait(rightKey) == nil })
+	f.requireService(rightKey)
+	f.waitUntil("the removal of the merged replica", func() bool { return !f.hasReplica(lost[0], left.Range.RangeId) })
 }
 
 func TestRecoverRefusesARangeThatHasMigratedWhileTheRootIsDown(t *testing.T) {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -152,6 +153,26 @@ func (s *recoverySet) hasSupersededReplica(store *node) bool {
 		}
 	}
 	return false
+}
+
+// supersedesPartly reports whether a recovery has superseded d, but has not recovered all of its keys. The
+// survivor has then missed a merge, or d is from before a split.
+func (s *recoverySet) supersedesPartly(d *wire.Descriptor) bool {
+	return slices.ContainsFunc(s.attempts, func(a *recoveryAttempt) bool {
+		return a.supersedes(d) && (bytes.Compare(d.StartKey, a.Range.StartKey) < 0 || bytes.Compare(d.EndKey, a.Range.EndKey) > 0)
+	})
+}
+
+// mayBeLastCopy reports whether d is superseded, and has keys for which no newer range is known.
+func (s *recoverySet) mayBeLastCopy(d *wire.Descriptor) bool {
+	c := s.cell
+	return s.supersedesPartly(d) && slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool {
+		part := &wire.Span{
+			StartKey: slices.MaxFunc([][]byte{span.StartKey, d.StartKey}, bytes.Compare),
+			EndKey:   slices.MinFunc([][]byte{span.EndKey, d.EndKey}, bytes.Compare), Generation: d.Generation + 1,
+		}
+		return span.Generation <= d.Generation && !c.ranges.routes.Covers(part)
+	})
 }
 
 func (s *recoverySet) describeUnfinished() (descriptions []string) {
