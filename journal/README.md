@@ -137,6 +137,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Datagrams hid a dead TCP connection from the Go client](bug-datagrams-hide-dead-stream.md)
 - [Plain deletes used up the disk reserve](bug-deletes-outrun-compactions.md)
 - [A deposed controller replaced healthy witnesses](bug-deposed-controller-replaces-witnesses.md)
+- [A destroyed voter returned, and its store gave up an intact disk](bug-destroyed-voter-returns.md)
+- [`Dial` failed before its deadline](bug-dial-fails-early.md)
 - [Differing `--witness-lease` values gave stale reads](bug-differing-leases.md)
 - [Stores used up their own disk reserve](bug-disk-reserve.md)
 - [The new limits took distance and pauses for queues](bug-distance-counts-as-queue.md)
@@ -155,6 +157,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A copy onto itself undid a later write](bug-gateway-copy-onto-itself.md)
 - [The gateway misjudged a damaged or unsynced directory](bug-gateway-damaged-directory.md)
 - [A gateway accepted an empty mount point as its directory](bug-gateway-empty-directory.md)
+- [`100 Continue` revived an abandoned PUT](bug-gateway-expect-continue.md)
 - [The recovery of a failed complete undid a later write](bug-gateway-failed-complete.md)
 - [The gateway took a delay as proof that a write was lost](bug-gateway-late-commit.md)
 - [A listed part's upload failed](bug-gateway-listed-part.md)
@@ -162,6 +165,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A PUT without a length emptied its object](bug-gateway-missing-content-length.md)
 - [A part number above 32 bits replaced another part](bug-gateway-part-number.md)
 - [A restored cluster freed the blobs of the live one](bug-gateway-restored-cluster.md)
+- [A gateway on an outdated copy of its directory lost acknowledged bytes](bug-gateway-stale-copy.md)
 - [An interrupted S3 upload replaced the object](bug-gateway-truncated-upload.md)
 - [The gateway stored bytes that it had not verified](bug-gateway-unverified-payload.md)
 - [The Go client delayed or refused calls without need](bug-go-client-delays.md)
@@ -171,22 +175,27 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
 - [A JSON or gRPC client reached another cluster](bug-http-client-other-cluster.md)
 - [HTTP calls took a cache far past its memory](bug-http-memory.md)
+- [A store with a hung disk blocked the recovery of its peers](bug-hung-voter-blocks-recovery.md)
 - [Two idle cells kept 7 and 5 of 12 ranges, and a test accepted it](bug-idle-cells-stay-uneven.md)
 - [A replica without imported files blocked an election](bug-import-blocks-election.md)
+- [An import trusted a history that disk format 3 had truncated](bug-import-history-of-format-3.md)
 - [Import changed its input, and dump missed damage](bug-import-input-and-dump.md)
-- [Deletes in other buckets stop an import of more than 64 buckets (open)](bug-import-of-many-buckets.md)
+- [Deletes in other buckets stopped an import of more than 64 buckets](bug-import-of-many-buckets.md)
 - [Imports and restores stalled on a healthy cluster](bug-import-stalls.md)
 - [Tests of imports and salvage were flaky or weakened](bug-import-tests-assumed-speed.md)
 - [A stalled or repeated import or restore undid deletes](bug-import-undoes-deletes.md)
 - [An import undid the deletes that its history did not cover](bug-import-undoes-unrecorded-deletes.md)
 - [A repeated `init` failed once all founders had been replaced](bug-init-fails-after-replacement.md)
+- [A leader with long pauses or recurring delays kept its ranges](bug-intermittently-slow-leader.md)
 - [Listings created boundaries that made backups unrestorable](bug-invalid-range-boundaries.md)
+- [A lagging store verified its rolled-back peers](bug-lagging-store-verifies-peers.md)
 - [The last copy of a lost write was deleted without an alert](bug-last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bug-late-commit.md)
 - [A store stayed declared as lost after its return](bug-loss-declared-during-return.md)
 - [Noise and pauses in the load caused migrations between cells](bug-migrations-settle-slowly.md)
 - [Ranges waited for evidence that they did not need](bug-needless-evidence.md)
 - [A needless wait, and two wrong lines of `status`](bug-needless-waits-in-status.md)
+- [One failing link stopped ranges for the clients of a cache](bug-one-link-cuts-cache-off.md)
 - [An outdated descriptor hid an unreachable range](bug-outdated-descriptor-hides-range.md)
 - [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
 - [One outdated witness verified a rolled-back cell](bug-outdated-witness.md)
@@ -200,9 +209,12 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
 - [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
 - [`recover` ignored merges and migrations that the survivor had missed](bug-recover-misses-merges-and-migrations.md)
-- [`recover` is refused after the loss of a migration target](bug-recover-needs-migration-target.md)
+- [`recover` was refused after the loss of a migration target](bug-recover-needs-migration-target.md)
+- [Lost stores that returned between two recoveries destroyed the second range](bug-recover-of-half-a-merge.md)
+- [`recover` refused a survivor that had missed a move](bug-recover-refuses-survivor-of-a-move.md)
 - [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
 - [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
+- [`import --recreate-deleted` undid the deletes that followed its start](bug-recreation-undoes-later-deletes.md)
 - [Refused snapshots delayed all others](bug-refused-snapshots.md)
 - [`remove` refused the witnesses that `status` named](bug-remove-refuses-awaited-witness.md)
 - [A repair waited out its timeout for a dead target](bug-repair-waits-for-dead-target.md)
@@ -214,26 +226,30 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Restores and backups misjudged their target](bug-restore-repetition-and-cluster-checks.md)
 - [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
 - [A restore skipped garbage records after a merge](bug-restore-skips-garbage-after-merge.md)
-- [A restore undoes a delete of a key that it has yet to load (open)](bug-restore-undoes-deletes.md)
+- [A restore undid a delete of a key that it had yet to load](bug-restore-undoes-deletes.md)
 - [Salvage applied a write that the range had refused](bug-salvage-applies-refused-write.md)
 - [Salvage dropped writes whose outcome the log shows](bug-salvage-drops-decidable-writes.md)
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
-- [The salvage of two disks without range records can regress keys (open)](bug-salvage-of-two-disks-without-range-records.md)
+- [The salvage of two disks without range records regressed keys](bug-salvage-of-two-disks-without-range-records.md)
+- [Salvage replaced an intact object with an older one across a split or a merge](bug-salvage-repeats-stored-write.md)
 - [Caches without enough CPU served almost nothing](bug-saturated-caches.md)
 - [One account's writes filled a Go client's window for all](bug-shared-client-window.md)
+- [A short rollback of all stores went unnoticed](bug-short-rollback-of-all-stores.md)
 - [A restart made a range forget that it had skipped a voter](bug-skip-forgotten.md)
 - [A silent voter was skipped without proof](bug-skip-without-proof.md)
 - [Repeated skips could use up a range's terms](bug-skips-use-up-terms.md)
+- [Messages between nodes took stores past their memory](bug-slow-follower-exceeds-memory.md)
 - [Small observations about the gateway and the clients](bug-small-observations-at-the-edge.md)
 - [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
 - [A replica on a full disk never caught up with a large range](bug-snapshot-exceeds-free-space.md)
 - [Two intact stores deleted the right half of a split](bug-split-last-copy.md)
 - [A crash during an import stopped a range for good](bug-staged-files-deleted-during-replay.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)
+- [`status` hid the lost majority of a range in the last step of a move](bug-status-misses-old-voters.md)
 - [`status` and the status page misreported outages and load](bug-status-page.md)
 - [Three stopped clocks gave stale reads](bug-stopped-clocks.md)
-- [The summary of a salvage can overcount the objects (open)](bug-summary-counts-cut-parts.md)
+- [The summary of a salvage overcounted the objects](bug-summary-counts-cut-parts.md)
 - [The upgrade passed its space check and filled the disk](bug-upgrade-fills-disk.md)
 - [Witnesses never spread over the zones again](bug-witnesses-stay-in-one-zone.md)
 - [Three faults of a cache's limit on writes](bug-write-limit-side-effects.md)
