@@ -35,4 +35,12 @@ A cache's heartbeat has up to 20 accounts and buckets instead of 10.
 
 ## Tests
 
-`TestFirstCallDuringAnOutageReportsAllCellsAndNames`, `TestSamplerReportsAWriterBesideBusierReaders`, `TestWriterIsNamedAmongBusierCachedReaders`, `TestShedWritesAreNotReportedAsWrites`, `TestCrashedWitnessAndCacheStayListedUntilTheyReturn`, `TestLookupAcceptsABoundaryAsItIsShown`, `TestAccountCannotReverseTheText` and `TestGapThatNoCellConfirmsIsShownOnlyIfItPersists`. The changes to the page's script and style have no test, and were not seen in a browser.
+`TestFirstCallDuringAnOutageReportsAllCellsAndNames`, `TestSamplerReportsAWriterBesideBusierReaders`, `TestWriterIsNamedAmongBusierCachedReaders`, `TestShedWritesAreNotReportedAsWrites`, `TestCrashedWitnessAndCacheStayListedUntilTheyReturn`, `TestLookupAcceptsABoundaryAsItIsShown`, `TestAccountCannotReverseTheText` and `TestGapThatNoCellConfirmsIsShownOnlyIfItPersists`. The changes to the page's script and style have no test.
+
+Faults 3 and 6 were repeated on real processes with two cells, in Chromium:
+
+| Case | Before | After |
+| --- | --- | --- |
+| About 1,700 puts/s shed and 700 served | "Healthy", with 2,460 writes/s | "Requests are shed", with 678 writes/s |
+| 4.5 s into a pause of the cache | "Healthy" | "Waiting for the cache" |
+| Reports with unreported keys during a scatter of 900 ranges | 10 of 27 | 0 of 65 |

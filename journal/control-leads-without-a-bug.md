@@ -15,3 +15,4 @@ Earlier entries and independent model-run tests left these suspicions. The runs 
 | `verify` briefly named a retired store of a healthy cell. | By reading. | It also asks learners, which `status` does not count, so it can name the target of an abandoned move. It then fails, and claims nothing. |
 | `remove` of a witness fails without a controller. | By reading. | A revocation is a commit of the controller. Stores that wait for the witness are told without one. |
 | Deletes were once unavailable for 40 s under overlapping faults. No record of the run is left. | Twelve runs of 50 s on real processes, with puts and deletes on 12 ranges. One machine was paused again and again, cut off in one direction, or cut off from the caches, the witnesses or one peer. | Not reproduced: deletes waited as long as puts. That was at most 1.3 s, or 20 s if the caches lost the controller's store, apart from [one bug](bug-one-link-cuts-cache-off.md). By reading, a nearly full disk [holds deletes back](bug-disk-reserve.md) until their deduplication records expire, which takes 35 s. |
+| Two running nodes with one advertised address use 2 to 3 IDs a second. | By reading. | A node takes a member's address only if it [answers there itself](bug-address-retires-intact-store.md), which only one of the two does. |

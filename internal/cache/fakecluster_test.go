@@ -78,6 +78,7 @@ func newFakeCluster(seed uint64) *fakeCluster {
 			floors: map[routing.Tag]routing.Position{}, bounds: map[uint64]routing.Position{},
 		}
 		witness.Process = c.startServer(witness.member.Address, witness.serveCheck)
+		witness.SetIdentity(event.Identity{ClusterID: 1, NodeID: witness.member.Id})
 		c.stores, c.witnesses = append(c.stores, store), append(c.witnesses, witness)
 		d.Replicas = append(d.Replicas, &wire.Replica{Id: id, Store: store.member, Role: wire.ReplicaRole_REPLICA_ROLE_VOTER})
 		d.Witnesses = append(d.Witnesses, witness.member)

@@ -201,7 +201,7 @@ func (r *router) getStore(store *wire.Member) *storeClient {
 func (r *router) getWitness(witness *wire.Member) *witnessClient {
 	client := r.witnesses[witness.GetId()]
 	if client == nil {
-		client = &witnessClient{remote: newRemote(witness.GetId(), r.peers.Get(witness.GetAddress()))}
+		client = &witnessClient{remote: newRemote(witness.GetId(), r.peers.GetMember(witness))}
 		client.grant = r.grants.get(routing.GetIssuingCell(client.id))
 		r.witnesses[client.id] = client
 	}

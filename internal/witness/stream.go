@@ -67,7 +67,7 @@ func newStream(loop event.Loop, config *AnnouncerConfig, histories *historyTable
 	s := &stream{
 		loop: loop, config: config, histories: histories,
 		witnessID: witness.Id,
-		peer:      rpc.NewPeer(loop, strings.Clone(witness.Address)),
+		peer:      rpc.NewMemberPeer(loop, &wire.Member{Id: witness.Id, Address: strings.Clone(witness.Address)}),
 		isRevoked: config.IsRevoked(witness.Id),
 	}
 	s.sender, s.retransmitter = event.NewTrigger(loop, s.flush), event.NewTrigger(loop, s.flush)
