@@ -15,6 +15,10 @@ import (
 // then before it moves to another cache.
 const watchCheckInterval = time.Second
 
+// The wait for a reply counts sweeps, and not clock time, so that a pause or a backlog of the client does not
+// count against the cache. A client without enough CPU would otherwise spend it all on new handshakes.
+const watchSweepInterval = 20 * time.Millisecond
+
 // A timeout may mean that the caches are busy, and each new watch costs them a handshake. So the watches
 // that start within slowWatchPeriod after one have the longest interval.
 const maxWatchCheckInterval, slowWatchPeriod = 5 * time.Second, time.Minute
@@ -77,11 +81,23 @@ func (w *routingWatcher) connect() {
 	if w.loop.Now() < w.slowUntil {
 		interval = maxWatchCheckInterval
 	}
-	event.Every(w.loop, interval, func() bool {
-		if w.conn == conn {
+	w.scheduleCheck(conn, interval, interval)
+}
+
+// scheduleCheck calls checkProgress after remainingTime and then once per interval, for as long as conn lasts.
+func (w *routingWatcher) scheduleCheck(conn event.Conn, remainingTime, interval time.Duration) {
+	delay := remainingTime
+	if isReplyOwed := !w.hasReceived && (w.isPinging || !w.isComplete); isReplyOwed {
+		delay = min(delay, watchSweepInterval)
+	}
+	w.loop.After(delay, func() {
+		if remainingTime -= delay; remainingTime == 0 && w.conn == conn {
+			remainingTime = interval
 			w.checkProgress()
 		}
-		return w.conn == conn
+		if w.conn == conn {
+			w.scheduleCheck(conn, remainingTime, interval)
+		}
 	})
 }
 

@@ -17,22 +17,31 @@ const probeTimeout = 1500 * time.Millisecond
 // FindCluster probes joinAddresses, and later calls done once with the cluster of the majority of the
 // stores that answer with one. loop must not have a cluster ID.
 func FindCluster(loop event.Loop, joinAddresses []string, done func(clusterID uint64, err error)) {
+	peers := rpc.NewPool(loop)
+	surveyClusters(loop, peers, joinAddresses, func(clusterID uint64, err error) {
+		peers.Close()
+		done(clusterID, err)
+	})
+}
+
+// surveyClusters is FindCluster on connections that stay open. A handshake with a busy store can outlast
+// probeTimeout, so a caller that tries again must not start it anew.
+func surveyClusters(loop event.Loop, peers *rpc.Pool, joinAddresses []string, done func(clusterID uint64, err error)) {
 	addresses := appendMissing(nil, joinAddresses...)
 	if len(addresses) == 0 {
 		loop.Post(func() { done(0, errors.New("no join address is configured")) })
 		return
 	}
-	s := &clusterSurvey{peers: rpc.NewPool(loop), done: done, pendingCount: len(addresses), votes: rpc.ClusterIDVotes{}}
+	s := &clusterSurvey{done: done, pendingCount: len(addresses), votes: rpc.ClusterIDVotes{}}
 	probe := &wire.StoreRequest{Operation: &wire.StoreRequest_Probe{Probe: &wire.Probe{}}}
 	request := &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: probe}}
 	for _, address := range addresses {
-		s.peers.Get(address).Call(request, probeTimeout, func(reply *wire.Message) { s.handleReply(address, reply) })
+		peers.Get(address).Call(request, probeTimeout, func(reply *wire.Message) { s.handleReply(address, reply) })
 	}
 }
 
-// clusterSurvey is one call of FindCluster.
+// clusterSurvey is one call of surveyClusters.
 type clusterSurvey struct {
-	peers *rpc.Pool
 	// done is nil once it has been called.
 	done         func(clusterID uint64, err error)
 	pendingCount int
@@ -68,6 +77,5 @@ func (s *clusterSurvey) handleReply(address string, reply *wire.Message) {
 func (s *clusterSurvey) finish(clusterID uint64, err error) {
 	done := s.done
 	s.done = nil
-	s.peers.Close()
 	done(clusterID, err)
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -54,6 +55,23 @@ func TestFindClusterNeedsAMajorityOfTheAnswers(t *testing.T) {
 			require.Equal(t, 1, callCount)
 		})
 	}
+}
+
+func TestStartingNodeFindsClusterOverHandshakesThatOutlastAProbe(t *testing.T) {
+	world := simloop.NewWorld(1)
+	world.StartProcess("store").Listen(simloop.HandlerFunc(func(conn event.Conn, request *wire.Message) {
+		rpc.Reply(conn, request, &wire.Message{Body: &wire.Message_ProbeResponse{ProbeResponse: &wire.ProbeResponse{ClusterId: 0xa1}}})
+	}))
+	node := world.StartProcess("node")
+	const handshakeDuration = probeTimeout + 300*time.Millisecond
+	node.SetMachine(simloop.Machine{DialDelay: simloop.Interval{Min: handshakeDuration, Max: handshakeDuration}})
+	var foundID uint64
+	NewLink(node, LinkConfig{
+		Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE}, JoinAddresses: []string{"store"},
+		Logger: slog.New(slog.DiscardHandler), OnClusterFound: func(clusterID uint64) { foundID = clusterID },
+	})
+	world.RunFor(10 * time.Second)
+	require.EqualValues(t, 0xa1, foundID)
 }
 
 func TestCallsGetPastSilentAddresses(t *testing.T) {

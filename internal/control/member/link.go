@@ -73,6 +73,8 @@ type Link struct {
 	address string
 	// peers holds the heartbeat connections. A response closes all but its own.
 	peers map[string]*rpc.Peer
+	// surveyPeers has connections from the first probe of the join addresses until a cluster is found.
+	surveyPeers *rpc.Pool
 	// search is nil while heartbeats succeed.
 	search   *search
 	warnedAt time.Duration
@@ -90,6 +92,7 @@ type Link struct {
 // NewLink returns a link that sends its first heartbeat in a later iteration.
 func NewLink(loop event.Loop, config LinkConfig) *Link {
 	l := &Link{loop: loop, config: config, logger: cmp.Or(config.Logger, slog.Default()), peers: map[string]*rpc.Peer{}}
+	l.surveyPeers = rpc.NewPool(loop)
 	if config.Identity == nil {
 		// A cache's link to a second cell keeps the cluster that the first has found.
 		l.cacheIdentity = &wire.Identity{Incarnation: max(1, loop.Rand().Uint64()), ClusterId: loop.GetIdentity().ClusterID}
@@ -122,6 +125,7 @@ func (l *Link) GetControllerAddresses() []string {
 // Close stops the heartbeats and the callbacks of the configuration.
 func (l *Link) Close() {
 	l.isClosed = true
+	l.surveyPeers.Close()
 	l.closePeersExcept("")
 }
 
@@ -170,6 +174,7 @@ func (l *Link) chooseCluster() {
 			l.handleFailure(&wire.Error{Message: err.Error()})
 			return
 		}
+		l.surveyPeers.Close()
 		l.candidateClusterID = clusterID
 		if l.config.Identity == nil {
 			l.cacheIdentity.ClusterId = clusterID
@@ -183,7 +188,7 @@ func (l *Link) chooseCluster() {
 	if l.config.ClusterID != 0 {
 		proceed(l.config.ClusterID, nil)
 	} else {
-		FindCluster(l.loop, l.config.JoinAddresses, proceed)
+		surveyClusters(l.loop, l.surveyPeers, l.config.JoinAddresses, proceed)
 	}
 }
 

@@ -118,3 +118,26 @@ func TestQueueTimeCountsUntilTheFirstRecordIsComplete(t *testing.T) {
 		lease.Close()
 	}
 }
+
+// A ClientHello carries no credential, so a node's attempt gets a slot no sooner than any of a flood's.
+func TestKnownBugFloodOfHandshakesHasNodesAtItsAddressRefused(t *testing.T) {
+	const slotCount, attemptCount = 4, 100
+	runWithBudget(t, Config{MaxConnectionCount: slotCount}, func(f *fixture) {
+		connectNode := func() *Lease { return f.waitForSlot(f.t.Context(), firstAddress, func() {}) }
+		fillSlots := func() {
+			for range slotCount {
+				lease := f.waitForSlot(f.t.Context(), firstAddress, func() {})
+				require.NotNil(f.t, lease)
+				f.t.Cleanup(lease.Close)
+				lease.beginHandshake(0, true)
+			}
+		}
+		connectNode().FinishHandshake()
+		fillSlots()
+		for range attemptCount {
+			time.Sleep(time.Second)
+			fillSlots()
+			require.Nil(f.t, connectNode(), "the bug is gone")
+		}
+	})
+}
