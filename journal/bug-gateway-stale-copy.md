@@ -16,7 +16,7 @@ The links `OWNER` and `CLUSTER` never change, so every copy has them.
 
 The directory has a generation: a link with a random name, which one record names. Between a blob's fsync and its record, a gateway checks that its directory has the current link, creates a new one, and replaces the record with `if_version`. The collector does the same before it acknowledges entries. A gateway without the current link does not start, and a running one stores no blob. Of two equal copies, the first to be written stays current, so one directory always has every acknowledged object.
 
-Concurrent PUTs need no lock. One that loses the conditional write twice is done, because the second winner created its link after this PUT's blob.
+Gateways need no lock. One that loses the conditional write twice is done, because the second winner created its link after this gateway's blob. The PUTs that reach one gateway during an advance share the next. In the first version each had its own, and an independent model-run test measured a tenth of the throughput at 1,000 connections.
 
 `s3gateway --adopt` makes a stale copy current, after its usual check of every record.
 
@@ -38,4 +38,4 @@ Each PUT, part, copy and complete takes one more fsync, read and write, or up to
 
 ## Tests
 
-`TestStaleCopyOfDirectoryIsRefusedUntilItIsAdopted`, `TestRunningGatewayChangesNothingOnceItsDirectoryIsStale`, `TestCopyWithMarkerOfConcurrentPutIsStale`, `TestConcurrentPutsKeepTheirDirectoryCurrent`.
+`TestStaleCopyOfDirectoryIsRefusedUntilItIsAdopted`, `TestRunningGatewayChangesNothingOnceItsDirectoryIsStale`, `TestCopyWithMarkerOfConcurrentPutIsStale`, `TestPutDoesNotShareAdvanceThatPrecedesItsBlob`, `TestConcurrentPutsKeepTheirDirectoryCurrent`.

@@ -18,10 +18,14 @@ That passed one run of five. A profile of the clients showed the rest: 89 s of C
 
 The first two alone did not end the collapse. With all three, errors end about 7 s after the start.
 
-**Still open.** On a shared host, 8 of 13 runs recovered in time, against 1 of 5 before. In the one failed run with a profile, the process that holds all 4,000 clients got under two of its five CPUs and left most arrivals unsent, while handshakes still took half of its time. Other processes may have had those CPUs, which is not established. The fleet simulation recovers from its cold starts, so no deterministic test shows this.
+**A client without CPU.** On a shared host, only 8 of 13 runs then recovered in time, and on idle CPUs all three. The rest showed once the 4,000 clients had one CPU and offered 6,000 requests per second. After a ramp they had no error. After a cold start they served about a fifth for all 40 s, and lost 600 watches per second to timeouts. A loop reads 512 sockets per iteration, and its iterations were so slow that the watcher's timer fired before a reply that had arrived was read. Each timeout cost another handshake, and every second one a discovery.
+
+The watcher now counts its wait for a reply in timers of 20 ms, as a peer does, so a late loop extends it. In the same run no watch timed out, and errors ended after 9 s. With half a CPU they ended after 37 s, where nearly nothing had succeeded before. These are single runs.
+
+What remains is the work itself. On idle CPUs, 7% of the requests of the first three seconds got `resource_exhausted`, and none failed later.
 
 **Wrong guess.** The timers of operations that wait for a responsive cache were a consequence, and are unchanged.
 
 **Cost.** Two system calls at most for each new connection. A partition that begins during a handshake is noticed after 5 s instead of 2 s. A client whose second watched cache falls silent within a minute leaves it after 10 to 15 s; only its routing hints wait for that.
 
-**Tests.** `budget.TestCloseDoesNotQueueBehindWaitingConnections`, `budget.TestAcceptSkipsAbandonedTLSHandshakes`, `transport.TestConnectionCountsAsHandshakeUntilItIsAdmitted`, `transport.TestDialIsHandshakingUntilThePeerAnswers`, `rpc.TestSilenceCausesANewDialOnlyAfterTheHandshake`, `clientcore.TestWatcherLeavesBusyCachesOnlyOnce`.
+**Tests.** `budget.TestCloseDoesNotQueueBehindWaitingConnections`, `budget.TestAcceptSkipsAbandonedTLSHandshakes`, `transport.TestConnectionCountsAsHandshakeUntilItIsAdmitted`, `transport.TestDialIsHandshakingUntilThePeerAnswers`, `rpc.TestSilenceCausesANewDialOnlyAfterTheHandshake`, `clientcore.TestWatcherLeavesBusyCachesOnlyOnce`, `clientcore.TestBacklogOfClientDoesNotCountAgainstWatchedCache`.

@@ -38,14 +38,14 @@ func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, ad
 		return 0, err
 	}
 	err = c.blobs.RebindCluster(metadata.GetClusterID(), func() error {
-		generation, err := c.readGeneration(ctx, collectorAccount)
+		generation, err := c.readGeneration(ctx)
 		if err != nil {
 			return err
 		}
 		if err := c.checkBlobs(ctx, adoption.DeletesMissing); err != nil {
 			return err
 		}
-		if err := c.replaceGeneration(ctx, collectorAccount, generation.Version); err != nil {
+		if err := c.replaceGeneration(ctx, generation.Version); err != nil {
 			return fmt.Errorf("replace the generation, which fails if a gateway writes to another directory: %w", err)
 		}
 		if err := c.cancelEarlierSweeps(ctx); err != nil {

@@ -66,6 +66,7 @@ type Metadata interface {
 type Catalog struct {
 	metadata Metadata
 	blobs    *blobstore.Store
+	advances advanceQueue
 }
 
 // Open returns the catalog whose blobs are in directory. It refuses a directory that was used
@@ -77,7 +78,7 @@ func Open(ctx context.Context, metadata Metadata, directory string) (*Catalog, e
 		return nil, err
 	}
 	if err = c.blobs.BindCluster(metadata.GetClusterID(), func() error { return c.requireOriginalCluster(ctx) }); err == nil {
-		_, err = c.verifyGeneration(ctx, collectorAccount)
+		_, err = c.verifyGeneration(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -130,6 +131,16 @@ func withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 // WriteCheckKey is the context key of an optional func() error. Its error prevents a request's write of an
 // object or a part.
 type WriteCheckKey struct{}
+
+// BlobWatchKey is the context key of an optional func(isWriting bool), which is called before and after a
+// request's blob is written and fsynced.
+type BlobWatchKey struct{}
+
+func notifyBlobWatch(ctx context.Context, isWriting bool) {
+	if watch, hasWatch := ctx.Value(BlobWatchKey{}).(func(bool)); hasWatch {
+		watch(isWriting)
+	}
+}
 
 // beginWrite returns the FirstSentAt of such a write. It precedes the check, so that no leader accepts the
 // write more than 30 s after a check that has passed.

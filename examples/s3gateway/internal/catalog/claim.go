@@ -126,7 +126,9 @@ func (u *Upload) findClaimedObject(ctx context.Context) (bool, error) {
 			break
 		}
 	}
-	if _, err := objects.catalog.verifyGeneration(ctx, objects.account); err != nil {
+	ctx, cancel := withTimeout(ctx) // The search may have outlasted the first timeout.
+	defer cancel()
+	if _, err := objects.catalog.verifyGeneration(ctx); err != nil {
 		return false, err // A stale directory lacks the blob whether or not it was collected.
 	}
 	isPresent, err := objects.catalog.hasBlob(u.Claim.Location)

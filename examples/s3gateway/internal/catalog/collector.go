@@ -106,7 +106,7 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 		return firstErr
 	}
 	// An entry that is acknowledged for a copy would leave its blob in the current directory for good.
-	if err := c.advanceGeneration(ctx, collectorAccount); err != nil {
+	if err := c.advanceGeneration(); err != nil {
 		return err
 	}
 	return cmp.Or(firstErr, c.metadata.AckGarbage(ctx, ack))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
@@ -17,8 +18,8 @@ const generationKey = "generation"
 var ErrStaleDirectory = errors.New("the object directory is an outdated copy: the cluster has since written to another")
 
 // readGeneration returns a record with version 0 if no generation exists.
-func (c *Catalog) readGeneration(ctx context.Context, account string) (*client.Object, error) {
-	record, err := keyspace{catalog: c, namespace: settingsNamespace, account: account}.readRecord(ctx, generationKey)
+func (c *Catalog) readGeneration(ctx context.Context) (*client.Object, error) {
+	record, err := keyspace{catalog: c, namespace: settingsNamespace}.readRecord(ctx, generationKey)
 	if errors.Is(err, client.ErrNotFound) {
 		return &client.Object{}, nil
 	}
@@ -27,11 +28,9 @@ func (c *Catalog) readGeneration(ctx context.Context, account string) (*client.O
 
 // verifyGeneration returns the version of a generation that was current during the call, or
 // ErrStaleDirectory if the directory does not have it.
-func (c *Catalog) verifyGeneration(ctx context.Context, account string) (version uint64, err error) {
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
+func (c *Catalog) verifyGeneration(ctx context.Context) (version uint64, err error) {
 	for {
-		record, err := c.readGeneration(ctx, account)
+		record, err := c.readGeneration(ctx)
 		if err != nil || record.Version == 0 {
 			return 0, err
 		}
@@ -51,16 +50,45 @@ func (c *Catalog) verifyGeneration(ctx context.Context, account string) (version
 
 // advanceGeneration makes every copy stale that lacks a change of the directory from before the call. It
 // returns ErrStaleDirectory if the directory is stale itself. Of two equal copies, the first to advance wins.
-func (c *Catalog) advanceGeneration(ctx context.Context, account string) error {
+func (c *Catalog) advanceGeneration() error {
+	q := &c.advances
+	q.mutex.Lock()
+	if q.joinNext == nil {
+		ctx, cancel := withTimeout(context.Background()) // The running advance has an earlier deadline.
+		q.joinNext = sync.OnceValue(func() error {
+			defer cancel()
+			q.runMutex.Lock()
+			defer q.runMutex.Unlock()
+			q.mutex.Lock()
+			q.joinNext = nil
+			q.mutex.Unlock()
+			return c.executeAdvance(ctx)
+		})
+	}
+	join := q.joinNext
+	q.mutex.Unlock()
+	return join()
+}
+
+// advanceQueue lets all calls that arrive during one advance share the next.
+type advanceQueue struct {
+	// runMutex is held during an advance.
+	runMutex sync.Mutex
+	mutex    sync.Mutex
+	// joinNext, unless it is nil, returns the result of an advance that has not started yet.
+	joinNext func() error
+}
+
+func (c *Catalog) executeAdvance(ctx context.Context) error {
 	// After one conflict, the winner's marker may be older than the call. After two it is not, because the
-	// second winner has read the first one's record. So concurrent calls need no lock, and none starves.
+	// second winner has read the first one's record. So several processes need no lock, and none starves.
 	const maxConflictCount = 2
 	for conflictCount := 0; ; conflictCount++ {
-		version, err := c.verifyGeneration(ctx, account)
+		version, err := c.verifyGeneration(ctx)
 		if err != nil || conflictCount == maxConflictCount {
 			return err
 		}
-		if err := c.replaceGeneration(ctx, account, version); !errors.Is(err, client.ErrFailedPrecondition) {
+		if err := c.replaceGeneration(ctx, version); !errors.Is(err, client.ErrFailedPrecondition) {
 			return err
 		}
 	}
@@ -68,17 +96,15 @@ func (c *Catalog) advanceGeneration(ctx context.Context, account string) error {
 
 // replaceGeneration makes a new marker the generation, if that still has baseVersion. After a failure, the
 // marker stays until a later one succeeds.
-func (c *Catalog) replaceGeneration(ctx context.Context, account string, baseVersion uint64) error {
+func (c *Catalog) replaceGeneration(ctx context.Context, baseVersion uint64) error {
 	marker := blobstore.NewMarker(c.metadata.GetClusterID(), baseVersion)
 	if err := c.blobs.CreateMarker(marker); err != nil {
 		return err
 	}
-	request := client.PutRequest{Bucket: settingsNamespace, Key: generationKey, Account: account, Location: []byte(marker.Name)}
+	request := client.PutRequest{Bucket: settingsNamespace, Key: generationKey, Location: []byte(marker.Name)}
 	if request.IfAbsent = baseVersion == 0; !request.IfAbsent {
 		request.IfVersion = &baseVersion
 	}
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
 	if _, err := c.metadata.Put(ctx, request); err != nil {
 		return err
 	}

@@ -83,9 +83,11 @@ func (k keyspace) writeBlob(ctx context.Context, key string, content Content) (i
 		return intent{}, client.PutRequest{}, err
 	}
 	digest := md5.New()
+	notifyBlobWatch(ctx, true)
 	size, err := k.catalog.blobs.Write(pending.blobID, io.TeeReader(content.Body, digest))
+	notifyBlobWatch(ctx, false)
 	if err == nil {
-		err = k.catalog.advanceGeneration(ctx, k.account)
+		err = k.catalog.advanceGeneration()
 	}
 	if err != nil {
 		pending.abandon(ctx)

@@ -40,6 +40,9 @@ func validateRequest(ctx fiber.Ctx) error {
 		if !selected.permitsHeader(strings.ToLower(string(name)), string(value)) {
 			return newNotImplementedError("%s does not support the header %q with this value", selected.name, name)
 		}
+		if isCondition(strings.ToLower(string(name))) && ctx.Get(string(name)) != string(value) { // versitygw reads only the first.
+			return newNotImplementedError("%s does not support several values of the header %q", selected.name, name)
+		}
 	}
 	// versitygw checks the part number only after it has truncated it to 32 bits.
 	if number := fiber.Query(ctx, "partNumber", 1); number < 1 || number > maxPartCount {
@@ -78,12 +81,16 @@ func (o *operation) permitsParameter(name, value string) bool {
 // permitsHeader takes name in lower case. It permits all headers that cannot change the meaning of
 // a request, such as those of proxies.
 func (o *operation) permitsHeader(name, value string) bool {
-	isCondition := strings.HasPrefix(name, "if-") || strings.HasPrefix(name, copySourceHeader+"-if-")
-	if isCondition && strings.Trim(value, `"`) == "" {
+	if isCondition(name) && strings.Trim(value, `"`) == "" {
 		return false // versitygw would execute the request without the condition.
 	}
-	isSemantic := isCondition || strings.HasPrefix(name, "x-amz-") || name == "range" || name == "content-range"
+	isSemantic := isCondition(name) || strings.HasPrefix(name, "x-amz-") || name == "range" || name == "content-range"
 	return !isSemantic || matchesAny(name, value, o.headers, commonHeaders)
+}
+
+// isCondition takes the name of a header in lower case.
+func isCondition(name string) bool {
+	return strings.HasPrefix(name, "if-") || strings.HasPrefix(name, copySourceHeader+"-if-")
 }
 
 // matchesAny reports whether an entry of the lists, in the syntax of operation, permits name and value.

@@ -94,17 +94,42 @@ func TestCopyWithMarkerOfConcurrentPutIsStale(t *testing.T) {
 	copied.requireStaleDirectory()
 }
 
+func TestPutDoesNotShareAdvanceThatPrecedesItsBlob(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	hasMarker, canCommit, results := make(chan struct{}), make(chan struct{}), make(chan string, 2)
+	delayFirstAdvance := sync.OnceFunc(func() { close(hasMarker); <-canCommit })
+	gateway := f.startGateway(interceptedMetadata{beforePut: func(request *client.PutRequest) {
+		if request.Key == "generation" {
+			delayFirstAdvance()
+		}
+	}})
+	putObject := func(key string) { results <- getErrorCode(gateway.PutObject(ctx, f.newPutInput(key, "body"))) }
+	go putObject("earlier")
+	<-hasMarker
+	copied := f.copyDirectory()
+	go putObject("later")
+	require.Eventually(t, func() bool { return len(f.listFiles()) == 2 }, time.Minute, time.Millisecond)
+	time.Sleep(100 * time.Millisecond) // The later PUT fsyncs its blob, and could then join the running advance.
+	close(canCommit)
+	require.Empty(t, <-results+<-results)
+	copied.requireStaleDirectory()
+}
+
 func TestConcurrentPutsKeepTheirDirectoryCurrent(t *testing.T) {
 	const writerCount, putCount = 16, 10
 	f, ctx := newFixture(t), t.Context()
-	bucket, err := f.collector.GetBucket(ctx, *f.bucket)
-	require.NoError(t, err)
+	var buckets [4]*catalog.Bucket
+	for index := range buckets {
+		var err error
+		buckets[index], err = f.openCatalog(interceptedMetadata{}).GetBucket(ctx, *f.bucket)
+		require.NoError(t, err)
+	}
 	failures := make([]error, writerCount)
 	var writers sync.WaitGroup
 	for index := range writerCount {
 		writers.Go(func() {
 			for range putCount {
-				_, err := bucket.PutObject(ctx, fmt.Sprint(index), catalog.Content{Body: strings.NewReader("body")}, nil)
+				_, err := buckets[index%len(buckets)].PutObject(ctx, fmt.Sprint(index), catalog.Content{Body: strings.NewReader("body")}, nil)
 				failures[index] = errors.Join(failures[index], err)
 			}
 		})

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"reflect"
 	"strings"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
-	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 )
@@ -97,9 +95,8 @@ func (r *rawBodyReader) Read(buffer []byte) (count int, err error) {
 }
 
 // reportTruncatedBodies answers IncompleteBody to a body that ends within the 8 KiB that fasthttp reads before
-// any handler runs. versitygw answers InternalError, and exports neither its error handler nor its server.
-func reportTruncatedBodies(server *s3api.S3ApiServer) {
-	httpServer := (*fiber.App)(reflect.ValueOf(server).Elem().FieldByName("app").UnsafePointer()).Server()
+// any handler runs. versitygw answers InternalError.
+func reportTruncatedBodies(httpServer *fasthttp.Server) {
 	handleOtherError := httpServer.ErrorHandler
 	httpServer.ErrorHandler = func(ctx *fasthttp.RequestCtx, err error) {
 		if !errors.Is(err, io.ErrUnexpectedEOF) {

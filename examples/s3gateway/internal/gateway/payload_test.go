@@ -251,7 +251,7 @@ func TestOutputOfGatewayRevivesNoAbandonedPut(t *testing.T) {
 	})
 	t.Run("pipelined response", func(t *testing.T) {
 		testAbandonedPut(t, func(request string) (early, late string) {
-			// The responses must overflow the server's output buffer.
+			// These responses overflow any output buffer.
 			return "", strings.Repeat("GET / HTTP/1.1\r\nHost: gateway\r\n\r\n", 30) + request
 		})
 	})

@@ -83,9 +83,9 @@ func describeObject(record *client.Object, input *s3.GetObjectInput) (output *s3
 	if isPartial {
 		output.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, record.Size))
 	}
-	conditionErr := backend.EvaluatePreconditions(*output.ETag, record.ModifiedAt, backend.PreConditions{
+	conditionErr := backend.EvaluatePreconditions(*output.ETag, record.ModifiedAt, resolveETagLists(backend.PreConditions{
 		IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch,
 		IfModSince: input.IfModifiedSince, IfUnmodeSince: input.IfUnmodifiedSince,
-	})
+	}, record))
 	return output, offset, cmp.Or(conditionErr, rangeErr)
 }

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"reflect"
 
+	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3api"
@@ -50,6 +52,7 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(rejectAbandoned, nil, nil)),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(validateRequest, nil, nil)),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(guardPayload, nil, nil)),
+		s3api.WithMiddleware("/", keepClientWaiting),
 		s3api.WithWrapListener(func(listener net.Listener) net.Listener { return &evictingListener{Listener: listener} }),
 		s3api.WithQuiet(),
 		s3api.WithKeepAlive(),
@@ -64,7 +67,11 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 	if err != nil {
 		return err
 	}
-	reportTruncatedBodies(server)
+	// versitygw exports neither its HTTP server nor these settings of it.
+	httpServer := (*fiber.App)(reflect.ValueOf(server).Elem().FieldByName("app").UnsafePointer()).Server()
+	reportTruncatedBodies(httpServer)
+	// This flushes each response before the next pipelined request, whose earlyResponse would overtake it.
+	httpServer.ReduceMemoryUsage = true
 	result := make(chan error, 1)
 	go func() { result <- server.ServeMultiPort([]string{config.Address}) }()
 	// ShutDown has no effect before the server listens.

@@ -9,6 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -103,6 +104,9 @@ func (b *s3Backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInpu
 
 func (b *s3Backend) DeleteObjects(ctx context.Context, input *s3.DeleteObjectsInput) (result s3response.DeleteResult, err error) {
 	defer translateError(&err)
+	if err := validateDeleteBody(ctx.(*fasthttp.RequestCtx).Request.Body()); err != nil {
+		return result, err
+	}
 	bucket, err := b.catalog.GetBucket(ctx, *input.Bucket)
 	if err != nil {
 		return result, err
@@ -136,7 +140,9 @@ func newDeleteCondition(object types.ObjectIdentifier) catalog.Condition {
 		if current == nil {
 			return nil // As without a condition, so that a retry of a delete succeeds.
 		}
-		return backend.EvaluateObjectDeletePreconditions(string(current.Checksum), current.ModifiedAt, int64(current.Size), headers)
+		resolved := headers
+		resolved.IfMatch = resolveETagList(headers.IfMatch, current, false)
+		return backend.EvaluateObjectDeletePreconditions(string(current.Checksum), current.ModifiedAt, int64(current.Size), resolved)
 	}
 }
 
@@ -152,7 +158,7 @@ func parseCopySource(header string, conditions backend.PreConditions) (copySourc
 }
 
 func (s copySource) evaluateConditions(record *client.Object) error {
-	return backend.EvaluateCopySourcePreconditions(string(record.Checksum), record.ModifiedAt, s.conditions)
+	return backend.EvaluateCopySourcePreconditions(string(record.Checksum), record.ModifiedAt, resolveETagLists(s.conditions, record))
 }
 
 func (b *s3Backend) openCopySource(ctx context.Context, source copySource) (*client.Object, *os.File, error) {
@@ -180,7 +186,7 @@ func newPutCondition(ifMatch, ifNoneMatch *string) catalog.Condition {
 		if current != nil {
 			etag = strings.Trim(string(current.Checksum), `"`)
 		}
-		expectedETag := ifMatch
+		expectedETag := resolveETagList(ifMatch, current, false)
 		if aws.ToString(ifMatch) == "*" { // It matches any object, which versitygw does not implement.
 			expectedETag = &etag
 		}
