@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -34,6 +35,8 @@ type rangeVerdict struct {
 	Result   string           `json:"result"`
 	Error    string           `json:"error,omitempty"`
 	Replicas []replicaVerdict `json:"replicas"`
+	// endKey is where the range ended when it was verified.
+	endKey []byte
 }
 
 type replicaVerdict struct {
@@ -88,7 +91,7 @@ reachable store reports a range.`,
 	return command
 }
 
-// verifyRanges verifies the current ranges, except those that earlier has a conclusive verdict on.
+// verifyRanges verifies the current ranges, except those on all of whose keys earlier has a conclusive verdict.
 func verifyRanges(ctx context.Context, endpoint *endpointFlags, earlier []rangeVerdict) ([]rangeVerdict, error) {
 	listing, err := callEndpoint(ctx, endpoint, endpoint.admin.ListRanges, &zephyrv1.ListRangesRequest{IncludeSystem: true, AllowPartial: true})
 	if err != nil {
@@ -97,12 +100,19 @@ func verifyRanges(ctx context.Context, endpoint *endpointFlags, earlier []rangeV
 	if len(listing.IncompleteCells) > 0 {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(listing.IncompleteCells[0].Error))
 	}
-	verdicts := slices.DeleteFunc(earlier, func(v rangeVerdict) bool { return v.Result == resultUnverified })
-	isConcluded := map[uint64]bool{}
-	for _, verdict := range verdicts {
-		isConcluded[verdict.RangeID] = true
+	earlierByID := map[uint64]rangeVerdict{}
+	for _, verdict := range earlier {
+		earlierByID[verdict.RangeID] = verdict
 	}
-	pending := slices.DeleteFunc(listing.Ranges, func(r *zephyrv1.RangeStatus) bool { return isConcluded[r.Id] })
+	isConcluded := func(r *zephyrv1.RangeStatus) bool {
+		verdict := earlierByID[r.Id]
+		return verdict.Result == resultInconsistent || verdict.Result == resultConsistent && bytes.Compare(r.EndKey, verdict.endKey) <= 0
+	}
+	pending, isPending := slices.DeleteFunc(listing.Ranges, isConcluded), map[uint64]bool{}
+	for _, r := range pending {
+		isPending[r.Id] = true
+	}
+	verdicts := slices.DeleteFunc(earlier, func(v rangeVerdict) bool { return v.Result == resultUnverified || isPending[v.RangeID] })
 	added := make([]rangeVerdict, len(pending))
 	var group errgroup.Group
 	group.SetLimit(verifyConcurrency)
@@ -114,6 +124,14 @@ func verifyRanges(ctx context.Context, endpoint *endpointFlags, earlier []rangeV
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	for index, verdict := range added {
+		if verdict.Result == resultConsistent && bytes.Compare(verdict.endKey, pending[index].EndKey) < 0 {
+			verdicts = append(verdicts, rangeVerdict{
+				StartKey: keys.Format(verdict.endKey), Result: resultUnverified,
+				Error: fmt.Sprintf("these keys were split off range %d during the command", verdict.RangeID),
+			})
+		}
 	}
 	for _, span := range listing.UnreportedSpans {
 		verdicts = append(verdicts, rangeVerdict{
@@ -131,6 +149,7 @@ func verifyRange(ctx context.Context, endpoint *endpointFlags, status *zephyrv1.
 		verdict.Error = err.Error()
 		return verdict
 	}
+	verdict.endKey = response.EndKey
 	checksums := map[string]bool{}
 	for _, replica := range response.Replicas {
 		verdict.Replicas = append(verdict.Replicas, replicaVerdict{

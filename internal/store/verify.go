@@ -54,7 +54,7 @@ func (s *Store) computeChecksum(r *localReplica) {
 
 func (s *Store) compareChecksums(r *localReplica, c call) {
 	d := r.GetDescriptor()
-	response := &zephyrv1.VerifyResponse{Replicas: make([]*zephyrv1.ReplicaChecksum, len(d.Replicas))}
+	response := &zephyrv1.VerifyResponse{EndKey: d.EndKey, Replicas: make([]*zephyrv1.ReplicaChecksum, len(d.Replicas))}
 	// Replicas get most of the time, so that the caller still learns which one was silent.
 	timeout := (c.Deadline - s.loop.Now()) * 9 / 10
 	request := wrapStoreRequest(&wire.StoreRequest{

@@ -1549,8 +1549,10 @@ func (x *VerifyRequest) GetRangeId() uint64 {
 type VerifyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if every replica answered with the same checksum.
-	IsConsistent  bool               `protobuf:"varint,1,opt,name=is_consistent,json=isConsistent,proto3" json:"is_consistent,omitempty"`
-	Replicas      []*ReplicaChecksum `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	IsConsistent bool               `protobuf:"varint,1,opt,name=is_consistent,json=isConsistent,proto3" json:"is_consistent,omitempty"`
+	Replicas     []*ReplicaChecksum `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Where the range ended when it was verified, in storage encoding.
+	EndKey        []byte `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,6 +1597,13 @@ func (x *VerifyResponse) GetIsConsistent() bool {
 func (x *VerifyResponse) GetReplicas() []*ReplicaChecksum {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *VerifyResponse) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
 	}
 	return nil
 }
@@ -2055,10 +2064,11 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x10retirement_error\x18\x03 \x01(\tR\x0fretirementError\">\n" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
-	"\brange_id\x18\x02 \x01(\x04R\arangeId\"m\n" +
+	"\brange_id\x18\x02 \x01(\x04R\arangeId\"\x86\x01\n" +
 	"\x0eVerifyResponse\x12#\n" +
 	"\ris_consistent\x18\x01 \x01(\bR\fisConsistent\x126\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1a.zephyr.v1.ReplicaChecksumR\breplicas\"z\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1a.zephyr.v1.ReplicaChecksumR\breplicas\x12\x17\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"z\n" +
 	"\x0fReplicaChecksum\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1b\n" +
