@@ -23,3 +23,7 @@ Planning takes one more call for each voter without a replica. A range in its fi
 ## Tests
 
 `TestRecoverAcceptsASurvivorThatHasMissedAMove` and `TestRecoverRefusesARangeWhoseVotersAwaitTheirSnapshots`.
+
+## A missed split or merge
+
+The same test met survivors that had missed a split. `recover` refuses those, because their keys may belong to a working range. If that range is lost too, the next controller knows only the survivor's descriptor, and accepts it. The error now says so, and both cases were repeated on real processes. If the other range works, the refusal stays, as the guarantees say: the command cannot recover a part of a replica.

@@ -192,7 +192,8 @@ func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresM
 		switch {
 		case index < len(candidates):
 		case best == nil:
-			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "no reachable store has a replica of range %d with its current bounds", d.RangeId)
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "no reachable store has a replica of range %d with its current bounds; "+
+				"to recover from a survivor that has missed a split or merge, first restart the store of the controller", d.RangeId)
 			return
 		default:
 			done(best, routing.Position(bestPosition))

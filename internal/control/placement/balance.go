@@ -243,7 +243,7 @@ func (p *planner) findMove(from *node, targets []*node, c *criteria) shift {
 			}
 			gain, cause := gradients[index].getGain(&delta)
 			score := gain / float64(r.SizeBytes+moveCostBytes)
-			if score > best.score && to.hasSpaceFor(r) &&
+			if score > best.score && to.hasSpaceFor(uint64(c.fraction*float64(r.SizeBytes))) &&
 				p.getConflicts(to, r.Stores, from.ID) <= p.getConflicts(from, r.Stores, from.ID) && c.isEligible(r) {
 				best = shift{r, to, score, cause}
 			}

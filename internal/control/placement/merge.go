@@ -79,7 +79,7 @@ func (p *planner) addMergeStep(left, right *Range) {
 	}
 	isBlocked := slices.ContainsFunc(left.Stores, func(id uint32) bool {
 		store := p.getNode(id)
-		return !slices.Contains(right.Stores, id) && (!store.canCopy(right, copyBudget) || !store.hasSpaceFor(right))
+		return !slices.Contains(right.Stores, id) && (!store.canCopy(right, copyBudget) || !store.hasSpaceFor(right.SizeBytes))
 	})
 	if !isBlocked && p.getNode(right.Leader).canCopy(right, copyBudget) && p.sumConflicts(left.Stores) <= p.sumConflicts(right.Stores) {
 		p.addMove(ForMerge, right, Placement{Stores: left.Stores, Leader: right.Leader, Witnesses: right.Witnesses})

@@ -441,3 +441,18 @@ func TestLeadersAreBalancedByTheLoadThatFollowsThem(t *testing.T) {
 	}
 	require.Equal(t, map[uint32]float64{1: 60_000, 2: 60_000, 3: 60_000}, lookupsByStore)
 }
+
+func TestRangeThatFitsNoOtherStoreIsSplitToRelieveFullStores(t *testing.T) {
+	c := newModelCell(1, 4, 1)
+	r := c.addRange(Load{SizeBytes: 320 * mebibyte}, 1, 2, 3)
+	for index := range c.Stores {
+		store := &c.Stores[index]
+		store.CapacityBytes, store.AvailableBytes, store.ReserveBytes = 400*mebibyte, 370*mebibyte, 50*mebibyte
+		if slices.Contains(r.Stores, store.ID) {
+			store.AvailableBytes -= r.SizeBytes
+		}
+	}
+	c.Now = SettlePeriod
+	c.runUntilStable(t, 100)
+	require.True(t, slices.ContainsFunc(c.Ranges, func(r *Range) bool { return slices.Contains(r.Stores, 4) }))
+}

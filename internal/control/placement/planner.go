@@ -223,10 +223,10 @@ func (p *planner) chargeCopy(r *Range, stores []uint32) {
 
 func (n *node) canCopy(r *Range, budget int) bool { return n.copyCost+r.getCopyCost() <= budget }
 
-func (n *node) hasSpaceFor(r *Range) bool {
+func (n *node) hasSpaceFor(sizeBytes uint64) bool {
 	// The quarter beyond the store's own reserve keeps a replica that has left a full store from returning.
 	reserve := max(min(n.CapacityBytes/diskReserveDivisor, maxDiskReserveBytes), n.ReserveBytes+n.ReserveBytes/4)
-	return n.CapacityBytes == 0 || !n.IsFull && n.AvailableBytes >= reserve+n.incomingBytes+r.SizeBytes
+	return n.CapacityBytes == 0 || !n.IsFull && n.AvailableBytes >= reserve+n.incomingBytes+sizeBytes
 }
 
 // getUsableBytes returns the part of the disk that ranges use or could use. It is positive.
@@ -280,7 +280,7 @@ func (p *planner) pickNode(candidates []*node, members []uint32, getCost func(*n
 
 // pickStore returns the best store for a new replica of r beside members, or nil.
 func (p *planner) pickStore(r *Range, members []uint32, budget int) *node {
-	candidates := slices.DeleteFunc(slices.Clone(p.stores), func(store *node) bool { return !store.hasSpaceFor(r) })
+	candidates := slices.DeleteFunc(slices.Clone(p.stores), func(store *node) bool { return !store.hasSpaceFor(r.SizeBytes) })
 	hasFailed := func(store *node) bool { return slices.Contains(r.FailedTargets, store.ID) }
 	if slices.ContainsFunc(candidates, func(store *node) bool { return !hasFailed(store) && !slices.Contains(r.Stores, store.ID) }) {
 		candidates = slices.DeleteFunc(candidates, hasFailed) // The leader may be unable to reach them.
