@@ -16,3 +16,5 @@ Earlier entries and independent model-run tests left these suspicions. The runs 
 | `remove` of a witness fails without a controller. | By reading. | A revocation is a commit of the controller. Stores that wait for the witness are told without one. |
 | Deletes were once unavailable for 40 s under overlapping faults. No record of the run is left. | Twelve runs of 50 s on real processes, with puts and deletes on 12 ranges. One machine was paused again and again, cut off in one direction, or cut off from the caches, the witnesses or one peer. | Not reproduced: deletes waited as long as puts. That was at most 1.3 s, or 20 s if the caches lost the controller's store, apart from [one bug](bug-one-link-cuts-cache-off.md). By reading, a nearly full disk [holds deletes back](bug-disk-reserve.md) until their deduplication records expire, which takes 35 s. |
 | Two running nodes with one advertised address use 2 to 3 IDs a second. | By reading. | A node takes a member's address only if it [answers there itself](bug-address-retires-intact-store.md), which only one of the two does. |
+| A controller whose store alone cannot reach the witnesses revokes all three. | 50 s of that fault on real processes, under puts and deletes. | No write waited over 0.8 s. The witnesses get no lease, so reads go to the leaders until the link returns. That costs cache hits and no answer. |
+| With `--split-pin=30s` and constant splits, a run of 3 minutes under load had no merge. | Two runs of 120 s on real processes without load, with 2,600 splits at random or ascending keys. | Merges kept pace, at about 900 and 670 ranges. The loaded run was not repeated. Neighbours with more than 1 MiB have to be cold for 5 minutes. |
