@@ -34,7 +34,16 @@ An interrupted copy can have the link without all blobs. It counts as [a damaged
 
 ## Cost
 
-Each PUT, part, copy and complete takes one more fsync, read and write, or up to two fsyncs, three reads and two writes beside concurrent ones. Those writes go to one key, so no upload succeeds while its range is unavailable. On a busy host, with 4 CPUs for everything, 32 concurrent writers of 1 KB objects made 505 to 722 PUTs per second, against 994 to 1,155 before, in three alternating runs. One writer made 114 to 135, against 115 to 178.
+Each PUT, part, copy and complete waits for one more fsync, read and write, and beside concurrent ones for the running advance and for a conflict too. Those writes go to one key, so no upload succeeds while its range is unavailable. Every upload already needs the range of its intent and that of its bucket's record.
+
+PUTs of 5 bytes per second through two gateways, on three CPUs of a busy host for everything, in three alternating runs of 4 s:
+
+| Connections | Without the generation | With it |
+| --- | --- | --- |
+| 1 | 166, 200, 96 | 155, 131, 33 |
+| 1,000 | 4,229, 5,074, 4,066 | 4,310, 3,458, 3,355 |
+
+No PUT failed or took over 0.9 s.
 
 ## Tests
 
