@@ -11,3 +11,4 @@ Independent model-run tests saw these once, or found them by reading. This entry
 | A location that two records share is listed as garbage while one is live. | No bug in the gateway, whose blobs belong to one key. The API documents it, because Zephyr does not interpret locations. |
 | With both caches of a cell paused, three S3 requests took 1.7 s together. | Not run again. They make about eight calls, and a client leaves a cell only once each of its caches has been silent for 300 ms. |
 | Lists that nobody canceled took a cache of 128 MiB to 140. | Fixed, and [measured again](bug-request-paths-exceed-memory.md). |
+| Sixty callers with highly compressed bodies slowed another client's puts. | [Fixed](bug-http-memory.md). In one run each, with bodies that expand to 200 MiB, its median went from 1 to 623 ms on 07d79ff, and now from 2 to 5 ms. |
