@@ -12,7 +12,7 @@ The controller blamed a store only if most caches named it, and otherwise the ca
 
 A store is also blamed if the caches name no other. It then leads no range and runs no controller, which restores the service of every cache. The same writes resumed after 9 s, or up to 20 s if the controller had to move first.
 
-A cache that misses several stores is still unlisted, and now also fails `/readyz`, unless no other is listed.
+A cache that misses several stores is still unlisted, and now also fails `/readyz`, unless no other is listed. A model-run test of this fix let one of those stores run the controller, whose list then never arrived. So a cache also fails `/readyz` once stores have named a controller for 30 s that it cannot reach.
 
 ## Cost
 
@@ -20,4 +20,4 @@ One failing link takes a store's leaderships, and no longer a cache, out of serv
 
 ## Tests
 
-`TestOnlyStoreThatOneCacheCannotReachLosesItsLeaderships` and `TestCacheThatCannotReachTwoStoresReceivesNoForwardedRequest`.
+`TestOnlyStoreThatOneCacheCannotReachLosesItsLeaderships`, `TestCacheThatMissesTheControllerAndAnotherStoreIsNotReady` and `TestCacheThatCannotReachTwoStoresReceivesNoForwardedRequest`.

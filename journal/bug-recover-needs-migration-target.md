@@ -14,6 +14,8 @@ Only the target knows whether the migration has finished. A recovery would destr
 
 The question to the target had two more gaps, which the simulation showed while the root was down. The target may have passed some of the keys on to a third cell, and its controller does not list a range whose stores are all down. So `recover` now asks every cell about all keys of a range that was migrating, and refuses while one of them has a store that is down.
 
+A model-run test of this fix destroyed the target in the last step, in which the range already belongs to it. The source now takes such a range back once the target is declared lost, so `status` lists it and `recover` accepts it.
+
 Without `--cell`, `recover` also failed whenever any cell was down, because it listed all ranges to find the cell. It now accepts a partial list.
 
 ## Wrong guesses
@@ -26,4 +28,4 @@ A range that was lost during a migration can be recovered only while every other
 
 ## Tests
 
-`TestRecoverAcceptsARangeWhoseMigrationTargetIsDeclaredLost`, `TestRecoverRefusesARangeThatItsLostTargetHasPartlyPassedOn`, `TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown` and `TestRemoveAcceptsOnlyACellWithoutARunningStore`.
+`TestRecoverAcceptsARangeWhoseMigrationTargetIsDeclaredLost`, `TestRecoverAcceptsARangeWhoseTargetIsLostInTheLastStep`, `TestRecoverRefusesARangeThatItsLostTargetHasPartlyPassedOn`, `TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown` and `TestRemoveAcceptsOnlyACellWithoutARunningStore`.

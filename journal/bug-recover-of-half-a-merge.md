@@ -21,3 +21,9 @@ The returned stores stay fenced, and so lead no range, until the right range has
 ## Test
 
 `TestLostStoresThatReturnBetweenTheRecoveriesOfAMergeDeleteNoKey`.
+
+## What is open
+
+A model-run test of the fix let the lost stores also split the merged range, inside the former right range. Their new range overlaps no recovery, so it serves when they return. The keys between the two boundaries then stay unavailable, because `recover` cannot rebuild a part of the survivor's frozen replica. No key is deleted. A fix needs that, and was not tried.
+
+Keeping the lost stores down until all ranges are recovered avoids it. Afterwards, the keys served again once both stores were stopped, the controller was restarted and the right range was recovered. That gives up the new range's writes. `TestKnownBugLostStoresThatHaveMergedAndSplitBlockTheSecondRecovery` shows the bug.

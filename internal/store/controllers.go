@@ -103,7 +103,7 @@ func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
 	for _, cell := range candidates {
 		start, _ := keys.GetSystemSpan(cell)
 		if r := h.replicas.findByKey(start); r != nil && failure.RedirectAddresses == nil {
-			failure.RedirectAddresses = r.getStoreAddresses()
+			failure.RedirectAddresses, failure.Routes = r.getStoreAddresses(), []*wire.Route{r.GetRoute()}
 		}
 	}
 	if failure.RedirectAddresses == nil {

@@ -59,8 +59,8 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.caches = newCacheSet(c)
 	c.uplink = newUplink(c)
 	c.verifier = newVerifier(c)
-	c.recoveries = newRecoverySet(c, state.recoveries)
 	c.migrations = &migrationLog{cell: c, spans: state.migrations}
+	c.recoveries = newRecoverySet(c, state.recoveries)
 	c.metrics.isLeader.Set(1)
 	c.caches.publishCell()
 	event.Every(c.loop, tickInterval, func() bool {

@@ -7,6 +7,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
@@ -25,7 +26,7 @@ func (l *migrationLog) add(d *wire.Descriptor, targetCell uint32) {
 	span.Cell = targetCell
 	l.spans[d.RangeId] = span
 	l.cell.storage.commit(newRecord(newNumberKey(migrationPrefix, d.RangeId), span))
-	if m := l.cell.members; slices.Contains(m.record.LostCells, targetCell) { // It has returned after all.
+	if m := l.cell.members; l.isCellLost(targetCell) { // It has returned after all.
 		m.record.LostCells = slices.DeleteFunc(m.record.LostCells, func(cell uint32) bool { return cell == targetCell })
 		m.save()
 	}
@@ -58,19 +59,33 @@ func (l *migrationLog) hasFailed(span *wire.Span) bool {
 
 // handleDeclareCellLost takes an operator's word that cell never returns.
 func (l *migrationLog) handleDeclareCellLost(r request, cell uint32) {
-	if m := l.cell.members; !slices.Contains(m.record.LostCells, cell) {
+	if m := l.cell.members; !l.isCellLost(cell) {
 		m.record.LostCells = append(m.record.LostCells, cell)
 		m.save()
+		l.cell.ranges.reviewSpan(&wire.Span{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)})
 		l.cell.events.add("retire", 0, "an operator has declared cell %d lost", cell)
 	}
 	l.cell.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
+}
+
+func (l *migrationLog) isCellLost(cell uint32) bool {
+	return slices.Contains(l.cell.members.record.LostCells, cell)
+}
+
+// isStranded reports whether d was in the last step of a migration from this cell to one that is lost.
+// It then counts as a range of this cell, which alone can recover it.
+func (l *migrationLog) isStranded(d *wire.Descriptor) bool {
+	c := l.cell
+	return l.isCellLost(d.Cell) && !routing.IsSystem(d) &&
+		slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool { return routing.GetIssuingCell(replica.Store.Id) == c.term.Cell }) &&
+		!slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool { return span.Generation > d.Generation })
 }
 
 // checkTargets calls done if no other cell can have a newer range for keys of d, or fails r. If they were
 // migrating, all cells are asked, because the target may have passed them on.
 func (l *migrationLog) checkTargets(r request, d *wire.Descriptor, done func()) {
 	var cells []*wire.Cell
-	if slices.ContainsFunc(l.listRangeIDs(), func(rangeID uint64) bool { return isSpanOverlapping(l.spans[rangeID], d) }) {
+	if d.Cell != l.cell.term.Cell || slices.ContainsFunc(l.listRangeIDs(), func(rangeID uint64) bool { return isSpanOverlapping(l.spans[rangeID], d) }) {
 		cells = slices.DeleteFunc(l.cell.directory.listCells(), func(cell *wire.Cell) bool { return cell.Id == l.cell.term.Cell })
 	}
 	l.askCells(r, d, cells, d.StartKey, done)
@@ -89,7 +104,7 @@ func (l *migrationLog) askCells(r request, d *wire.Descriptor, cells []*wire.Cel
 			return routing.IsSupersededBy(d, &wire.Span{StartKey: other.StartKey, EndKey: other.EndKey, Generation: other.Generation})
 		})
 		switch {
-		case reply.GetError() != nil && !slices.Contains(l.cell.members.record.LostCells, cell):
+		case reply.GetError() != nil && !l.isCellLost(cell):
 			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `range %d may have migrated to cell %d, which does not answer; `+
 				`start that cell, or run "zephyr remove --cell %[2]d" if all its stores are lost: %s`, d.RangeId, cell, reply.GetError().Message)
 		case newerIndex >= 0:

@@ -136,6 +136,22 @@ func TestCacheThatCannotReachTwoStoresReceivesNoForwardedRequest(t *testing.T) {
 	f.waitUntil("the return of the cache", func() bool { return f.getNodeState(caches[0]) == "live" && caches[0].IsReady() })
 }
 
+func TestCacheThatMissesTheControllerAndAnotherStoreIsNotReady(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	f.RunFor(2 * time.Second)
+	host, caches := f.findController(1), f.GetNodes(1, simulation.RoleCache)
+	others := slices.DeleteFunc(f.GetNodes(1, simulation.RoleStore), func(n *simulation.Node) bool { return n == host })
+	f.partitionNodes([]*simulation.Node{host, others[0]}, caches[:1])
+	f.RunFor(40 * time.Second)
+	require.False(t, caches[0].IsReady())
+	require.True(t, caches[1].IsReady())
+
+	host.CutPower()
+	others[0].CutPower()
+	f.RunFor(time.Minute)
+	require.True(t, caches[0].IsReady() && caches[1].IsReady(), "a cell without a controller keeps its caches")
+}
+
 func TestCacheThatReachesOnlyTheStoresOfAnotherCellIsNotReady(t *testing.T) {
 	f := newFixture(t, simulation.Options{CellCount: 2})
 	cache := f.GetNodes(1, simulation.RoleCache)[0]

@@ -145,7 +145,7 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 	c.cleaner.enqueue(d.RangeId)
 	c.uplink.reportMove(d)
 	record := t.records[d.RangeId]
-	if c.directory.findCell(d) != c.term.Cell {
+	if c.directory.findCell(d) != c.term.Cell && !c.migrations.isStranded(d) {
 		if record != nil && record.route != nil {
 			t.remove(record)
 		}

@@ -183,7 +183,7 @@ func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresM
 		if n := c.members.find(replica.Store.Id); n != nil && n.isWorking() {
 			return n.replicas[d.RangeId].descriptor == nil || n.replicas[d.RangeId].isStopped
 		}
-		return !isForeign(replica.Store)
+		return !isForeign(replica.Store) || c.migrations.isCellLost(routing.GetIssuingCell(replica.Store.Id))
 	})
 	var best *wire.Member
 	var bestPosition uint64

@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -75,8 +76,9 @@ func TestRecoveryOutranksAMergeWithARecoveredRange(t *testing.T) {
 	require.Greater(t, f.getLastVersion(survivor, leftKey), lostVersion+1<<39)
 }
 
-// loseMergedRange merges two ranges on survivor and lost, and kills lost. It returns the routes from before.
-func (f *fixture) loseMergedRange(survivor *simulation.Node, lost []*simulation.Node) (left, right *wire.Route) {
+// loseMergedRange merges two ranges on survivor and lost, splits the result at splitKeys, and kills lost.
+// It returns the routes from before.
+func (f *fixture) loseMergedRange(survivor *simulation.Node, lost []*simulation.Node, splitKeys ...[]byte) (left, right *wire.Route) {
 	t := f.t
 	f.moveRange(leftKey, lost[0], lost[1], survivor)
 	f.moveRange(rightKey, lost[0], lost[1], survivor)
@@ -93,6 +95,11 @@ func (f *fixture) loseMergedRange(survivor *simulation.Node, lost []*simulation.
 	}
 	f.Operator.CommitMerge(f.findRoute(leftKey), f.findRoute(rightKey).Range, func(*wire.Message) {})
 	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
+	if len(splitKeys) > 0 {
+		f.waitUntil("the split", func() bool {
+			return f.Call(func(done func(*wire.Message)) { f.Operator.Split(f.findRoute(leftKey), splitKeys, done) }).GetError() == nil
+		})
+	}
 	f.killUntilDead(lost...)
 	f.Filter = nil
 	return left, right
@@ -129,6 +136,19 @@ func TestLostStoresThatReturnBetweenTheRecoveriesOfAMergeDeleteNoKey(t *testing.
 	f.waitUntil("a read", func() bool { return f.client.GetAndWait(rightKey) == nil })
 	f.requireService(rightKey)
 	f.waitUntil("the removal of the merged replica", func() bool { return !f.hasReplica(lost[0], left.Range.RangeId) })
+}
+
+// The keys from "000" up to "m" are only in the survivor's frozen replica and in the superseded one.
+func TestKnownBugLostStoresThatHaveMergedAndSplitBlockTheSecondRecovery(t *testing.T) {
+	f, stores := newFixtureWithMerges(t, 5)
+	left, right := f.loseMergedRange(stores[2], stores[3:], keys.Encode(simulation.Bucket, "m"))
+	f.blockPlannedMoves()
+	require.Nil(t, f.recoverRange(left.Range.RangeId))
+	f.StartAll()
+	f.RunFor(30 * time.Second)
+	require.Contains(t, f.recoverRange(right.Range.RangeId).GetMessage(), "some of its keys belong to a newer range")
+	require.Error(t, f.client.GetAndWait(rightKey))
+	require.True(t, f.hasReplica(stores[2], right.Range.RangeId))
 }
 
 func TestRecoverRefusesARangeThatHasMigratedWhileTheRootIsDown(t *testing.T) {

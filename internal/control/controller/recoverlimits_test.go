@@ -219,6 +219,31 @@ func TestRecoverAcceptsARangeWhoseMigrationTargetIsDeclaredLost(t *testing.T) {
 	f.requireService(rightKey)
 }
 
+func TestRecoverAcceptsARangeWhoseTargetIsLostInTheLastStep(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2})
+	f.client = f.NewPinnedClient(f.GetNodes(1, simulation.RoleCache)[0])
+	f.split(1, 1)
+	f.requireService(rightKey)
+	f.RunFor(5 * time.Second)
+	f.startMigration(2)
+	require.True(t, f.RunUntil(func() bool { return f.findRoute(rightKey).Range.Cell == 2 }, time.Minute))
+	rangeID := f.findRoute(rightKey).Range.RangeId
+	for _, node := range f.Nodes {
+		if node.Cell == 2 {
+			node.Destroy()
+		}
+	}
+	f.RunFor(10 * time.Second)
+	require.Equal(t, wire.Code_CODE_NOT_FOUND, f.recoverRange(rangeID).GetCode())
+
+	f.declareCellLost(2)
+	require.Equal(t, "unavailable", f.getRangeStatus(1, rightKey).State)
+	f.transferController(1)
+	f.waitUntil("the recovery", func() bool { return f.recoverRange(rangeID) == nil })
+	f.waitUntil("a read", func() bool { return f.client.GetAndWait(rightKey) == nil })
+	f.requireService(rightKey)
+}
+
 // newFixtureWithUnrecordedMigration migrates the range of rightKey to cell 2 while the root is down, and runs
 // afterMigration. The next controller of cell 1 then knows the range only from an outdated replica.
 func newFixtureWithUnrecordedMigration(t *testing.T, afterMigration func(f *fixture)) (f *fixture, rangeID uint64) {

@@ -22,13 +22,24 @@ type fallback struct {
 	// answeringAddress is the last store that answered during the current search, or "".
 	answeringAddress string
 	roundCount       int
+	// Until controllerKnownUntil, the cell counts as having a controller, because a store has named one.
+	controllerKnownUntil time.Duration
 }
 
 // recordStoreAnswer takes the address of a store that has redirected a heartbeat, or "" for the controller.
 func (l *Link) recordStoreAnswer(address string) {
 	l.fallback.isSilent, l.fallback.answeringAddress = false, address
-	l.updateIsolation(address == "" || slices.Contains(l.GetControllerAddresses(), address) ||
-		slices.ContainsFunc(l.members, func(n *wire.Node) bool { return n.Address == address }))
+	isOwnStore := slices.Contains(l.GetControllerAddresses(), address) ||
+		slices.ContainsFunc(l.members, func(n *wire.Node) bool { return n.Address == address })
+	l.updateIsolation(address == "" || isOwnStore && l.loop.Now() >= l.fallback.controllerKnownUntil)
+}
+
+// recordRedirect takes the routes of a redirect. A cell without a controller isolates no node, because
+// its ranges carry on.
+func (l *Link) recordRedirect(routes []*wire.Route) {
+	if len(routes) > 0 && routes[0].LeaderStoreId != 0 && routes[0].GetRange().GetCell() == l.config.Node.Cell {
+		l.fallback.controllerKnownUntil = l.loop.Now() + 2*fallbackDelay
+	}
 }
 
 func (l *Link) recordSilence() {

@@ -49,7 +49,8 @@ type LinkConfig struct {
 	// GetFallbackAddresses returns stores and witnesses that may know the controller once all the
 	// usual stores have been replaced.
 	GetFallbackAddresses func() []string
-	// OnIsolationChange learns whether no store of the node's cell has answered for DefaultDeadTimeout.
+	// OnIsolationChange learns whether no store of the node's cell has answered for DefaultDeadTimeout,
+	// or the stores have named a controller for as long that the node cannot reach.
 	OnIsolationChange func(isIsolated bool)
 }
 
@@ -256,6 +257,7 @@ func (l *Link) handleFailure(failure *wire.Error) {
 	}
 	l.isInFlight, l.reportedIncarnation = false, 0
 	if failure.GetCode() == wire.Code_CODE_NOT_LEADER {
+		l.recordRedirect(failure.Routes)
 		l.recordStoreAnswer(l.address)
 	} else {
 		l.recordSilence()
