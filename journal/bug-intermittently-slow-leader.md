@@ -22,10 +22,12 @@ Counting every interval with a delay moved a leader after a single delay of 500 
 
 On 11 of 40 seeds, no heartbeat met a delay: an idle store ticks every 150 ms, and the delays came every 600. The first entries after an idle period now take a heartbeat along.
 
+A pause first counted with at most 700 ms. A model-run test of the fix paused a store for 2 s of every 3, and it kept getting leaderships back.
+
 ## Cost
 
-One more field in a heartbeat, and one more heartbeat when a store resumes writing to a peer. A store that is paused less than half of the time, or whose delays are rarer, keeps its ranges.
+One more field in a heartbeat, and one more heartbeat when a store resumes writing to a peer. A store keeps its ranges if its delays are rarer, or if it is paused less than half of the time. Ticks hide up to 50 ms of each pause, so one that is paused for 120 ms of every 200 keeps them too, as `TestBusyHostCausesNoElection` requires.
 
 ## Tests
 
-`TestLeaderWithLongPausesHandsOffOnlyIfTheyTakeMostOfTheTime` and `TestLeaderWithIntermittentDelaysHandsOff`.
+`TestLeaderWithLongPausesHandsOffOnlyIfTheyTakeMostOfTheTime`, `TestStoreThatIsPausedForTwoOfThreeSecondsAcceptsNoLeadership` and `TestLeaderWithIntermittentDelaysHandsOff`.

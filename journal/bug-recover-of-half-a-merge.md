@@ -12,7 +12,7 @@ They reported the merged range. For the left keys the recovered range outranked 
 
 ## Fix
 
-The controller takes no route from a superseded descriptor that reaches beyond the recovered keys. It also keeps such a replica until newer ranges cover all its keys. The right range then stays `unavailable`, and can be recovered.
+The controller takes no route from a superseded descriptor that reaches beyond the recovered keys. It also keeps such a replica until newer ranges cover all its keys, and its store refuses a snapshot of the recovered range meanwhile. The right range then stays `unavailable`, and can be recovered.
 
 ## Cost
 

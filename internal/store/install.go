@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,6 +92,10 @@ func (s *Store) checkInstall(offered *wire.RangeState) (err error) {
 			return snapshot.ErrNotNeeded
 		case !isSameReplica && !routing.IsReplicaObsolete(r.GetDescriptor(), s.self.Id, d):
 			return fmt.Errorf("the snapshot overlaps the replica of range %d", r.GetRangeID())
+		case routing.CountRecoveries(d.Generation) > routing.CountRecoveries(r.GetDescriptor().Generation) &&
+			r.GetRangeID() != d.RangeId && bytes.Compare(r.GetDescriptor().EndKey, d.EndKey) > 0:
+			// A recovery leaves the other keys of a merge that it has missed. Only the controller knows whether they have a newer range.
+			return fmt.Errorf("the replica of range %d may have the last copy of keys beyond the snapshot", r.GetRangeID())
 		case absorber != nil && !isSameReplica && !slices.Contains(replaced, absorber):
 			return fmt.Errorf("range %d has yet to absorb range %d", absorber.GetRangeID(), r.GetRangeID())
 		case !r.IsIdle() || !isSameReplica && s.replicas.isReplaying():

@@ -94,6 +94,20 @@ func TestLeaderWithLongPausesHandsOffOnlyIfTheyTakeMostOfTheTime(t *testing.T) {
 	}
 }
 
+func TestStoreThatIsPausedForTwoOfThreeSecondsAcceptsNoLeadership(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, paused, _ := s.getReplicas(leftKey)
+	for range 6 {
+		paused.Process.Pause()
+		s.RunFor(2 * time.Second)
+		paused.Process.Resume()
+		s.RunFor(time.Second)
+	}
+	s.requireSuccess(s.startReconfiguration(s.getRoute(leftKey), &wire.Reconfigure{LeaderStoreId: paused.GetID()}, callTimeout))
+	s.RunFor(settleDelay)
+	require.Same(t, leader, s.getLeader(leftKey))
+}
+
 // TCP turns the loss of packets into delays of some messages.
 func TestLeaderWithIntermittentDelaysHandsOff(t *testing.T) {
 	s := newScenario(t, simulation.Options{})

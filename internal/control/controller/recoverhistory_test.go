@@ -127,6 +127,9 @@ func TestLostStoresThatReturnBetweenTheRecoveriesOfAMergeDeleteNoKey(t *testing.
 	f.blockPlannedMoves()
 	require.Nil(t, f.recoverRange(left.Range.RangeId))
 	f.StartAll()
+	f.RunFor(5 * time.Second)
+	move := &wire.Reconfigure{Stores: []*wire.Member{survivor.GetMember(), stores[0].GetMember(), lost[0].GetMember()}}
+	f.Operator.Reconfigure(f.findRoute(leftKey), move, func(*wire.Message) {}) // Its snapshot overlaps the merged replica.
 	f.RunFor(30 * time.Second)
 	require.True(t, f.hasReplica(survivor, right.Range.RangeId), "the frozen replica")
 	require.True(t, f.hasReplica(lost[0], left.Range.RangeId), "the merged replica")

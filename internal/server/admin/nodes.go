@@ -25,9 +25,13 @@ func (s *service) Remove(
 	if request.Msg.Cell != 0 {
 		return s.removeCell(ctx, statuses, request.Msg.Cell)
 	}
-	target, err := findNode(statuses, request.Msg.Node, func(n *zephyrv1.NodeStatus) bool { return !n.IsUp })
-	if connect.CodeOf(err) == connect.CodeNotFound && findDepartedNode(statuses, request.Msg.Node).NodeStatus != nil {
-		return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
+	isDown := func(n *zephyrv1.NodeStatus) bool { return !n.IsUp }
+	target, err := findNode(statuses, request.Msg.Node, isDown)
+	if departed := findDepartedNode(statuses, request.Msg.Node); connect.CodeOf(err) == connect.CodeNotFound && departed.NodeStatus != nil {
+		// A store that missed the first command may still wait for the node, and knows only its address.
+		if target, err = findNode(statuses, departed.Address, isDown); connect.CodeOf(err) == connect.CodeNotFound {
+			return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
+		}
 	}
 	if err == nil {
 		err = s.checkRemovable(ctx, target)

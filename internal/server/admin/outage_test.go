@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -265,4 +266,34 @@ func TestRemoveAcceptsOnlyACellWithoutARunningStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The filter stands in for a store that was down during the first command, and still waits.
+func TestRepeatedRemoveByNameInformsAWaitingStore(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) {
+			wait := &wire.RecoveryWait{Store: cluster.GetNodes(2, simulation.RoleStore)[2].GetMember(), RangeCount: 1}
+			killNodes(cluster, "store-2c")
+			cluster.RunFor(5 * time.Second)
+			cluster.Filter = func(packet *simloop.Packet) bool {
+				if status := packet.Message.GetRecoveryStatus(); status != nil && packet.From == "store-2a" {
+					status.Waits = []*wire.RecoveryWait{wait}
+				}
+				// In the simulation a name equals the address.
+				for _, status := range packet.Message.GetControlResponse().GetGetStatus().GetCells() {
+					for _, n := range slices.Concat(status.Nodes, status.DepartedNodes) {
+						if n.Address == "store-2c" {
+							n.Name = "name-of-store-2c"
+						}
+					}
+				}
+				return true
+			}
+		})
+		for range 2 {
+			response, err := removeNode(t, service, "name-of-store-2c")
+			require.NoError(t, err)
+			require.Contains(t, response.InformedStores, "store-2a")
+		}
+	})
 }

@@ -15,9 +15,9 @@ const (
 	// A store whose ticks are all further apart than this never runs for a whole tick. One on a busy host often does.
 	maxTickGap = tickInterval * 3 / 2
 	// A store is paused most of the time once its pauses exceed its running time by pauseBalanceLimit.
-	// One pause counts with at most maxCountedPause, after which its ranges have elected other leaders.
+	// No single pause reaches that limit.
 	pauseBalanceLimit = 2 * time.Second
-	maxCountedPause   = maxTimeoutTicks * tickInterval
+	maxPauseBalance   = 3 * time.Second
 	// A heartbeat interval that is longer than maxIntervalDuration makes the store late for lateIntervalCount
 	// intervals. Its round trips then show its pauses, and not the network.
 	maxIntervalDuration = (HeartbeatTicks + 1) * tickInterval
@@ -59,8 +59,8 @@ func (m *degradationMonitor) recordTick(now time.Duration) {
 		m.lateTickCount = 0
 	}
 	// Of the time between two ticks, one tick interval is running time.
-	m.pauseBalance += min(now-m.tickedAt, maxCountedPause) - 2*tickInterval
-	m.pauseBalance, m.tickedAt = max(0, min(m.pauseBalance, pauseBalanceLimit+maxCountedPause)), now
+	m.pauseBalance += min(now-m.tickedAt, pauseBalanceLimit) - 2*tickInterval
+	m.pauseBalance, m.tickedAt = max(0, min(m.pauseBalance, maxPauseBalance)), now
 }
 
 func (m *degradationMonitor) recordInterval(now time.Duration) {

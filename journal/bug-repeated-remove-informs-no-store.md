@@ -1,0 +1,5 @@
+# A repeated `remove NAME` informed no store
+
+An independent model-run test of the controller's fixes removed a lost store while a second was down. The second returned and waited for it, so the operator repeated the command, as its output advises. It exited with 0, and the ranges kept waiting.
+
+A retired store is awaited only under its address. The command found the name among the departed nodes, and took that for nothing left to do. It now looks up that node's address among the awaited ones. That costs nothing. `TestRepeatedRemoveByNameInformsAWaitingStore` shows it.
