@@ -111,6 +111,7 @@ func TestSupersededReplicasThatReachTheControllerElectNoLeader(t *testing.T) {
 	f.waitUntil("the absence", func() bool {
 		return routing.FindReplicaOnStore(f.findRoute("key").Range, stores[2].GetID()).GetIsAbsent()
 	})
+	f.RunFor(time.Second) // Their disks then have the commit of the absence, so they need no evidence from the survivor.
 	f.killUntilDead(stores[3:]...)
 	stores[2].Start()
 	f.waitUntil("the recovery", func() bool { return f.recoverRange(rangeID) == nil })
@@ -122,7 +123,9 @@ func TestSupersededReplicasThatReachTheControllerElectNoLeader(t *testing.T) {
 				messageCount++
 			}
 		}
-		return packet.Message.GetStoreRequest().GetRemoveReplica() == nil && packet.Message.GetStoreRequest().GetReconfigure() == nil
+		request := packet.Message.GetStoreRequest()
+		mayShowTombstone := packet.From == stores[2].Address && packet.Message.GetEvidenceResponse() != nil
+		return !mayShowTombstone && request.GetRemoveReplica() == nil && request.GetReconfigure() == nil
 	}
 	f.StartAll()
 	f.RunFor(10 * time.Second)
