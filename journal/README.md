@@ -119,6 +119,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Stalled leaders, and two waits in scenarios](stalled-leaders.md)
 - [A majority did not serve because one of its voters was absent](bug-absent-voter.md)
 - [AckGarbage shed itself, and hid partial effects](bug-ack-garbage-sheds-itself.md)
+- [A store that was added to a full cell stayed empty](bug-added-store-stays-empty.md)
 - [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bug-alarm-is-cleared-by-merge.md)
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
@@ -131,6 +132,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
 - [One sender could hold all connections](bug-connection-lockout.md)
+- [A connection to the wrong witness blocked writes for good](bug-connection-to-another-witness.md)
 - [The manual contradicted itself](bug-contradicting-promises.md)
 - [One damaged page during a replay cost the whole store](bug-damage-during-replay.md)
 - [Two damaged stores could give up their data together](bug-damaged-stores-rebuild-together.md)
@@ -162,6 +164,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The gateway took a delay as proof that a write was lost](bug-gateway-late-commit.md)
 - [A listed part's upload failed](bug-gateway-listed-part.md)
 - [The gateway's listings skipped uploads and keys](bug-gateway-listings.md)
+- [A long completion or copy never succeeded](bug-gateway-long-copy.md)
+- [The gateway misread lists of ETags, and ignored a misspelled condition](bug-gateway-misread-conditions.md)
 - [A PUT without a length emptied its object](bug-gateway-missing-content-length.md)
 - [A part number above 32 bits replaced another part](bug-gateway-part-number.md)
 - [A restored cluster freed the blobs of the live one](bug-gateway-restored-cluster.md)
@@ -218,6 +222,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Refused snapshots delayed all others](bug-refused-snapshots.md)
 - [`remove` refused the witnesses that `status` named](bug-remove-refuses-awaited-witness.md)
 - [A repair waited out its timeout for a dead target](bug-repair-waits-for-dead-target.md)
+- [A repeated `remove NAME` informed no store](bug-repeated-remove-informs-no-store.md)
 - [A store discarded its intact disk during a replay](bug-replay-discards-disk.md)
 - [A store that restarted with less memory exceeded it](bug-replay-exceeds-memory.md)
 - [Replayed ClientHellos kept nodes from connecting](bug-replayed-client-hello.md)
@@ -251,6 +256,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Three stopped clocks gave stale reads](bug-stopped-clocks.md)
 - [The summary of a salvage overcounted the objects](bug-summary-counts-cut-parts.md)
 - [The upgrade passed its space check and filled the disk](bug-upgrade-fills-disk.md)
+- [`verify` skipped the keys of a range that split or merged meanwhile](bug-verify-skips-changed-ranges.md)
 - [Witnesses never spread over the zones again](bug-witnesses-stay-in-one-zone.md)
 - [Three faults of a cache's limit on writes](bug-write-limit-side-effects.md)
 - [A flood of writes left the stores working on abandoned ones](bug-write-overload.md)
