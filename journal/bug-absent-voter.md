@@ -42,8 +42,12 @@ The first stays. Neither of the others was built: one moves the outage to anothe
 
 The plain fix was built, as the mutant `absent-voter-counts-once-another-is-down`. It ends the wait, and `TestReturnedAbsentVoterLosesNoWrite`
 then reads an overwritten value. That test runs both of the last two cases: the second must serve at once, so the first must commit nothing.
-The argument depends on no detail of the protocol. B is down while A and C commit, so only A, C and the witnesses can know of it, and the
-first case takes that knowledge from all of them with one faulty disk of a store.
+In a cell of three stores, the argument depends on no detail of the protocol. B is down while A and C commit, so only A, C and the witnesses can
+know of it, and the first case takes that knowledge from all of them with one faulty disk of a store.
+
+It does not cover a user range in a larger cell whose system range keeps its majority, as an independent model-run test pointed out and showed with six
+stores. There the controller could commit the news that C counts again, and a booting store [already asks it](bug-recover-beside-running-majority.md) before it completes a
+quorum. That is a fix left to try. It needs a record per range in the system range, which follows splits, merges and migrations, and was not built.
 
 `TestFullDiskAcknowledgesNothingAndRecovers` failed on 10 of 600 seeds. A voter has been down for 10 s when the range regains its majority, so
 the leader proposes the absence at its next tick. The test then stops the follower and cuts the leader's power within milliseconds. The guess

@@ -41,7 +41,6 @@ func (s *scenario) requireNoOldData(currentImages map[*node]*vfs.MemFS, latest s
 	require.False(s.t, votes.hasMatched(), "the rolled-back stores hold an election")
 	_, failure := s.attemptGet(leftKey)
 	require.NotNil(s.t, failure)
-	killNodes(s.GetNodes(0, simulation.RoleStore)...) // A running one would remember the boots from the old disks.
 	restoreDisks(s.GetNodes(1, simulation.RoleStore), currentImages)
 	s.Heal()
 	s.StartAll()
@@ -111,6 +110,32 @@ func TestStoreOfAnotherCellVerifiesNoDisk(t *testing.T) {
 	s.RunFor(settleDelay)
 	startNodes(stores...)
 	s.requireNoOldData(current, latest)
+}
+
+// The lagging store has seen its peers boot from the old disks, and keeps running.
+func TestCurrentDisksReturnAfterARollback(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	lagging, peers := stores[0], stores[1:]
+	members := getMembers(stores)
+	lagging.Kill()
+	older := saveDisks(peers)
+	latest := s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	killNodes(s.GetNodes(1, simulation.RoleWitness)...)
+	current := saveDisks(peers)
+	restoreDisks(peers, older)
+	startNodes(stores...)
+	s.RunFor(settleDelay)
+
+	restoreDisks(peers, current)
+	batches := s.holdMessages(func(p *simloop.Packet) bool { return p.To == lagging.Address && p.Message.GetStoreBatch() != nil })
+	s.StartAll()
+	s.RunFor(settleDelay)
+	require.True(t, batches.hasMatched())
+	batches.stop()
+	require.Equal(t, members, getMembers(stores))
+	require.Equal(t, latest, s.getValue(leftKey))
 }
 
 // rollBackLastWrite stops all stores at the acknowledgement of a write, and gives them their disks from just before it.

@@ -45,11 +45,14 @@ func (t *Tracker) HandleBatch(conn event.Conn, batch *wire.StoreBatch) []*wire.R
 }
 
 func (t *Tracker) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
-	if !t.config.CheckDurablePosition(heartbeat.ReceiverDurablePosition, p.member.Address) ||
+	// An earlier boot that the disk lacks may have been one from an old image, which advertised no position and
+	// promised nothing. A later one makes the peer ignore this store for good.
+	bootEpoch := t.config.GetDurablePosition().BootEpoch
+	if !t.config.CheckDurablePosition(heartbeat.ReceiverDurablePosition, p.member.Address) || heartbeat.ReceiverBootEpoch > bootEpoch &&
 		!t.config.CheckDurablePosition(&wire.DurableLogPosition{BootEpoch: heartbeat.ReceiverBootEpoch}, p.member.Address) {
 		return
 	}
-	hasSeenBoot := heartbeat.ReceiverBootEpoch == t.config.GetDurablePosition().BootEpoch
+	hasSeenBoot := heartbeat.ReceiverBootEpoch == bootEpoch
 	if p.heartbeat == nil {
 		t.sendHeartbeat(p)
 	}

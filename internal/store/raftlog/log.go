@@ -153,12 +153,14 @@ func (l *Log) ReleaseOldSegments() error {
 
 // BeginEpoch durably starts the boot epoch of this process. The number rises by a step that is
 // taken from the nanoseconds of wallTime, so that a store on a restored disk does not repeat a number
-// that it lost. wallTime serves only as a random number, and need not be right.
+// that it lost. It is at least wallTime, so that under a right clock a boot outranks an earlier one from
+// another image of the disk.
 func (l *Log) BeginEpoch(wallTime time.Time) (*wire.DurableLogPosition, error) {
-	durablePosition := l.state.getDurablePosition()
+	const maxStep = 1 << 24
+	durablePosition, nanoseconds := l.state.getDurablePosition(), wallTime.UnixNano()
 	var batch Batch
 	batch.addBootEpoch(bootEpoch{
-		number:        durablePosition.BootEpoch + 1 + uint64(uint32(wallTime.UnixNano())),
+		number:        max(uint64(max(0, nanoseconds)), durablePosition.BootEpoch+1+uint64(nanoseconds)%maxStep),
 		firstSequence: durablePosition.Sequence + 1,
 	})
 	return l.Write(&batch, false)

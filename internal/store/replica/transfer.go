@@ -85,14 +85,19 @@ func (l *Leader) isAwaitingLiveFollowers() bool {
 		})
 }
 
-// ChooseSuccessor returns a follower that has the log, or nil. It prefers one without a backlog, which
-// can take over at once, and then the one on preferredStoreID.
+// ChooseSuccessor returns a follower that has the log, or nil. It prefers one that reaches the witnesses, then one
+// without a backlog, which can take over at once, and then the one on preferredStoreID.
 func (l *Leader) ChooseSuccessor(preferredStoreID uint32) *wire.Replica {
-	return cmp.Or(
-		l.findBestFollower(func(member *wire.Replica) bool { return member.Store.Id == preferredStoreID && l.canSucceedNow(member) }),
-		l.findBestFollower(l.canSucceedNow),
-		l.findBestFollower(l.canSucceed),
-	)
+	choose := func(isEligible func(member *wire.Replica) bool) *wire.Replica {
+		return cmp.Or(
+			l.findBestFollower(func(member *wire.Replica) bool {
+				return member.Store.Id == preferredStoreID && isEligible(member) && l.canSucceedNow(member)
+			}),
+			l.findBestFollower(func(member *wire.Replica) bool { return isEligible(member) && l.canSucceedNow(member) }),
+			l.findBestFollower(func(member *wire.Replica) bool { return isEligible(member) && l.canSucceed(member) }),
+		)
+	}
+	return cmp.Or(choose(l.canOpenGate), choose(func(*wire.Replica) bool { return true }))
 }
 
 // ChooseHealthySuccessor returns a follower that would lead better than a degraded store, or nil.
