@@ -18,4 +18,4 @@ wrong. Stopping all stores before the first current disk returns avoids that. Th
 
 **Cost.** An epoch takes four more bytes in each message between stores.
 
-**Tests.** `TestCurrentDisksReturnAfterARollback`, and the end of `TestStoreOfAnotherCellVerifiesNoDisk`.
+**Tests.** `TestCurrentDisksReturnAfterARollback`, `raftlog.TestLaterBootOutranksOneFromAnotherImage`, and the end of `TestStoreOfAnotherCellVerifiesNoDisk`.

@@ -18,7 +18,7 @@ var clockMutants = []mutant{
 	{"section-spans-any-times", dedupPackage, replace("store/dedup/blob.go", " || max(b.maxFirstSent, firstSent)-min(b.minFirstSent, firstSent) > maxSectionSpread", "")},
 	{"future-record-delays-eviction", dedupPackage, replace("store/dedup/table.go", "isInWindow(oldest.times.last, wallTime)", "oldest.times.last >= windowStart")},
 	{"throttle-ignores-account", scenariosPackage, replace("store/writethrottle.go", "\treturn &t.usage[0]", "account = 0\nreturn &t.usage[0]")},
-	{"boot-epoch-repeats", "internal/store/raftlog", replace("store/raftlog/log.go", " + uint64(uint32(wallTime.UnixNano()))", "")},
+	{"boot-epoch-repeats", "internal/store/raftlog", replace("store/raftlog/log.go", "+uint64(nanoseconds)%maxStep", "")},
 }
 
 func init() { mutants = append(mutants, clockMutants...) }

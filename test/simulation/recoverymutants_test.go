@@ -60,6 +60,7 @@ var recoveryMutants = []mutant{
 	{"witness-durable-positions-are-not-checked", scenariosPackage, replace(collectorFile, "!c.config.CheckDurablePosition(response.DurablePosition, s.peer.Address())", "false")},
 	{"no-old-disk-detection", scenariosPackage, replace("store/evidence.go", "isReached = s.log.file.HasReached(durablePosition);", "isReached = true;")},
 	{"boot-of-old-image-condemns-current-disk", scenariosPackage, replace("store/liveness/receive.go", "heartbeat.ReceiverBootEpoch > bootEpoch &&", "")},
+	{"boot-epoch-ignores-wall-time", "internal/store/raftlog", replace("store/raftlog/log.go", "uint64(max(0, nanoseconds))", "0")},
 	{"batch-from-before-boot-counts", scenariosPackage, replace("store/liveness/receive.go", "batch.BootEpoch < p.bootEpoch", "false")},
 	{"forgotten-acknowledgement-is-ignored", scenariosPackage, replace("store/replica/message.go", "case r.log.hasForgottenAcknowledgement(message):", "case false:")},
 	{"heartbeat-commits-for-destroyed-voter", scenariosPackage, replace("store/replica/message.go", "\t\tmessage.Commit = 0\n", "")},
