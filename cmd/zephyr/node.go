@@ -60,7 +60,7 @@ func newCacheCommand() *cobra.Command {
 	command.Short = "Run a cache, which serves clients"
 	command.Long = command.Short + "." + signalHelp
 	flags := command.Flags()
-	flags.Var((*positiveCount)(&config.Cache.ThreadCount), "threads", "number of event loops (default: one per usable CPU, up to half of the machine's)")
+	flags.Var((*positiveCount)(&config.Cache.ThreadCount), "threads", "number of event loops (default: one per usable CPU, up to half of the machine's and one per 32 MiB of --memory)")
 	flags.BoolVar(&config.Cache.DisableDatagrams, "no-datagrams", false, "serve clients only over TCP, which costs more CPU")
 	flags.Int64Var(&config.Cache.MaxEntries, "max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --memory)")
 	flags.Var((*positiveCount)(&config.Cache.MaxInFlightCost), "max-in-flight",
