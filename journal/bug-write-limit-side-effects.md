@@ -10,10 +10,12 @@
 
 **Two fixes of the first were undone.** A minimum of 64 KiB for every delay refused sixteen sequential callers whom a store only throttled. The store then reported how long it had held each request, and the lower minimum applied only if the rest of the delay was long. That fixed the slow link. But a pause, a distant store and finally a machine without CPU all look like one, and 256 sequential callers on two busy cores failed in 4 of 4 runs. Such machines are more common than such links.
 
-**The third fix asks only whether the work is wasted.** While one completion after another has taken over 800 ms, the minimum falls by a factor of e in each 800 ms, down to a twentieth. It returns four times as slowly while requests take under 400 ms. Nothing changes where requests are slow but in time, after a pause, whose backlog completes at once, or with a disk that answers only every second. Forwarded gets of 8 KB collapsed on the same link, for the same reason, and have the same fix. With equal speeds in both directions their goodput swung between 2% and 100%. Fetches from a store recovered by themselves, after 5 s.
+**The third fix asks only whether the work is wasted.** While at least half of the minimum is in flight and one completion after another has taken over 800 ms, it falls by a factor of e in each 800 ms, down to a twentieth. It returns while requests are in time, at least three times as slowly. Nothing changes where requests are slow but in time, after a pause, whose backlog completes at once, or with a disk that answers only every second. Forwarded gets of 8 KB collapsed on the same link, for the same reason, and have the same fix. With equal speeds in both directions their goodput swung between 2% and 100%. Fetches from a store recovered by themselves, after 5 s.
 
-In the simulation, four times the capacity of a link of 250 KB/s gets 32, 12 and 16 puts in its first seconds and then 30 or 31 in each, where it got 32, 12 and then none. That onset remains, because the evidence for the fall is the timeouts themselves.
+Its first version had a regression, which an independent model-run test found. The minimum fell however little was in flight, and returned only below 400 ms. With a store 450 ms away, 5 s at 850 ms left 32 sequential callers at 15 puts per second instead of 70, without end.
 
-**Cost.** An error has one more field. A machine on which every write takes over 800 ms for seconds on end refuses writes that a retry might have completed.
+In the simulation, four times the capacity of a link of 250 KB/s gets 32, 12 and 16 puts in its first seconds and then 30 or 31 in each, where it got 32, 12 and then none. On real processes with such a link, a quiet tenant got 107 of 119 puts through, and none of 53 before. That onset remains, because the evidence for the fall is the timeouts themselves.
+
+**Cost.** An error has one more field. If every write takes over 800 ms for seconds on end, for whatever reason, a loop with over 192 KiB in flight at a store refuses writes that might have completed, until some time after that has ended.
 
 **Tests.** `TestLastingFloodOnAVerySlowLinkIsShedWithoutCollapse`, `TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood`, `admission.TestMinimumFallsOnlyWhileLateWorkKeepsCompleting`, `clientcore.TestWritesLeaveACacheThatShedsThemForItsOwnQueue`, `TestWritesToABlockedRangeShedNoneToAHealthyOne`.

@@ -145,11 +145,14 @@ func TestMinimumFallsOnlyWhileLateWorkKeepsCompleting(t *testing.T) {
 		}
 		return limit.getMinLimit(policy)
 	}
+	limit.Acquire(200)
+	require.EqualValues(t, 1000, completeWork(100, 50*time.Millisecond, time.Second), "late work that is not due to the minimum")
+	limit.Acquire(600)
 	require.EqualValues(t, 1000, completeWork(100, 50*time.Millisecond, 700*time.Millisecond), "slow work")
 	require.EqualValues(t, 1000, completeWork(10, time.Second, time.Second), "a disk that syncs once a second")
 	completeWork(1, 5*time.Second, 5*time.Second)
 	require.InDelta(t, 1000, completeWork(100, 100*time.Microsecond, 5*time.Second), 20, "the backlog of a pause")
 	require.InDelta(t, 50, completeWork(100, 50*time.Millisecond, time.Second), 1, "a slow link")
-	require.EqualValues(t, 1000, completeWork(50, 200*time.Millisecond, 350*time.Millisecond))
-	require.GreaterOrEqual(t, limit.GetFreeCost(policy, now), 1000)
+	require.EqualValues(t, 1000, completeWork(150, 200*time.Millisecond, 600*time.Millisecond), "slow work that is in time again")
+	require.GreaterOrEqual(t, limit.GetFreeCost(policy, now), 200)
 }

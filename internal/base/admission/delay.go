@@ -101,19 +101,20 @@ func (l *DelayLimit) getMinLimit(policy DelayPolicy) float64 {
 	return float64(policy.MinLimit) * math.Exp(-l.minLimitDecay)
 }
 
-// adjustMinLimit lowers the minimum for as long as one completion after another is late, which shows a queue that
-// is served, but only with abandoned work. The backlog of a pause completes at once, so it has no such effect. The
-// minimum returns more slowly, while work takes less than half of Timeout, because a delay shows an earlier queue.
+// adjustMinLimit lowers the minimum for as long as it is in use and one completion after another is late, which shows
+// a queue that is served, but only with abandoned work. The backlog of a pause completes at once, so it has no such
+// effect. The minimum returns while work is in time, and more slowly near Timeout, because a delay shows an earlier queue.
 func (l *DelayLimit) adjustMinLimit(policy DelayPolicy, delay, now time.Duration) {
 	if policy.Timeout == 0 {
 		return
 	}
 	isLate, step := delay > policy.Timeout, float64(now-l.completedAt)/float64(policy.Timeout)
 	switch {
-	case isLate && l.wasLate && step < 0.5:
+	case isLate && l.wasLate && step < 0.5 && float64(2*l.inFlightCost) >= l.getMinLimit(policy):
 		l.minLimitDecay = min(l.minLimitDecay+step, maxMinLimitDecay)
-	case delay < policy.Timeout/2 && l.minLimitDecay > 0:
-		if l.minLimitDecay = max(l.minLimitDecay-step/4, 0); l.goal != 0 {
+	case !isLate && l.minLimitDecay > 0:
+		slack := 1 - float64(delay)/float64(policy.Timeout)
+		if l.minLimitDecay = max(l.minLimitDecay-step*slack/3, 0); l.goal != 0 {
 			l.goal = max(l.goal, l.getMinLimit(policy))
 		}
 	}
