@@ -69,13 +69,16 @@ func (c *cacheConn) countPendingAttempts() int {
 }
 
 // tryAdmitAttempt reports whether the next attempt of o may go to cache now. Otherwise o waits for its turn, for
-// at most half of its remaining time.
+// at most half of its remaining time. A first attempt has that half once, for its window and for this together:
+// each further wait would prolong the backlog that a flood leaves.
 func (c *Client) tryAdmitAttempt(cache *cacheConn, o *Operation) bool {
 	l := &cache.limit
 	if (len(l.waiting) == 0 || l.waiting[0].account != o.account) && cache.tryAcquireAttempt(o) {
 		return true
 	}
-	o.latestStart = c.loop.Now() + (o.deadline-c.loop.Now())/2
+	if o.latestStart == 0 || o.sentAt != 0 {
+		o.latestStart = c.loop.Now() + (o.deadline-c.loop.Now())/2
+	}
 	l.waiting = append(l.waiting, o)
 	return false
 }

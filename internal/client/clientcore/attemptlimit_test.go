@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +47,22 @@ func TestOnlyASaturatedCacheLimitsTheAttemptsOfHeavyAccounts(t *testing.T) {
 		sentCount, _ = f.startBurst(burstSize)
 		require.Equal(t, burstSize+1, sentCount)
 	}
+}
+
+func TestWaitsForTheWindowAndForASaturatedCacheShareHalfOfTheTimeout(t *testing.T) {
+	const putCount, timeout = 3 * writeWindowBytes / largePutBytes, 4 * time.Second
+	f := newFixture(t, Config{MaxBatchDelay: -1})
+	f.respond = func(string) *wire.Message {
+		reply := rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "scripted")
+		reply.GetError().IsCacheSaturated = true
+		return reply
+	}
+	f.startLargePuts("videos", 1, 0)
+	f.waitForResults(1)
+	f.respond = nil
+	f.setOneWayLatency(100 * time.Millisecond)
+	f.startLargePuts("videos", putCount, timeout)
+	f.world.RunFor(timeout/2 + 300*time.Millisecond)
+	require.Equal(t, putCount+1, f.successCount+len(f.failures))
+	require.Positive(t, f.successCount)
 }
