@@ -22,12 +22,10 @@ In the cell of an eighth of the size that the test uses, goodput at four times t
 
 The last row was dropped for the first reason below: calls that wait for an unavailable range look the same to a client.
 
-**Two waits added up.** A large write could wait for half of its timeout for [the client's window](bug-shared-client-window.md), and then for half of the rest for this limit. Both queues are served oldest first, so that backlog outlasted the flood: in `benchmarks/callers --overload`, errors of 8 KiB puts ended after 5.6 to 6.3 s in six runs. A first attempt now has one half for both, and they ended after 4.5 and 4.9 s. Serving the newest call first would end them sooner, but would fail sequential callers that are now only slow.
-
 **Rejected on paper.** Treating every refusal or timeout as the signal would let one hot or unavailable range throttle a client's other calls. A limit without an end would refuse the first burst after a quiet hour.
 
 **Still open.** The first marked refusal waits behind everything that was sent before it. A sudden flood of four times the capacity therefore costs most of one second of goodput in the test's cell, and two at full size. Only a limit that applied before any signal could change that. gRPC and JSON clients have no such limit, and a cache cannot make up for it: in the model a refusal costs over a quarter of an answer, so at four times the capacity the refusals alone take the whole CPU. Requests that it left unread would wait in the socket until their callers had given up. `fleet.TestKnownBugCachesWithoutCPULoseGoodputAtTheOnsetOfAnOverload` shows the onset, and `fleet.TestKnownBugCallersWithoutALimitKeepGoodputLow` such callers.
 
 **Cost.** One more field in an error. For 3 s after a saturation, a burst is sent in growing parts although the cache could serve it again.
 
-**Tests.** `fleet.TestCachesWithoutCPUServeTheirCapacityInALastingOverload`, `clientcore.TestOnlyASaturatedCacheLimitsTheAttemptsOfHeavyAccounts`, `clientcore.TestWaitsForTheWindowAndForASaturatedCacheShareHalfOfTheTimeout`.
+**Tests.** `fleet.TestCachesWithoutCPUServeTheirCapacityInALastingOverload`, `clientcore.TestOnlyASaturatedCacheLimitsTheAttemptsOfHeavyAccounts`.
