@@ -52,8 +52,8 @@ quorum. That is a fix left to try. It needs a record per range in the system ran
 `TestFullDiskAcknowledgesNothingAndRecovers` failed on 10 of 600 seeds. A voter has been down for 10 s when the range regains its majority, so
 the leader proposes the absence at its next tick. The test then stops the follower and cuts the leader's power within milliseconds. The guess
 was that it met this entry's wait. In all eight seeds that were examined, some range had [the other needed wait](bug-needless-evidence.md#a-wait-that-is-needed): its
-last entry had reached the witnesses and no follower's disk. So the test demanded what the guarantees exclude. It now removes the leader if the status
-shows one of the two waits, and then reads the write from the one disk that it is about. Turning absences off in that test hid the wait, and was undone.
+last entry had reached the witnesses and no follower's disk. So the test demanded what the guarantees exclude. A record of the controller can be that entry too. The test now removes the leader if the messages
+show the absence or such an entry, and then reads the write from the one disk that it is about. A first version went by the status, which a second reader found weaker. Turning absences off in that test hid the wait, and was undone.
 
 Replacing absences by [the witnesses' proof](bug-skip-without-proof.md) was rejected on paper. A reboot of machine A beside
 a dead machine C leaves one witness with its memory, which proves nothing.

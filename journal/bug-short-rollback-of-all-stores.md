@@ -39,7 +39,15 @@ most witnesses crash within 250 ms and one save of them. `TestKnownBugCrashedWit
 The last option is the only complete one: a witness that has synced nothing between the stores' sync and the acknowledgement has the
 same disk in both cases above. It would stop cells under faults that the guarantees cover, for a fault of every disk at once.
 
-**Cost.** One message without a reply per sync and witness of the cell. A disk that loses its last milliseconds while a witness runs
+**Cost.** One message without a reply per sync and witness of the cell, so it grows with the product of stores and witnesses. An independent
+model-run test measured these cores at 1,000 Puts per second on 4 CPUs, in one run each:
+
+| Witnesses | All witnesses, before and after | All stores, before and after |
+| --- | --- | --- |
+| 3 | 0.14, 0.33 | 0.72, 0.79 |
+| 24 | 0.27, 1.47 | 0.74, 0.95 |
+
+A disk that loses its last milliseconds while a witness runs
 is now quarantined and rebuilt, as after any longer rollback, where it often caught up unnoticed.
 
 **Tests.** `TestWitnessesRevealARollbackOfTheLastWrite`. The random runs drop these messages in most rollbacks of one store, so that

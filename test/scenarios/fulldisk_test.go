@@ -2,7 +2,9 @@ package scenarios
 
 import (
 	"bytes"
+	"maps"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -13,11 +15,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -45,6 +50,29 @@ func (s *scenario) restartWithInjector(n *node, injector errorfs.Injector) (stop
 		process.Crash(true)
 		n.RestoreDisk(durable)
 	}
+}
+
+// recordAnnouncedPositions keeps the highest position that leader announces from now on, by range ID.
+func (s *scenario) recordAnnouncedPositions(leader *node) map[uint64]uint64 {
+	positions := map[uint64]uint64{}
+	s.observeMessages(func(p *simloop.Packet) bool {
+		for _, announcement := range p.Message.GetAnnounceRequest().GetAnnouncements() {
+			if p.From == leader.Address {
+				positions[announcement.RangeId] = max(positions[announcement.RangeId], announcement.Position)
+			}
+		}
+		return false
+	})
+	return positions
+}
+
+// lacksEntry reports whether a log of store ends below the position that positions has for its range.
+func (s *scenario) lacksEntry(store *node, positions map[uint64]uint64) bool {
+	request := &wire.EvidenceRequest{RangeIds: slices.Sorted(maps.Keys(positions))}
+	reply := s.requireSuccess(s.startCall(store, &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}, callTimeout))
+	return slices.ContainsFunc(reply.GetEvidenceResponse().Replicas, func(replica *wire.ReplicaEvidence) bool {
+		return replica.LastPosition < positions[replica.RangeId]
+	})
 }
 
 func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
@@ -82,16 +110,23 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	require.LessOrEqual(t, failureCount.Load(), int64(5*fullDuration/time.Second), "the store retries without a pause")
 
 	// The same process resumes, and what it acknowledges is durable.
+	absences := s.observeRaftMessages(func(m raftMessage) bool {
+		return m.isFrom(leader) && slices.ContainsFunc(m.Entries, func(entry *wire.RaftEntry) bool {
+			d := s.decodeCommand(entry).GetChange().GetRange()
+			return d != nil && routing.FindReplicaOnStore(d, other.GetID()).GetIsAbsent()
+		})
+	})
+	announced := s.recordAnnouncedPositions(leader)
 	injector.Off()
 	s.pollUntil("the retry succeeds", func() bool { return s.attemptWrite(s.writer, write) == nil })
 	stop()
 	leader.CutPower()
 	full.Start()
 	other.Start()
-	// The leader may just have proposed the absence of the other store. Whether that entry has reached only the
-	// witnesses or the log too, the range must wait for the leader. After its removal, the write is on one disk alone.
-	s.RunFor(maxSkipDuration)
-	if veto := s.getWait(full, leader).GetVeto(); strings.Contains(veto, "knows of entry") || strings.Contains(veto, "was absent") {
+	// On few seeds, the leader has just recorded the other store as absent, or announced an entry that no follower
+	// has. Only then must a range wait for it. After its removal, one disk alone has the write.
+	s.RunFor(settleDelay)
+	if absences.hasMatched() || s.lacksEntry(full, announced) {
 		s.DeclareLost(leader.GetID())
 	}
 	require.Equal(t, write.Value, s.getValue(leftKey))

@@ -38,7 +38,7 @@ func (c *Collector) evaluateAnswers(answers answerList) verdict {
 func (i *Inquiry) listStalledWaits() (waits []Wait) {
 	for _, store := range i.timedOut {
 		if i.veto != "" && i.collector.isStalled(store) {
-			waits = append(waits, Wait{Store: store, Veto: i.veto + "; the store runs but takes no part in Raft, so a removal needs it stopped"})
+			waits = append(waits, Wait{Store: store, Veto: i.veto + "; the store runs but takes no part in Raft, so stop it first"})
 		}
 	}
 	return waits
