@@ -130,10 +130,12 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Caches that could not reach the store of the controller went unnoticed](bug-caches-cut-off-from-controller.md)
 - [A cell without witnesses stopped at the loss of one store](bug-cell-without-witnesses.md)
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
+- [Errors outlasted a flood because two waits in the client added up](bug-client-waits-add-up.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
 - [One sender could hold all connections](bug-connection-lockout.md)
 - [A connection to the wrong witness blocked writes for good](bug-connection-to-another-witness.md)
 - [The manual contradicted itself](bug-contradicting-promises.md)
+- [A current disk was quarantined after a boot from an old image](bug-current-disk-taken-for-old.md)
 - [One damaged page during a replay cost the whole store](bug-damage-during-replay.md)
 - [Two damaged stores could give up their data together](bug-damaged-stores-rebuild-together.md)
 - [Datagrams hid a dead TCP connection from the Go client](bug-datagrams-hide-dead-stream.md)
@@ -197,6 +199,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A write committed after its retry window and after a read](bug-late-commit.md)
 - [A store stayed declared as lost after its return](bug-loss-declared-during-return.md)
 - [Noise and pauses in the load caused migrations between cells](bug-migrations-settle-slowly.md)
+- [A move kept handing its range to a store without witnesses](bug-move-chooses-blocked-successor.md)
 - [Ranges waited for evidence that they did not need](bug-needless-evidence.md)
 - [A needless wait, and two wrong lines of `status`](bug-needless-waits-in-status.md)
 - [One failing link stopped ranges for the clients of a cache](bug-one-link-cuts-cache-off.md)

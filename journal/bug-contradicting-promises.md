@@ -14,8 +14,16 @@ both hold. Where the code broke the promise, the code was fixed. A sentence was 
 | `resource_exhausted` is worth a retry. | An oversized body got that code. | [It is `invalid_argument`](bug-grpc-errors.md) |
 | A call waits at most `MaxBatchDelay` for a batch. | Calls waited up to 250 ms, also on connections that were only long. | [Only congestion holds calls back](bug-go-client-delays.md), and the field's comment names that wait. |
 | Clients cannot push a cache past `--memory`. | They could, and the limit had an unstated minimum. | [HTTP calls](bug-http-memory.md) and [other requests](bug-request-paths-exceed-memory.md) are charged. The promise names the minimum of 128 MiB. |
-| A cell survives the loss of any one machine. | One failing machine could stop a majority. | [Absences need all peers](bug-absent-voter.md). The guide names the wait after a second fault. |
-| No promise depends on clocks. | A clock that was far ahead caused a later outage. | [See its entry](bug-future-dates-refuse-writes.md). |
+| A store that is ready may be followed by the next restart. | Readiness cannot wait for ranges whose other stores are down, and a rolling update on Kubernetes checked nothing else. | The manifest no longer rolls the stores, and every page asks for a `status` without degraded ranges. |
+
+## Open in part
+
+Both are known issues, and the promises name them.
+
+| Promise | Contradiction | State |
+| --- | --- | --- |
+| A cell survives the loss of any one machine. | With two of three stores running, a range could wait for the third. | [Fixed for one failing machine](bug-absent-voter.md). After two failures in turn the wait is needed in a cell of three stores, and a fix is left to try in larger ones. |
+| No promise depends on clocks. | A clock that was far ahead causes a later outage. | [No store with bounded space can avoid it](bug-future-dates-refuse-writes.md). |
 
 ## Settled in the text
 
@@ -27,8 +35,7 @@ both hold. Where the code broke the promise, the code was fixed. A sentence was 
 | One lost witness costs nothing. | Its replacement has an empty table, and can prove no old entry fresh. | It delays no request, and caches fetch the entries again. |
 | A cached entry survives a split. | Tags and the history of written keys are bounded. | The guarantee states both bounds. |
 | An attempt after 30 s gets `deadline_exceeded`. | The first result is a true answer, if the store still has it. | Both pages allow both. |
-| `/readyz` is enough between two restarts. | Readiness cannot wait for ranges whose other stores are down. | Every page also asks for a `status` without degraded ranges. |
-| The upgrade needs as much space as `state`. | It needs room for its own files. | Both pages add 64 MiB. |
+| The upgrade needs as much space as `state`. | It needs room for its own files. | Both pages add 64 MiB, and more for large metadata. |
 | A witness's directory holds only its ID. | It holds how far the stores have synced, which reveals a rollback. | The help and the runbook say so. |
 | A store detects that it runs on a copy. | Only its peers can know. | The runbook describes both outcomes. |
 

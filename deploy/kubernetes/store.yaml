@@ -7,7 +7,8 @@ spec:
   replicas: 3
   # No pod is ready before the cluster is initialized, so none may wait for another.
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  # A ready store may not have caught up, so the operator restarts one pod at a time.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: zephyr, app.kubernetes.io/component: store}
   template:

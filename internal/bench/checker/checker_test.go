@@ -159,6 +159,38 @@ func (s script) listPreloaded(depth, maxKeys int) func() {
 	return func() { s.EndPage(s.BeginList(directory, request), encoded, len(numbers) == maxKeys) }
 }
 
+func TestOmittedPrefixIsFoundAmongWrites(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		expected Kind
+		// write runs before the listing, on the only key of the omitted prefix.
+		write func(s script)
+	}{
+		{"overwritten key", KindMissingKey, func(s script) { s.put(OutcomeApplied, 5) }},
+		{"key with a pending put", KindMissingKey, func(s script) { s.beginPut() }},
+		{"key that was deleted and written again", KindMissingKey, func(s script) {
+			s.delete(OutcomeApplied)
+			s.put(OutcomeApplied, 5)
+		}},
+		{"key with a pending delete", noViolation, func(s script) { s.BeginDelete(s.key) }},
+		{"deleted key", noViolation, func(s script) { s.delete(OutcomeApplied) }},
+	} {
+		// The listing has the prefixes "state/0/" and "state/1/". An empty last page ends it prematurely.
+		for name, prefixes := range map[string][]string{"omission": {"state/1/"}, "premature end": nil} {
+			t.Run(name+" with "+test.name, func(t *testing.T) {
+				s := newScript(t, "state/{seq:1}/object", uint64(1+len(prefixes)))
+				test.write(s)
+				directory := s.key.GetDirectory(1)
+				page, err := (&zephyrv1.ListResponse{CommonPrefixes: prefixes}).MarshalVT()
+				require.NoError(t, err)
+				s.EndPage(s.BeginList(directory, &zephyrv1.ListRequest{Prefix: directory.Prefix, Delimiter: "/", MaxKeys: 10}), page, true)
+				counts, examples := s.GetViolations()
+				require.Equal(t, string(test.expected), strings.Join(slices.Collect(maps.Keys(counts)), ","), examples)
+			})
+		}
+	}
+}
+
 func TestReadingStoresNothing(t *testing.T) {
 	s := newScript(t, "media/{hex:2}/{uuid}", 5_000_000)
 	s.listPreloaded(2, 100)()
