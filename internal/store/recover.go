@@ -27,7 +27,11 @@ func (s *Store) handleRecover(c call, r *localReplica, request *wire.Recover) {
 		case !request.IgnoresMajority && (r.GetLeaderID() != 0 || r.HasLiveQuorum()):
 			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", r.GetRangeID())
 		case request.IsDryRun:
-			response := &wire.EvidenceResponse{Replicas: []*wire.ReplicaEvidence{r.GetEvidence()}}
+			evidence := r.GetEvidence()
+			if r.NeedsSnapshot() { // It lacks the files of its next entry, so a recovery gets only the applied state.
+				evidence.LastPosition, evidence.Committed = uint64(r.GetApplied()), r.GetDescriptor()
+			}
+			response := &wire.EvidenceResponse{Replicas: []*wire.ReplicaEvidence{evidence}}
 			c.Reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
 		case !replica.IsPlacementValid(r.GetDescriptor(), request.Stores, request.Witnesses) || !routing.ContainsMember(request.Stores, s.self.Id):
 			c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", replica.MinVoterCount)

@@ -181,7 +181,7 @@ func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresM
 	isForeign := func(store *wire.Member) bool { return routing.GetIssuingCell(store.Id) != c.term.Cell }
 	candidates := slices.DeleteFunc(slices.Clone(d.Replicas), func(replica *wire.Replica) bool {
 		if n := c.members.find(replica.Store.Id); n != nil && n.isWorking() {
-			return n.replicas[d.RangeId].descriptor == nil || n.replicas[d.RangeId].isStopped
+			return n.replicas[d.RangeId].descriptor == nil
 		}
 		return !isForeign(replica.Store) || c.migrations.isCellLost(routing.GetIssuingCell(replica.Store.Id))
 	})
@@ -204,8 +204,10 @@ func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresM
 		n := c.members.find(store.Id)
 		hasMissedMove := n != nil && !haveSameVoters(n.replicas[d.RangeId].descriptor, d)
 		request := newRecoverRequest(d.RangeId, &wire.Recover{IsDryRun: true, IgnoresMajority: ignoresMajority || hasMissedMove})
+		// A replica that is reported as stopped refuses, unless it only awaits a snapshot.
+		mayFail := isForeign(store) || n != nil && n.replicas[d.RangeId].isStopped
 		c.stores.call(store, request, operationTimeout, func(reply *wire.Message) {
-			if failure := reply.GetError(); failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION || failure != nil && !isForeign(store) {
+			if failure := reply.GetError(); failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION || failure != nil && !mayFail {
 				r.fail(failure.Code, "inspect range %d on %s: %s", d.RangeId, c.members.getName(store), failure.Message)
 				return
 			}
