@@ -1,8 +1,12 @@
 package importhistory
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
@@ -20,7 +24,11 @@ func HashBucket(storageKey []byte) uint64 {
 
 // NewBucketFilter returns a wire.LoadedSpan.BucketFilter that accepts the buckets with hashes.
 func NewBucketFilter(hashes []uint64) []byte {
-	filter := make([]byte, min(max(filterBytesPerBucket*len(hashes), minFilterBytes), maxFilterBytes))
+	byteCount := minFilterBytes // It stays a power of two, for shrinkFilters.
+	for byteCount < min(filterBytesPerBucket*len(hashes), maxFilterBytes) {
+		byteCount *= 2
+	}
+	filter := make([]byte, byteCount)
 	for _, hash := range hashes {
 		for probe := range filterProbeCount {
 			index, mask := locateBit(filter, hash, probe)
@@ -28,6 +36,25 @@ func NewBucketFilter(hashes []uint64) []byte {
 		}
 	}
 	return filter
+}
+
+// shrinkFilters halves the largest filters of history until it fits in maxBytes, so that no filter displaces an
+// input. A smaller filter accepts every bucket that the larger one did.
+func shrinkFilters(history *wire.ImportHistory) {
+	for history.SizeVT() > maxBytes {
+		largest := slices.MaxFunc(history.Spans, func(a, b *wire.LoadedSpan) int { return cmp.Compare(len(a.BucketFilter), len(b.BucketFilter)) })
+		filter, shrunk := largest.BucketFilter, NewSpan(largest.Run, largest.Kind, getSpan(largest))
+		if len(filter) == 0 {
+			return
+		}
+		if len(filter)%2 == 0 {
+			shrunk.BucketFilter = make([]byte, len(filter)/2)
+			for index, bits := range filter {
+				shrunk.BucketFilter[index%len(shrunk.BucketFilter)] |= bits
+			}
+		}
+		history.Spans[slices.Index(history.Spans, largest)] = shrunk
+	}
 }
 
 // mayHaveBucket reports whether filter, which may be empty, accepts the bucket of storageKey.

@@ -140,6 +140,7 @@ func Merge(a, b *wire.ImportHistory) *wire.ImportHistory {
 	}
 	slices.SortStableFunc(merged.Spans, func(a, b *wire.LoadedSpan) int { return cmp.Compare(a.Run.Sequence, b.Run.Sequence) })
 	if slices.ContainsFunc(merged.Spans, func(record *wire.LoadedSpan) bool { return record.Run.DropsWholeInputs }) {
+		shrinkFilters(merged)
 		truncateHistory(merged)
 	}
 	for excessBytes := merged.SizeVT() - maxBytes; excessBytes > 0 && len(merged.Spans) > 0; merged.Spans = merged.Spans[1:] {

@@ -111,6 +111,30 @@ func TestBucketFilterFollowsSplitsAndMerges(t *testing.T) {
 	}
 }
 
+func TestBucketFiltersDisplaceNoInput(t *testing.T) {
+	var hashes []uint64
+	var deletedKeys [][]byte
+	for index := range 20_000 {
+		key := keys.Encode(fmt.Sprint("b", index), "key")
+		if hashes = append(hashes, HashBucket(key)); index%2000 == 0 {
+			deletedKeys = append(deletedKeys, key)
+		}
+	}
+	opened := NewSpan(nil, Open, newSpan("a", "z"))
+	opened.BucketFilter = NewBucketFilter(hashes)
+	var history *wire.ImportHistory
+	var runs []*wire.ImportRun
+	for index := range 40 {
+		runs = append(runs, NewRun(fmt.Append(nil, index), []*wire.ImportHistory{history}))
+		history = AddEntry(history, &wire.Import{Run: runs[index], MarkedSpan: opened}, getSpan(opened))
+	}
+	history = AddDeletes(history, deletedKeys)
+	require.False(t, history.IsTruncated)
+	for _, run := range runs {
+		require.Len(t, ListLoaded(run, history), len(deletedKeys))
+	}
+}
+
 // The expected values are those of disk format 3.
 func TestEntriesOfThePreviousFormatReplayToTheSameHistory(t *testing.T) {
 	restored := &wire.ImportHistory{Restore: &wire.RestoreMarker{Version: 7}}
