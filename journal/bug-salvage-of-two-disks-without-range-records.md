@@ -10,7 +10,9 @@
 
 **Wrong guesses.** A throwaway test salvaged two disks in both orders after 600 random sequences of writes, splits, merges and flushes, with 24 combinations of damage. It found lost puts in two drafts: one compared logged writes by generations that were only lower bounds, and one used clocks for a range whose split was in the log. The final code lost no put, and each disk alone gave the exact result.
 
-**What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. Dropping the other disk's object could then lose its last copy, so salvage keeps it, unless a garbage record shows the delete, or a later object beside it does so against a copy with a position. Likewise, a disk with neither descriptors nor positions cannot always show that its logged put precedes such a delete on another disk. The span is listed as one that may lack writes.
+**A remainder,** which an independent model-run test of the fix found. A disk without descriptors still replaced a copy with a position if it had one later object, and so dropped the objects of ranges that had left its store: 120 of a backup's 240. The two are now combined as well (`TestDiskWithoutDescriptorsKeepsTheObjectsOfARangeThatHasLeftIt`).
+
+**What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. Dropping the other disk's object could then lose its last copy, so salvage keeps it, unless a garbage record shows the delete. Likewise, a disk with neither descriptors nor positions cannot always show that its logged put precedes such a delete on another disk. The span is listed as one that may lack writes.
 
 **Cost.** Four fields in backup format 3.
 

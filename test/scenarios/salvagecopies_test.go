@@ -213,6 +213,28 @@ func TestLaterStateWithoutPositionsAndLogReplacesAnEarlierOne(t *testing.T) {
 	s.requireSalvaged(expected, lagging, current)
 }
 
+func TestDiskWithoutDescriptorsKeepsTheObjectsOfARangeThatHasLeftIt(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, current, lagging := s.getReplicas(leftKey)
+	s.putValue(leftKey)
+	expected := map[string]simulation.Value{rightKey: s.putValue(rightKey)}
+	s.RunFor(settleDelay)
+	beforeSplit := lagging.SaveDisk()
+	s.splitRange(splitKey)
+	s.RunFor(settleDelay)
+	s.finishChange(s.startMove(rightKey, leader, lagging, s.getSpareStores(rightKey)[0]))
+	expected[leftKey] = s.putValue(leftKey)
+	s.waitUntil("the replica is gone", func() bool { return s.inspectReplica(current, s.getRangeID(rightKey)) == nil })
+	s.flushByImport(expected)
+	s.RunFor(settleDelay)
+	current.Kill()
+	defer s.damageRangeRecords(current, "d")()
+	defer lagging.RestoreDisk(lagging.SaveDisk())
+	lagging.RestoreDisk(beforeSplit)
+	s.requireSalvaged(expected, current, lagging)
+	s.requireSalvaged(expected, lagging, current)
+}
+
 // A store without descriptors may lack a key because it has not had the key's range.
 func TestOnlyADescriptorShowsThatAnAbsentKeyIsDeleted(t *testing.T) {
 	s := newScenario(t, simulation.Options{})

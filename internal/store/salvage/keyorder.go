@@ -16,8 +16,9 @@ import (
 // This file orders two copies of which one comes from a disk without descriptors, and so has no position. The
 // objects of a state have their true versions, and those of logged writes need not.
 
-// compareWithoutPosition corrects replacesPrevious if a copy has no position. That copy is the later one if its
-// state has an object with a version that the other's state had yet to issue. Two such copies are combined.
+// compareWithoutPosition corrects replacesPrevious if a copy has no position. Its state is needless unless
+// it has a version that the other state had yet to issue. It never replaces that state, because its store may have
+// had only some of the keys. So the two are combined, and the result has no position either.
 func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPrevious bool) (bool, error) {
 	previous, hasOwnPosition := e.request.Previous, e.source.state.Range.RangeId != 0
 	e.lacksPosition = !hasOwnPosition || previous != nil && previous.RangeId == 0
@@ -46,10 +47,15 @@ func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPreviou
 	}))
 	if !hasOwnPosition {
 		e.ownWrites = raiseGenerations(e.ownWrites, exact, other.lastTime)
-		return own.lastVersion > exact.LastVersion, err
+		if err != nil || own.lastVersion <= exact.LastVersion {
+			return false, err
+		}
+	} else if e.previousWrites = raiseGenerations(e.previousWrites, exact, own.lastTime); err != nil || other.lastVersion <= exact.LastVersion {
+		return true, err
 	}
-	e.previousWrites = raiseGenerations(e.previousWrites, exact, own.lastTime)
-	return other.lastVersion <= exact.LastVersion, err
+	combined := *e.source
+	combined.lastExact, e.source = &zephyrv1.RangePosition{}, &combined
+	return true, e.addPreviousState(ctx)
 }
 
 // stateBounds has the highest version and time of the objects that a copy has from its state.
