@@ -8,7 +8,7 @@
 
 **Fix.** A disk with readable descriptors [now has positions](bug-salvage-repeats-stored-write.md). For the others, a part records how far its counter was raised, and each logged write the highest version that precedes it. Two states without a position are combined key by key. Versions decide, then positions in one range, and the leaders' clocks only where both leave the order open.
 
-**Wrong guesses.** A throwaway test salvaged two disks in both orders after 600 random sequences of writes, splits, merges and flushes, with 24 combinations of damage. It found lost puts in two drafts: one compared logged writes by generations that were only lower bounds, and one used clocks for a range whose split was in the log. The final code lost no put, and each disk alone gave the exact result.
+**Wrong guesses.** A throwaway test salvaged two disks in both orders after 600 random sequences of writes, splits, merges and flushes, with 24 combinations of damage. It found lost puts in two drafts: one compared logged writes by generations that were only lower bounds, and one used clocks for a range whose split was in the log. A later run, with conditional writes, found that a stored delete took the counter of a range that its key had left, and so counted as later than a newer object (`TestStoredDeleteFromBeforeASplitRemovesNoLaterObject`).
 
 **A remainder,** which an independent model-run test of the fix found. A disk without descriptors still replaced a copy with a position if it had one later object, and so dropped the objects of ranges that had left its store: 120 of a backup's 240. The two are now combined as well (`TestDiskWithoutDescriptorsKeepsTheObjectsOfARangeThatHasLeftIt`).
 

@@ -11,7 +11,7 @@
 | Evidence | Shows |
 | --- | --- |
 | An applied position | Exactly which entries are stored. The other evidence is then not used. |
-| A tombstone | That the log of a merged or removed replica is obsolete. |
+| A tombstone | That the log of a merged or removed replica is obsolete, and that the split which created it is stored. |
 | A descriptor | The stored changes, and the span of the range. The copy then has a position. |
 | The base of a log | The entries that a snapshot has replaced. |
 | An object, a garbage record or an imported record | That its entry is stored. |

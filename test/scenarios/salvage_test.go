@@ -354,8 +354,8 @@ func TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite(t *testing.T) {
 	s.RunFor(settleDelay)
 	damaged.Kill()
 	s.damageTables(damaged, []byte("\x00a"))
-	s.requireSalvaged(expected, damaged)
 	expected[lockKey] = 0
+	s.requireSalvaged(expected, damaged)
 	s.requireSalvaged(expected, damaged, intact)
 	s.requireSalvaged(expected, intact, damaged)
 }

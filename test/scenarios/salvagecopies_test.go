@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/importer"
@@ -127,6 +128,20 @@ func TestSalvageWithoutRangeRecordsKeepsAnObjectThatNoLoggedPutHasWritten(t *tes
 			s.waitForImport(i)
 			expected["unrecorded"] = importedSize
 		},
+		"put in a range that is merged again": func(s *scenario, _ *node, expected map[string]simulation.Value) {
+			s.putValue(rightKey)
+			s.splitRange(splitKey)
+			expected[rightKey] = s.putValue(rightKey)
+			s.commitMerge(s.freezeRightRange())
+			s.splitRange(splitKey)
+			s.RunFor(settleDelay)
+			i := s.NewImporter(asFiles) // It flushes the memtables, and leaves no trace in the first range.
+			i.Start(func(ctx context.Context) error {
+				return i.Loader.Load(ctx, importer.Stream{Source: newImportSource(1, encodeKey("unrecorded"))})
+			})
+			s.waitForImport(i)
+			expected["unrecorded"] = importedSize
+		},
 		"snapshot": func(s *scenario, damaged *node, expected map[string]simulation.Value) {
 			s.putValue(leftKey)
 			s.writeUnrecorded("deleted", false)
@@ -155,6 +170,51 @@ func TestSalvageWithoutRangeRecordsKeepsAnObjectThatNoLoggedPutHasWritten(t *tes
 			}
 		})
 	}
+}
+
+func TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, damaged, _ := s.getReplicas(leftKey)
+	put := func(key string, size simulation.Value, ifAbsent bool, ifVersion uint64) uint64 {
+		body := keys.AppendBody(nil, &zephyrv1.PutRequest{Size: uint64(size)})
+		return s.applyWrites(key, []*wire.Write{{Key: encodeKey(key), Body: body, IfAbsent: ifAbsent, IfVersion: ifVersion}})[0].Version
+	}
+	deleteVersion := func(key string, version uint64) {
+		s.applyWrites(key, []*wire.Write{{Key: encodeKey(key), IsDelete: true, IfVersion: version}})
+	}
+	deleted, replaced, lock := put("deleted", 1, false, 0), put("replaced", 1, false, 0), put("lock", 1, true, 0)
+	expected := map[string]simulation.Value{"created": 2, "replaced": 4}
+	s.flushByImport(expected)
+	put("lock", 2, true, 0)
+	deleteVersion("lock", lock)
+	put("created", 2, true, 0)
+	put("created", 3, true, 0)
+	deleteVersion("deleted", deleted)
+	next := put("replaced", 2, false, replaced)
+	s.splitRange(splitKey)
+	put("replaced", 3, false, replaced)
+	put("replaced", 4, false, next)
+	s.RunFor(settleDelay)
+	damaged.Kill()
+	for _, kinds := range []string{"a", "d"} {
+		repair := s.damageRangeRecords(damaged, kinds)
+		s.requireSalvaged(expected, damaged)
+		repair()
+	}
+}
+
+// The correct result has importedKeys too. See journal/bug-salvage-skips-writes-without-range-records.md.
+func TestKnownBugSalvageWithoutPositionsSkipsLoggedImports(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, damaged, _ := s.getReplicas(leftKey)
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.waitForCheckpoints()
+	s.waitForImport(s.startImport(throughLog))
+	s.RunFor(settleDelay)
+	damaged.Kill()
+	s.damageRangeRecords(damaged, "a")
+	s.requireSalvaged(expected, damaged)
+	require.False(t, s.isSalvageComplete(damaged))
 }
 
 func TestTwoDisksWithoutRangeRecordsRegressNoKey(t *testing.T) {
@@ -209,6 +269,23 @@ func TestLaterStateWithoutPositionsAndLogReplacesAnEarlierOne(t *testing.T) {
 			current.DamageFile(filePath, simulation.TruncateFile(0))
 		}
 	}
+	s.requireSalvaged(expected, current, lagging)
+	s.requireSalvaged(expected, lagging, current)
+}
+
+func TestStoredDeleteFromBeforeASplitRemovesNoLaterObject(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, current, lagging := s.getReplicas(leftKey)
+	const key = rightKey + "-recreated"
+	s.writeUnrecorded(key, true)
+	s.splitRange(splitKey)
+	expected := map[string]simulation.Value{key: 0}
+	s.flushByImport(expected) // It raises the counter of the left range.
+	s.RunFor(settleDelay)
+	lagging.Kill()
+	s.writeUnrecorded(key, false)
+	s.waitForCheckpoints()
+	s.damageRangeRecords(lagging, "d")
 	s.requireSalvaged(expected, current, lagging)
 	s.requireSalvaged(expected, lagging, current)
 }

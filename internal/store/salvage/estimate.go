@@ -107,6 +107,9 @@ func (r *replayer) hasEffectOfCommand(command remainingCommand) (isFound bool, e
 	if c := r.copies[command.position.RangeId]; c != nil && command.Change != nil {
 		return command.Change.Range.Generation <= c.state.Range.Generation, nil
 	}
+	if slices.ContainsFunc(command.Change.GetChildren(), func(child *wire.Descriptor) bool { return r.estimate.Tombstones[child.RangeId] > 0 }) {
+		return true, nil
+	}
 	if command.Import != nil {
 		return hasImportedObject(r.engine, command.Import)
 	}

@@ -144,7 +144,9 @@ func (r *replayer) followChange(rangeID uint64, change *wire.Change) {
 		}
 	}
 	for _, child := range change.Children {
-		r.addUnclaimedLogs(func(id raftlog.GroupID) bool { return id.RangeID == child.RangeId })
+		r.addUnclaimedLogs(func(id raftlog.GroupID) bool {
+			return id.RangeID == child.RangeId && (r.estimate == nil || id.ReplicaID > r.estimate.Tombstones[id.RangeID])
+		})
 	}
 }
 
@@ -153,10 +155,13 @@ func (r *replayer) followChange(rangeID uint64, change *wire.Change) {
 func (r *replayer) applyRemainders(ctx context.Context) error {
 	commands, err := r.listRemainingCommands()
 	if sortCommands(commands, len(r.remainders)); err == nil && r.estimate != nil {
-		err = r.markStoredCommands(commands)
+		if err = r.markStoredCommands(commands); err == nil {
+			r.counters, err = r.newVersionCounters(commands)
+		}
 	}
 	copies := slices.DeleteFunc(r.listCopies(), func(c *rangeCopy) bool { return c.lastExact == nil })
 	for _, command := range commands {
+		r.counters.followCommand(command)
 		for _, write := range command.Writes {
 			index := sort.Search(len(copies), func(index int) bool { return bytes.Compare(copies[index].state.Range.EndKey, write.Key) > 0 })
 			if err == nil && index < len(copies) && routing.ContainsKey(copies[index].state.Range, write.Key) {
@@ -202,19 +207,22 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 		case err != nil, command.isStored && !isDamaged && (len(value) > 0 || !write.IsDelete):
 			return err
 		case command.isStored && isDamaged:
+			position.LastVersion, r.getLoggedKey(write.Key).isUnknown = 0, true
+		case command.isStored && d.RangeId == 0: // The key may have left the range before its counter was stored.
 			position.LastVersion = 0
 		case d.RangeId == 0:
 			position.LastVersion = max(r.estimate.Applied[position.RangeId].GetLastVersion(), r.getPrecedingVersion(write.Key, value))
 		}
 	}
-	if write = command.sequence.decideWrite(write); write == nil {
-		return nil
+	write, err := r.decideRemainingWrite(command, write)
+	if write == nil {
+		return err
 	}
 	if c.skipVersions(); d.FrozenFor != nil {
 		c.state.Range = d.CloneVT()
 		c.state.Range.FrozenFor = nil
 	}
-	err := r.commitWrites(c, routing.Position(c.state.AppliedPosition), []*wire.Write{write}, command.UnixNanoseconds, position)
+	err = r.commitWrites(c, routing.Position(c.state.AppliedPosition), []*wire.Write{write}, command.UnixNanoseconds, position)
 	if err == nil && d.RangeId == 0 && !write.AcknowledgesGarbage {
 		r.getLoggedKey(write.Key).lastWrite.HasUnknownOrder = command.position.Generation == 0 && r.estimate.Applied[position.RangeId] == nil
 	}
@@ -223,8 +231,8 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 
 // getPrecedingVersion returns the highest true version that is known to precede the next write of key, which has value.
 func (r *replayer) getPrecedingVersion(key, value []byte) uint64 {
-	if logged := r.keys[string(key)]; logged != nil {
-		return logged.lastWrite.GetPosition().GetLastVersion()
+	if logged := r.keys[string(key)]; logged != nil && logged.lastWrite != nil {
+		return logged.lastWrite.Position.LastVersion
 	}
 	return keys.GetVersion(value)
 }

@@ -41,6 +41,7 @@ type replayer struct {
 	missedImports []storage.Span
 	// estimate is nil unless the copies come from addEstimatedCopies.
 	estimate *stateEstimate
+	counters versionCounters
 }
 
 // listCopies returns the copies in key order.
