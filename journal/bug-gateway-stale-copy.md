@@ -14,9 +14,11 @@ The links `OWNER` and `CLUSTER` never change, so every copy has them.
 
 ## Fix
 
-The directory has a generation: a link with a random name, which one record names. Between a blob's fsync and its record, a gateway checks that its directory has the current link, creates a new one, and replaces the record with `if_version`. The collector does the same before it acknowledges entries. A gateway without the current link does not start, and a running one stores no blob. Of two equal copies, the first to be written stays current, so one directory always has every acknowledged object.
+The directory has a generation: a link with a random name, which one record names. Between a blob's fsync and its record, a gateway checks that its directory has the current link, creates a new one, and replaces the record with `if_version`. The collector only checks the link before it acknowledges entries. A gateway without the current link does not start, and a running one stores no blob. Of two equal copies, the first to be written stays current, so one directory always has every acknowledged object.
 
 Gateways need no lock. One that loses the conditional write twice is done, because the second winner created its link after this gateway's blob. The PUTs that reach one gateway during an advance share the next. In the first version each had its own, and an independent model-run test measured a tenth of the throughput at 1,000 connections.
+
+In the first version the collector advanced the generation too. That is a put, so a store at its disk reserve stopped the collector that would have freed it, as an independent model-run test showed.
 
 `s3gateway --adopt` makes a stale copy current, after its usual check of every record.
 
@@ -30,7 +32,7 @@ Gateways need no lock. One that loses the conditional write twice is done, becau
 
 ## What remains
 
-An interrupted copy can have the link without all blobs. It counts as [a damaged directory](bug-gateway-damaged-directory.md). Gateways of earlier releases do not advance the generation.
+An interrupted copy can have the link without all blobs. It counts as [a damaged directory](bug-gateway-damaged-directory.md). A collector on a copy that is still current frees garbage only there, so if the other directory is then written first, it keeps those bytes until an adoption. Gateways of earlier releases do not advance the generation.
 
 ## Cost
 
@@ -47,4 +49,4 @@ No PUT failed or took over 0.9 s.
 
 ## Tests
 
-`TestStaleCopyOfDirectoryIsRefusedUntilItIsAdopted`, `TestRunningGatewayChangesNothingOnceItsDirectoryIsStale`, `TestCopyWithMarkerOfConcurrentPutIsStale`, `TestPutDoesNotShareAdvanceThatPrecedesItsBlob`, `TestConcurrentPutsKeepTheirDirectoryCurrent`.
+`TestStaleCopyOfDirectoryIsRefusedUntilItIsAdopted`, `TestRunningGatewayChangesNothingOnceItsDirectoryIsStale`, `TestCopyWithMarkerOfConcurrentPutIsStale`, `TestPutDoesNotShareAdvanceThatPrecedesItsBlob`, `TestConcurrentPutsKeepTheirDirectoryCurrent`, `TestCollectorNeedsNoPut`.

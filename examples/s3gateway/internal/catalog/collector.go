@@ -105,8 +105,9 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 	if len(ack.Entries) == 0 {
 		return firstErr
 	}
-	// An entry that is acknowledged for a copy would leave its blob in the current directory for good.
-	if err := c.advanceGeneration(); err != nil {
+	// An entry that is acknowledged for a stale copy would leave its blob in the current directory for good. The
+	// check is a read, because a full store refuses puts until these entries are acknowledged.
+	if _, err := c.verifyGeneration(ctx); err != nil {
 		return err
 	}
 	return cmp.Or(firstErr, c.metadata.AckGarbage(ctx, ack))

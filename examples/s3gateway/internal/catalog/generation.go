@@ -14,7 +14,7 @@ import (
 // names a marker, which was created after every change of the directory on which a record relies.
 const generationKey = "generation"
 
-// ErrStaleDirectory means that blobs were written or removed in another copy of the directory.
+// ErrStaleDirectory means that blobs were written in another copy of the directory.
 var ErrStaleDirectory = errors.New("the object directory is an outdated copy: the cluster has since written to another")
 
 // readGeneration returns a record with version 0 if no generation exists.

@@ -71,6 +71,18 @@ func TestRunningGatewayChangesNothingOnceItsDirectoryIsStale(t *testing.T) {
 	f.requireExactBlobs()
 }
 
+// A store at its disk reserve refuses puts, and only the collector's acknowledgements free its space.
+func TestCollectorNeedsNoPut(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "replaced")
+	f.putObject("key", "current")
+	collector := f.openCatalog(interceptedMetadata{beforePut: func(request *client.PutRequest) {
+		t.Errorf("the collector has put %s/%s", request.Bucket, request.Key)
+	}})
+	require.NoError(t, collector.CollectGarbage(t.Context(), 0))
+	f.requireExactBlobs()
+}
+
 // The marker that wins against a PUT's first attempt is older than its blob.
 func TestCopyWithMarkerOfConcurrentPutIsStale(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
