@@ -16,6 +16,8 @@ The question to the target had two more gaps, which the simulation showed while 
 
 A model-run test of this fix destroyed the target in the last step, in which the range already belongs to it. The source now takes such a range back once the target is declared lost, so `status` lists it and `recover` accepts it.
 
+The same test suspected, and the simulation showed, that removed stores of the target serve the migrated range if they restart, because they ask only their own controller for recoveries. So every asked cell commits the recovery before the survivor creates the new range. This case needs a root that is down, and was not repeated on real processes.
+
 Without `--cell`, `recover` also failed whenever any cell was down, because it listed all ranges to find the cell. It now accepts a partial list.
 
 ## Wrong guesses
@@ -28,4 +30,4 @@ A range that was lost during a migration can be recovered only while every other
 
 ## Tests
 
-`TestRecoverAcceptsARangeWhoseMigrationTargetIsDeclaredLost`, `TestRecoverAcceptsARangeWhoseTargetIsLostInTheLastStep`, `TestRecoverRefusesARangeThatItsLostTargetHasPartlyPassedOn`, `TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown` and `TestRemoveAcceptsOnlyACellWithoutARunningStore`.
+`TestRecoverAcceptsARangeWhoseMigrationTargetIsDeclaredLost`, `TestRecoverAcceptsARangeWhoseTargetIsLostInTheLastStep`, `TestRemovedStoresOfTheTargetThatRestartServeNothing`, `TestRecoverRefusesARangeThatItsLostTargetHasPartlyPassedOn`, `TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown` and `TestRemoveAcceptsOnlyACellWithoutARunningStore`.

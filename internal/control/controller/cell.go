@@ -112,6 +112,8 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 		c.directory.handleListCells(r, body.ListCells)
 	case *wire.Control_ListRecoveries:
 		c.recoveries.handleList(r, body.ListRecoveries.GetStoreId())
+	case *wire.Control_AddRecovery:
+		c.recoveries.handleAdd(r, body.AddRecovery)
 	case *wire.Control_LookupSpans:
 		c.directory.handleLookupSpans(r, body.LookupSpans)
 	case *wire.Control_LookupRange:

@@ -81,23 +81,26 @@ func (l *migrationLog) isStranded(d *wire.Descriptor) bool {
 		!slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool { return span.Generation > d.Generation })
 }
 
-// checkTargets calls done if no other cell can have a newer range for keys of d, or fails r. If they were
-// migrating, all cells are asked, because the target may have passed them on.
-func (l *migrationLog) checkTargets(r request, d *wire.Descriptor, done func()) {
-	var cells []*wire.Cell
+// listPossibleTargets returns all other cells if keys of d were migrating, because the target may have passed them on.
+func (l *migrationLog) listPossibleTargets(d *wire.Descriptor) (cells []uint32) {
 	if d.Cell != l.cell.term.Cell || slices.ContainsFunc(l.listRangeIDs(), func(rangeID uint64) bool { return isSpanOverlapping(l.spans[rangeID], d) }) {
-		cells = slices.DeleteFunc(l.cell.directory.listCells(), func(cell *wire.Cell) bool { return cell.Id == l.cell.term.Cell })
+		for _, cell := range l.cell.directory.listCells() {
+			if cell.Id != l.cell.term.Cell {
+				cells = append(cells, cell.Id)
+			}
+		}
 	}
-	l.askCells(r, d, cells, d.StartKey, done)
+	return cells
 }
 
-// askCells continues the listing of the first of cells at startKey.
-func (l *migrationLog) askCells(r request, d *wire.Descriptor, cells []*wire.Cell, startKey []byte, done func()) {
+// askCells calls done if none of cells can have a newer range for keys of d, or fails r. It lists the
+// ranges of the first from startKey on.
+func (l *migrationLog) askCells(r request, d *wire.Descriptor, cells []uint32, startKey []byte, done func()) {
 	if len(cells) == 0 {
 		done()
 		return
 	}
-	cell, query := cells[0].Id, &wire.ListRanges{StartKey: startKey}
+	cell, query := cells[0], &wire.ListRanges{StartKey: startKey}
 	l.cell.uplink.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_ListRanges{ListRanges: query}}, offerTimeout, func(reply *wire.Message) {
 		page := reply.GetControlResponse().GetListRanges()
 		newerIndex := slices.IndexFunc(page.GetRanges(), func(other *zephyrv1.RangeStatus) bool {

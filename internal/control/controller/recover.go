@@ -105,12 +105,13 @@ func planRecovery(c *cellController, r request, d *wire.Descriptor, destroyed []
 			"range %d is rebuilt on %s from the replica on %s at position %s; acknowledged writes after that position are lost",
 			d.RangeId, c.operator.formatDifference(request.Stores, nil), c.members.getName(survivor), position)}
 		checkWitnesses(c, r, func() {
-			c.migrations.checkTargets(r, d, func() {
+			cells := c.migrations.listPossibleTargets(d)
+			c.migrations.askCells(r, d, cells, d.StartKey, func() {
 				checkLostStores(c, r, func() {
 					if failure := checkRecoverable(c, d, destroyed, earlier != nil); failure != nil { // A store has returned meanwhile.
 						r.send(failure)
 					} else {
-						done(&wire.RecoveryRecord{Range: d, Request: request, Response: response})
+						done(&wire.RecoveryRecord{Range: d, Request: request, Response: response, UninformedCells: cells})
 					}
 				})
 			})

@@ -63,13 +63,22 @@ func (s *recoverySet) handleList(r request, storeID uint32) {
 		r.fail(wire.Code_CODE_UNAVAILABLE, "store %d is not a member of cell %d", storeID, c.term.Cell)
 		return
 	}
-	list := &wire.RecoveryList{}
+	list := &wire.RecoveryList{Spans: slices.Clone(c.members.record.ForeignRecoveries)}
 	for _, attempt := range s.attempts {
 		list.Spans = append(list.Spans, attempt.getSpan())
 	}
 	c.term.Range.ConfirmLeadership(func() {
 		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ListRecoveries{ListRecoveries: list}})
 	})
+}
+
+// handleAdd lists a recovery of another cell, whose range may have reached stores of this one that are removed.
+func (s *recoverySet) handleAdd(r request, span *wire.Span) {
+	if m := s.cell.members; !slices.ContainsFunc(m.record.ForeignRecoveries, span.EqualVT) {
+		m.record.ForeignRecoveries = append(m.record.ForeignRecoveries, span.CloneVT())
+		m.save()
+	}
+	s.cell.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
 }
 
 // start commits plan, unless it is that of the range's last attempt.
@@ -249,6 +258,8 @@ func (a *recoveryAttempt) advance() {
 		c.events.add("recover", d.RangeId, "%s", a.Response.Description)
 		c.storage.commit(a.encodeRecord())
 		a.answerWaiters()
+	} else if a.UninformedCells = slices.DeleteFunc(a.UninformedCells, c.migrations.isCellLost); len(a.UninformedCells) > 0 {
+		a.informNextCell()
 	} else if !a.isCalling && a.isFenced() {
 		a.isCalling = true
 		c.storage.runAfterCommits(func() {
@@ -257,4 +268,20 @@ func (a *recoveryAttempt) advance() {
 			})
 		})
 	}
+}
+
+// informNextCell saves no progress. A later controller repeats the calls, which are idempotent.
+func (a *recoveryAttempt) informNextCell() {
+	if a.isCalling {
+		return
+	}
+	c, cell := a.cell, a.UninformedCells[0]
+	a.isCalling = true
+	c.storage.runAfterCommits(func() {
+		c.uplink.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_AddRecovery{AddRecovery: a.getSpan()}}, offerTimeout, func(reply *wire.Message) {
+			if a.isCalling = false; reply.GetError() == nil {
+				a.UninformedCells = slices.DeleteFunc(a.UninformedCells, func(other uint32) bool { return other == cell })
+			}
+		})
+	})
 }

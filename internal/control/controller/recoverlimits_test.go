@@ -284,8 +284,8 @@ func TestRecoverRefusesARangeThatItsLostTargetHasPartlyPassedOn(t *testing.T) {
 	require.Contains(t, f.recoverRange(rangeID).GetMessage(), "of cell 3")
 }
 
-func TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown(t *testing.T) {
-	f, rangeID := newFixtureWithUnrecordedMigration(t, func(f *fixture) {
+func newFixtureWithDownTargetStores(t *testing.T) (*fixture, uint64) {
+	return newFixtureWithUnrecordedMigration(t, func(f *fixture) {
 		targets := f.GetNodes(2, simulation.RoleStore)[3:]
 		f.moveRange(rightKey, targets...)
 		f.RunFor(time.Second)
@@ -295,7 +295,33 @@ func TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown(t *testing.T) {
 		}
 		f.transferController(2)
 	})
+}
+
+func TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown(t *testing.T) {
+	f, rangeID := newFixtureWithDownTargetStores(t)
 	require.Contains(t, f.recoverRange(rangeID).GetMessage(), "of cell 2, which is down")
+}
+
+// The stores ask only the controller of cell 2 for recoveries.
+func TestRemovedStoresOfTheTargetThatRestartServeNothing(t *testing.T) {
+	f, rangeID := newFixtureWithDownTargetStores(t)
+	targets := f.GetNodes(2, simulation.RoleStore)[3:]
+	f.waitUntilDead(targets...)
+	f.removeNodes(targets...)
+	f.waitUntil("the recovery", func() bool { return f.recoverRange(rangeID) == nil })
+	near, far := f.NewPinnedClient(f.GetNodes(1, simulation.RoleCache)[0]), f.NewPinnedClient(f.GetNodes(2, simulation.RoleCache)[0])
+	f.waitUntil("a write to the new range", func() bool { return near.PutAndWait(rightKey) == nil })
+	for _, store := range targets {
+		store.Start()
+	}
+	f.RunFor(10 * time.Second)
+	_ = far.GetAndWait(rightKey) // It may fail while the root is down.
+	require.NoError(t, f.History.Check())
+
+	f.Filter = nil
+	f.waitUntil("a read of the new range", func() bool { return far.GetAndWait(rightKey) == nil })
+	f.waitUntil("the removal of the migrated range", func() bool { return !f.hasReplica(targets[0], rangeID) })
+	f.requireService(rightKey)
 }
 
 func (f *fixture) getRangeStatus(cell uint32, key string) *zephyrv1.RangeStatus {

@@ -98,6 +98,7 @@ type Control struct {
 	//	*Control_AnnounceRoot
 	//	*Control_ListRecoveries
 	//	*Control_DeclareCellLost
+	//	*Control_AddRecovery
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -291,6 +292,15 @@ func (x *Control) GetDeclareCellLost() *DeclareCellLost {
 	return nil
 }
 
+func (x *Control) GetAddRecovery() *Span {
+	if x != nil {
+		if x, ok := x.Body.(*Control_AddRecovery); ok {
+			return x.AddRecovery
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -363,6 +373,11 @@ type Control_DeclareCellLost struct {
 	DeclareCellLost *DeclareCellLost `protobuf:"bytes,17,opt,name=declare_cell_lost,json=declareCellLost,proto3,oneof"`
 }
 
+type Control_AddRecovery struct {
+	// Another cell's entry for the RecoveryList. Answered with a plain acknowledgement.
+	AddRecovery *Span `protobuf:"bytes,18,opt,name=add_recovery,json=addRecovery,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -394,6 +409,8 @@ func (*Control_AnnounceRoot) isControl_Body() {}
 func (*Control_ListRecoveries) isControl_Body() {}
 
 func (*Control_DeclareCellLost) isControl_Body() {}
+
+func (*Control_AddRecovery) isControl_Body() {}
 
 // AnnounceRoot tells a cell that does not report where the root controller runs.
 type AnnounceRoot struct {
@@ -2853,9 +2870,11 @@ type MembershipRecord struct {
 	// The last caches whose registrations have expired, unless their addresses have registered since.
 	LostCacheAddresses []string `protobuf:"bytes,54,rep,name=lost_cache_addresses,json=lostCacheAddresses,proto3" json:"lost_cache_addresses,omitempty"`
 	// The cells of DeclareCellLost, unless they have accepted a migration since.
-	LostCells     []uint32 `protobuf:"varint,55,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostCells []uint32 `protobuf:"varint,55,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
+	// From Control.add_recovery.
+	ForeignRecoveries []*Span `protobuf:"bytes,56,rep,name=foreign_recoveries,json=foreignRecoveries,proto3" json:"foreign_recoveries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
@@ -2993,6 +3012,13 @@ func (x *MembershipRecord) GetLostCells() []uint32 {
 	return nil
 }
 
+func (x *MembershipRecord) GetForeignRecoveries() []*Span {
+	if x != nil {
+		return x.ForeignRecoveries
+	}
+	return nil
+}
+
 // RecoveryFence lists the announcements that witnesses refuse, so that the replicas which a recovery
 // has given up cannot commit.
 type RecoveryFence struct {
@@ -3078,9 +3104,11 @@ type RecoveryRecord struct {
 	// The version of the RecoveryFence that the witnesses need before the request is sent.
 	FenceVersion uint64 `protobuf:"varint,4,opt,name=fence_version,json=fenceVersion,proto3" json:"fence_version,omitempty"`
 	// Set once the recovery has finished.
-	NewRange      *Descriptor `protobuf:"bytes,5,opt,name=new_range,json=newRange,proto3" json:"new_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewRange *Descriptor `protobuf:"bytes,5,opt,name=new_range,json=newRange,proto3" json:"new_range,omitempty"`
+	// The cells to which the keys may have migrated, until they have acknowledged Control.add_recovery.
+	UninformedCells []uint32 `protobuf:"varint,6,rep,packed,name=uninformed_cells,json=uninformedCells,proto3" json:"uninformed_cells,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoveryRecord) Reset() {
@@ -3144,6 +3172,13 @@ func (x *RecoveryRecord) GetFenceVersion() uint64 {
 func (x *RecoveryRecord) GetNewRange() *Descriptor {
 	if x != nil {
 		return x.NewRange
+	}
+	return nil
+}
+
+func (x *RecoveryRecord) GetUninformedCells() []uint32 {
+	if x != nil {
+		return x.UninformedCells
 	}
 	return nil
 }
@@ -3442,7 +3477,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\x86\b\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xc1\b\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -3467,7 +3502,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\flookup_spans\x18\x0e \x01(\v2\x1b.zephyr.wire.v1.LookupSpansH\x00R\vlookupSpans\x12C\n" +
 	"\rannounce_root\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.AnnounceRootH\x00R\fannounceRoot\x12I\n" +
 	"\x0flist_recoveries\x18\x10 \x01(\v2\x1e.zephyr.wire.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12M\n" +
-	"\x11declare_cell_lost\x18\x11 \x01(\v2\x1f.zephyr.wire.v1.DeclareCellLostH\x00R\x0fdeclareCellLostB\x06\n" +
+	"\x11declare_cell_lost\x18\x11 \x01(\v2\x1f.zephyr.wire.v1.DeclareCellLostH\x00R\x0fdeclareCellLost\x129\n" +
+	"\fadd_recovery\x18\x12 \x01(\v2\x14.zephyr.wire.v1.SpanH\x00R\vaddRecoveryB\x06\n" +
 	"\x04body\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x8c\a\n" +
@@ -3687,7 +3723,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
 	"\tis_manual\x18\x04 \x01(\bR\bisManual\x12\x1d\n" +
 	"\n" +
-	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xc4\x06\n" +
+	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\x89\a\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -3706,18 +3742,20 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x1cmay_have_unregistered_caches\x185 \x01(\bR\x19mayHaveUnregisteredCaches\x120\n" +
 	"\x14lost_cache_addresses\x186 \x03(\tR\x12lostCacheAddresses\x12\x1d\n" +
 	"\n" +
-	"lost_cells\x187 \x03(\rR\tlostCells\"\x8a\x01\n" +
+	"lost_cells\x187 \x03(\rR\tlostCells\x12C\n" +
+	"\x12foreign_recoveries\x188 \x03(\v2\x14.zephyr.wire.v1.SpanR\x11foreignRecoveries\"\x8a\x01\n" +
 	"\rRecoveryFence\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erecovery_count\x18\x02 \x01(\x04R\rrecoveryCount\x12\x1b\n" +
 	"\tstore_ids\x18\x03 \x03(\rR\bstoreIds\x12\x1b\n" +
-	"\trange_ids\x18\x04 \x03(\x06R\brangeIds\"\x8b\x02\n" +
+	"\trange_ids\x18\x04 \x03(\x06R\brangeIds\"\xb6\x02\n" +
 	"\x0eRecoveryRecord\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.zephyr.wire.v1.RecoverR\arequest\x126\n" +
 	"\bresponse\x18\x03 \x01(\v2\x1a.zephyr.v1.RecoverResponseR\bresponse\x12#\n" +
 	"\rfence_version\x18\x04 \x01(\x04R\ffenceVersion\x127\n" +
-	"\tnew_range\x18\x05 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bnewRange\"\x85\x01\n" +
+	"\tnew_range\x18\x05 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bnewRange\x12)\n" +
+	"\x10uninformed_cells\x18\x06 \x03(\rR\x0funinformedCells\"\x85\x01\n" +
 	"\n" +
 	"DrainOrder\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
@@ -3807,19 +3845,19 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*v1.DrainRequest)(nil),      // 38: zephyr.v1.DrainRequest
 	(*v1.VerifyRequest)(nil),     // 39: zephyr.v1.VerifyRequest
 	(*v1.RecoverRequest)(nil),    // 40: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 41: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 42: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 43: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 44: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 45: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 46: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 47: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),        // 48: zephyr.wire.v1.RoutingUpdate
-	(*Bootstrap)(nil),            // 49: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil), // 50: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),               // 51: zephyr.wire.v1.Roster
-	(*Member)(nil),               // 52: zephyr.wire.v1.Member
-	(*Span)(nil),                 // 53: zephyr.wire.v1.Span
+	(*Span)(nil),                 // 41: zephyr.wire.v1.Span
+	(*v1.GetStatusResponse)(nil), // 42: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 43: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 44: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 45: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 46: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 47: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 48: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),        // 49: zephyr.wire.v1.RoutingUpdate
+	(*Bootstrap)(nil),            // 50: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil), // 51: zephyr.wire.v1.StoreDurablePosition
+	(*Roster)(nil),               // 52: zephyr.wire.v1.Roster
+	(*Member)(nil),               // 53: zephyr.wire.v1.Member
 	(*v1.NamedLoad)(nil),         // 54: zephyr.v1.NamedLoad
 	(*Cell)(nil),                 // 55: zephyr.wire.v1.Cell
 	(*v1.RangeStatus)(nil),       // 56: zephyr.v1.RangeStatus
@@ -3844,72 +3882,74 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	2,  // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
 	9,  // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
 	20, // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
-	8,  // 16: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	41, // 17: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	16, // 18: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	18, // 19: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	42, // 20: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	43, // 21: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	44, // 22: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	45, // 23: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	25, // 24: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	46, // 25: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	47, // 26: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	7,  // 27: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	48, // 28: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	10, // 29: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	0,  // 30: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 31: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	49, // 32: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	50, // 33: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	30, // 34: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	4,  // 35: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	12, // 36: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	14, // 37: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	51, // 38: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	27, // 39: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	11, // 40: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	4,  // 41: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	30, // 42: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	52, // 43: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	53, // 44: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	47, // 45: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	13, // 46: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	54, // 47: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	54, // 48: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	55, // 49: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	56, // 50: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	55, // 51: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	27, // 52: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	53, // 53: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	24, // 54: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	48, // 55: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	27, // 56: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	27, // 57: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	57, // 58: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	26, // 59: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	27, // 60: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	27, // 61: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	13, // 62: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	27, // 63: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	27, // 64: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	34, // 65: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	33, // 66: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	32, // 67: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	58, // 68: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	30, // 69: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	34, // 70: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	57, // 71: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	59, // 72: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	45, // 73: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	57, // 74: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	52, // 75: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	4,  // 76: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	41, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
+	8,  // 17: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	42, // 18: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	16, // 19: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	18, // 20: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	43, // 21: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	44, // 22: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	45, // 23: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	46, // 24: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	25, // 25: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	47, // 26: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	48, // 27: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	7,  // 28: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	49, // 29: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	10, // 30: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	0,  // 31: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	0,  // 32: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	50, // 33: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	51, // 34: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	30, // 35: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	4,  // 36: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	12, // 37: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	14, // 38: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	52, // 39: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	27, // 40: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	11, // 41: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	4,  // 42: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	30, // 43: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	53, // 44: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	41, // 45: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	48, // 46: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	13, // 47: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	54, // 48: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	54, // 49: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	55, // 50: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	56, // 51: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	55, // 52: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	27, // 53: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	41, // 54: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	24, // 55: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	49, // 56: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	27, // 57: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	27, // 58: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	57, // 59: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	26, // 60: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	27, // 61: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 62: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	13, // 63: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	27, // 64: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 65: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	34, // 66: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	33, // 67: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	32, // 68: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	58, // 69: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	30, // 70: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	34, // 71: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	41, // 72: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	57, // 73: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	59, // 74: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	46, // 75: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	57, // 76: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	53, // 77: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	4,  // 78: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -3937,6 +3977,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_AnnounceRoot)(nil),
 		(*Control_ListRecoveries)(nil),
 		(*Control_DeclareCellLost)(nil),
+		(*Control_AddRecovery)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
