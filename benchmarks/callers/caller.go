@@ -129,12 +129,12 @@ func (c *caller) deleteKey() {
 	c.client.Delete(request, requestTimeout, func(_ *wire.WriteReply, failure *wire.Error) { c.handleReply(failure, -1, nil) })
 }
 
-// handleReply repeats a request that failed under overload. After a success it runs checkReply, which may be nil,
+// handleReply repeats a request that was shed. After a success it runs checkReply, which may be nil,
 // and sends the next request.
 func (c *caller) handleReply(failure *wire.Error, keyCountChange int, checkReply func() error) {
 	var err error
 	switch code := failure.GetCode(); {
-	case (code == wire.Code_CODE_RESOURCE_EXHAUSTED || code == wire.Code_CODE_UNAVAILABLE) && c.retryCount < maxRetryCount:
+	case code == wire.Code_CODE_RESOURCE_EXHAUSTED && c.retryCount < maxRetryCount:
 		c.retryCount++
 		c.loop.After(retryDelay, func() { c.send(c) })
 		return

@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -193,15 +195,40 @@ type commandResult struct {
 	exitCode       int
 }
 
+var progressLine = regexp.MustCompile(`(?m)^(\w+) (\d+) (?:of \d+ )?objects, `)
+
+// progressWatchdog collects a command's standard error. It restarts timer whenever a phase of the command
+// reports more objects than before, so a repeated upload is no progress.
+type progressWatchdog struct {
+	output    strings.Builder
+	timer     *time.Timer
+	maxCounts map[string]int
+}
+
+func (w *progressWatchdog) Write(data []byte) (int, error) {
+	for _, match := range progressLine.FindAllStringSubmatch(string(data), -1) {
+		if count, err := strconv.Atoi(match[2]); err == nil && count > w.maxCounts[match[1]] {
+			w.maxCounts[match[1]] = count
+			w.timer.Reset(waitTimeout)
+		}
+	}
+	return w.output.Write(data)
+}
+
+// runZephyr kills a command that has neither exited nor reported progress for waitTimeout.
 func runZephyr(t *testing.T, arguments ...string) commandResult {
 	t.Helper()
-	var stdout, stderr strings.Builder
-	command := exec.CommandContext(newContext(t), binaryPath, arguments...)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var stdout strings.Builder
+	stderr := progressWatchdog{timer: time.AfterFunc(waitTimeout, cancel), maxCounts: map[string]int{}}
+	defer stderr.timer.Stop()
+	command := exec.CommandContext(ctx, binaryPath, arguments...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); command.ProcessState == nil {
 		require.NoError(t, err)
 	}
-	return commandResult{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+	return commandResult{stdout.String(), stderr.output.String(), command.ProcessState.ExitCode()}
 }
 
 // requireSuccess returns the standard output.

@@ -37,6 +37,7 @@ var faults = []fault{
 	{"root loss", func(i *injector) error { return i.stopMajority(i.ranges[0]) }},
 	{"witness loss", (*injector).loseWitnesses},
 	{"witness revocation", (*injector).revokeReachableWitnesses},
+	{"witness revocation with a killed cache", (*injector).revokeWitnessesWithKilledCache},
 	{"drain", (*injector).drainNode},
 }
 
@@ -186,10 +187,10 @@ func (i *injector) stopMajority(target *zephyrv1.RangeStatus) error {
 	}
 	for _, p := range probes {
 		verdict, findings := o.classifyProbe(p)
-		if i.report.addCount(groupProbes, verdict, 1); verdict == verdictInconclusive {
+		if i.report.addCount(groupProbes, verdict, 1); verdict == verdictInconclusiveFailure || verdict == verdictInconclusiveWrite {
 			after := slices.DeleteFunc(slices.Clone(o.after), func(r *zephyrv1.RangeStatus) bool { return r.Id != p.target.Id })
-			i.logAction("inconclusive probe of %v, afterwards %v, with controller %t: %v",
-				p.target, after, o.hasController(p.target.Cell), p.failure)
+			i.logAction("%s: probe of %v, afterwards %v, with controller %t: %v",
+				verdict, p.target, after, o.hasController(p.target.Cell), p.failure)
 		}
 		i.report.addFindings(findings...)
 	}
@@ -216,7 +217,7 @@ func (i *injector) revokeReachableWitnesses() error {
 	undo, err := i.startDisturbances(shuffleCopy(i.random, p.target.Witnesses)[:2], i.partitionFromStores)
 	silentCaches := caches[1 : 1+i.random.IntN(2)]
 	undoCache, cacheError := i.startDisturbances(silentCaches, i.partitionFromStores, i.pauseNode)
-	connectedIndex := slices.IndexFunc(i.httpEndpoints, func(e endpoint) bool { return e.(httpEndpoint).name == caches[0] })
+	connectedIndex := i.findCacheIndex(caches[0])
 	err = errors.Join(err, cacheError, waitUntil(progressTimeout, func() error {
 		probeError := i.attemptProbe(p, i.httpEndpoints[connectedIndex])
 		if probeError == nil || len(silentCaches) == 0 {
@@ -227,6 +228,27 @@ func (i *injector) revokeReachableWitnesses() error {
 	i.logAction("range %d accepts writes", p.target.Id)
 	time.Sleep(pickDuration(i.random, i.maxHoldTime/2))
 	return errors.Join(err, undoCache(), undo())
+}
+
+// revokeWitnessesWithKilledCache is like revokeReachableWitnesses, but the silent cache has been killed.
+// Its address refuses connections, so the range must accept writes again without an operator.
+func (i *injector) revokeWitnessesWithKilledCache() error {
+	p := pickElement(i.random, i.buildSettledProbes())
+	caches := i.pickNodes(p.target.Cell, localcluster.RoleCache)
+	undoCache, cacheError := i.killNode(caches[1])
+	undo, err := i.startDisturbances(shuffleCopy(i.random, p.target.Witnesses)[:2], i.partitionFromStores)
+	// A write that precedes the partition would prove nothing.
+	time.Sleep(3 * pollInterval)
+	connected := i.httpEndpoints[i.findCacheIndex(caches[0])]
+	err = errors.Join(err, cacheError, waitUntil(progressTimeout, func() error { return i.attemptProbe(p, connected) }))
+	i.logAction("range %d accepts writes", p.target.Id)
+	time.Sleep(pickDuration(i.random, i.maxHoldTime/2))
+	return errors.Join(err, undoCache(), undo())
+}
+
+// findCacheIndex returns the index of the named cache in httpEndpoints and admins.
+func (i *injector) findCacheIndex(name string) int {
+	return slices.IndexFunc(i.httpEndpoints, func(e endpoint) bool { return e.(httpEndpoint).name == name })
 }
 
 // drainNode empties a store or witness, and returns it to service.

@@ -12,9 +12,14 @@ import (
 )
 
 const (
-	voterCount          = 3
-	rootRangeID         = 1
-	verdictInconclusive = "inconclusive"
+	voterCount  = 3
+	rootRangeID = 1
+	// verdictInconclusiveFailure is that of a range that failed although its listed voters had a majority.
+	// A move or freeze may have made it depend on other stores.
+	verdictInconclusiveFailure = "inconclusive: failed after a change of the range"
+	// verdictInconclusiveWrite is that of a write that was acknowledged although the listed voters had no
+	// majority. The range has moved or merged, so other voters may have committed the write.
+	verdictInconclusiveWrite = "inconclusive: acknowledged after a move or merge"
 	// outageProbeDuration is how long a range without a majority is offered writes.
 	outageProbeDuration = 1500 * time.Millisecond
 	// containmentTimeout is how long a range with a majority may fail while other ranges are down.
@@ -135,8 +140,10 @@ func (o *outage) classifyProbe(p *probe) (verdict string, findings []finding) {
 		return fmt.Sprintf("served by cell %d during an outage", p.target.Cell), nil
 	case !hasMajority && !p.isAcknowledged:
 		return "refused without a majority", nil
+	case hasMajority && !o.isConclusive(p):
+		return verdictInconclusiveFailure, nil
 	case !o.isConclusive(p):
-		return verdictInconclusive, nil
+		return verdictInconclusiveWrite, nil
 	case hasMajority:
 		return "violated", []finding{
 			newFinding(promiseContainment, "with %v stopped and the voters %v: %v", o.stoppedNames, p.target.Voters, p.failure),

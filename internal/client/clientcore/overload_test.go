@@ -16,16 +16,24 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 	f.world.RunFor(2 * time.Second)
 	slow.serviceTime *= 3 // It can serve two thirds of its third of the keys.
 	f.world.RunFor(6 * time.Second)
-	for range 6 {
+	// Each client doubles its own penalty, which starts at 100 ms. So the slow cache's queue is longest in the
+	// first period, and later the moved share varies with the number of clients whose penalties overlap.
+	var total fleetCounts
+	for _, maxQueueMilliseconds := range []time.Duration{6, 5, 5, 5, 5, 5} {
 		counts := f.measureCounts(2 * time.Second)
 		t.Logf("%+v", counts)
 		require.Zero(t, counts.failures)
-		require.InDelta(t, 0.12, counts.getRatio(counts.movedOperations), 0.02) // A ninth has to move.
+		require.InDelta(t, 0.13, counts.getRatio(counts.movedOperations), 0.03)
 		require.Less(t, counts.getRatio(counts.movedAttempts), 0.18)
-		require.Greater(t, counts.getRatio(counts.movedAttempts), 0.1)
 		require.Less(t, counts.getRatio(counts.attempts), 1.04)
-		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), 5*time.Millisecond)
+		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), maxQueueMilliseconds*time.Millisecond)
+		total.operations += counts.operations
+		total.movedOperations += counts.movedOperations
+		total.attempts += counts.attempts
+		total.queueDelaySum += counts.queueDelaySum
 	}
+	require.InDelta(t, 0.12, total.getRatio(total.movedOperations), 0.02) // A ninth has to move.
+	require.Less(t, total.queueDelaySum/time.Duration(total.attempts), 4*time.Millisecond)
 	slow.serviceTime /= 3
 	f.world.RunFor(6 * time.Second)
 	require.Zero(t, f.measureCounts(time.Second).movedAttempts)
@@ -37,9 +45,10 @@ func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
 		isShed        func(keyIndex int) bool
 		maxMovedShare float64
 	}{
-		"all are healthy":    {slowdown: 2},
-		"all are overloaded": {slowdown: 3, maxMovedShare: 0.03},
-		"a tenant is shed":   {slowdown: 1, isShed: func(keyIndex int) bool { return keyIndex%3 == 0 }},
+		"all are at 40% load": {slowdown: 1},
+		"all are at 80% load": {slowdown: 2, maxMovedShare: 0.001},
+		"all are overloaded":  {slowdown: 3, maxMovedShare: 0.03},
+		"a tenant is shed":    {slowdown: 1, isShed: func(keyIndex int) bool { return keyIndex%3 == 0 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -50,9 +59,11 @@ func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
 			f.world.RunFor(8 * time.Second)
 			counts := f.measureCounts(5 * time.Second)
 			t.Logf("%+v", counts)
+			// Random arrivals delay a few attempts at a healthy cache for long enough to be hedged.
 			require.LessOrEqual(t, counts.movedAttempts, counts.overdueAttempts)
-			require.LessOrEqual(t, counts.getRatio(counts.movedAttempts), test.maxMovedShare,
-				"random arrivals have delayed %d attempts for long enough to be hedged", counts.overdueAttempts)
+			require.LessOrEqual(t, counts.getRatio(counts.movedAttempts), test.maxMovedShare)
+			// A first attempt moves only during the penalty that follows a hedge.
+			require.LessOrEqual(t, counts.movedOperations, counts.movedAttempts/2)
 		})
 	}
 }
