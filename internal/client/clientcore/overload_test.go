@@ -19,14 +19,14 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 	// Each client doubles its own penalty, which starts at 100 ms. So the slow cache's queue is longest in the
 	// first period, and later the moved share varies with the number of clients whose penalties overlap.
 	var total fleetCounts
-	for _, maxQueueMilliseconds := range []time.Duration{6, 5, 5, 5, 5, 5} {
+	for _, maxQueueMilliseconds := range []float64{6, 5, 5, 5, 5, 5} {
 		counts := f.measureCounts(2 * time.Second)
 		t.Logf("%+v", counts)
 		require.Zero(t, counts.failures)
 		require.InDelta(t, 0.13, counts.getRatio(counts.movedOperations), 0.03)
 		require.Less(t, counts.getRatio(counts.movedAttempts), 0.18)
 		require.Less(t, counts.getRatio(counts.attempts), 1.04)
-		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), maxQueueMilliseconds*time.Millisecond)
+		require.Less(t, 1000*counts.queueDelaySum.Seconds()/float64(counts.attempts), maxQueueMilliseconds)
 		total.operations += counts.operations
 		total.movedOperations += counts.movedOperations
 		total.attempts += counts.attempts
