@@ -13,7 +13,9 @@ Independent model-run tests of storage and overload listed these without a scrip
 | Put | 8 KiB | 6,581 | 92% | 0.2 s |
 | List | 8 KiB | 1,302 | 90% | 0.8 s |
 
-Two earlier runs served 69% and 59% of the large puts. They had measured the capacity for 2 s, which the memtables absorb, and the flood for 10 s. Both now last equally long. The scenarios `TestFloodOf...` test the same rule in the simulation.
+Two earlier runs served 69% and 59% of the large puts. They had measured the capacity for 2 s, which the memtables absorb, and the flood for 10 s. Both now last equally long. The scenarios `TestFloodOf...` test the same rule in the simulation. On a faster host the large puts [missed the limit of 5 s](bug-client-waits-add-up.md).
+
+The independent test of a burst beside a steady load of writes once failed in one of five runs, and had no verdict in another. Their logs were not kept, and six later runs passed, so **the cause is not established.** That test derives its steady rate from the CPU time of a preload, which gave 3,400 to 6,800 per second on one host, and 4,900 already keep the stores' CPU 98% busy. At a fixed 6,000 per second beside another test suite, the code before and after the suspected changes behaved alike, with 121,890 and 119,441 failed puts, and both kept serving. The later failures of the newer one came with commits that waited for a flush. A loss of CPU or disk speed after the preload is therefore the likely cause.
 
 ## Unexplained failures
 
@@ -56,6 +58,8 @@ So this is the documented exception for a silent cache, and no further one. A ne
 | A batch of over 4 GiB would overflow a memtable. Bursts of large gets close a connection. A store exceeded its memory under listings. | Covered by [the bounds on entries, replies](bug-small-requests-large-values.md) and [pages](bug-read-overload.md). |
 | One flush can take nearly the whole disk reserve. | Covered: [unflushed bytes count twice](bug-disk-reserve.md). |
 | Caches closed connections to stores at 64 MiB of backlog. | Covered: [writes are shed at 8 MiB](bug-write-overload.md). |
+| There were elections without a fault during the collapse under writes. | Rare now, and not explained: in six floods of 15 s with three stores on one CPU, one had one or two elections. Its goodput was 95% of the applied writes, and the quiet tenant had no error. |
+| Canceled puts without a leader took a cache of 128 MiB to 119 to 133 MiB. | Not reproduced: 183,000 canceled puts with two of three stores down peaked at 112 MiB, and the same load at 107 MiB on the code of that report. |
 | SIGTERM on a completely full disk takes 10 s and exits with 1. | No bug. The final flush cannot finish, the exit code says so, and the log has every acknowledged write. |
 | A tenant with many buckets can fill a fair limiter. | No bug. Shares are by `account`, which defaults to the bucket. |
 | With 4,000 TLS clients, errors outlasted a cache's restart by 8 s. | Not run again. It is [the cold start](bug-handshake-storm.md) of that cache's connections. |

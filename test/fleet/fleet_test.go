@@ -180,3 +180,13 @@ func TestCachesThatForwardToOneCellDoNotOverloadItWithPackets(t *testing.T) {
 	f.startClients(fourCoreMachine)
 	f.assertRecovery("the cold start")
 }
+
+// The clients serve their waiting calls oldest first, and only the capacity that the load leaves removes that backlog.
+func TestKnownBugBacklogOfClientsOutlastsAFlood(t *testing.T) {
+	f, capacity := newScaledDownCell(t)
+	f.floodRate = 4*capacity - f.rate
+	f.runPeriod("four times the capacity", 4*time.Second)
+	f.floodRate = capacity*7/10 - f.rate
+	f.runPeriod("70% of the capacity", recoverySeconds*time.Second)
+	assert.Positive(t, f.runPeriod("still 70% of the capacity", time.Second).failureCount)
+}
