@@ -11,6 +11,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // Remove tells the stores first. That can end the wait that keeps the cell without a controller,
@@ -25,11 +26,9 @@ func (s *service) Remove(
 	if request.Msg.Cell != 0 {
 		return s.removeCell(ctx, statuses, request.Msg.Cell)
 	}
-	isDown := func(n *zephyrv1.NodeStatus) bool { return !n.IsUp }
-	target, err := findNode(statuses, request.Msg.Node, isDown)
+	target, err := findNode(statuses, request.Msg.Node, func(n *zephyrv1.NodeStatus) bool { return !n.IsUp })
 	if departed := findDepartedNode(statuses, request.Msg.Node); connect.CodeOf(err) == connect.CodeNotFound && departed.NodeStatus != nil {
-		// A store that missed the first command may still wait for the node, and knows only its address.
-		if target, err = findNode(statuses, departed.Address, isDown); connect.CodeOf(err) == connect.CodeNotFound {
+		if target, err = findAwaitedStore(statuses, departed), nil; target.NodeStatus == nil {
 			return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
 		}
 	}
@@ -83,6 +82,19 @@ func (s *service) removeCell(ctx context.Context, statuses []*zephyrv1.CellStatu
 		response.RetirementError = getMessage(err)
 	}
 	return connect.NewResponse(response), nil
+}
+
+// findAwaitedStore returns departed with its ID if a store that missed its removal still waits for it, or
+// else the zero value. The address alone is not enough, because a node of another cell may have it now.
+func findAwaitedStore(statuses []*zephyrv1.CellStatus, departed cellNode) cellNode {
+	for _, status := range statuses {
+		for _, awaited := range status.AwaitedStores {
+			if awaited.Address == departed.Address && routing.GetIssuingCell(awaited.Id) == departed.cell.Cell {
+				return cellNode{&zephyrv1.NodeStatus{Id: awaited.Id, Name: departed.Name, Address: awaited.Address, Role: "store"}, departed.cell}
+			}
+		}
+	}
+	return cellNode{}
 }
 
 // findDepartedNode returns the departed node with the given name or address, or the zero value.

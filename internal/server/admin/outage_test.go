@@ -297,3 +297,24 @@ func TestRepeatedRemoveByNameInformsAWaitingStore(t *testing.T) {
 		}
 	})
 }
+
+// The filter stands in for a departed store of cell 1 that had the address of store-2c.
+func TestRepeatedRemoveSparesAnotherNodeAtTheAddress(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) {
+			killNodes(cluster, "store-2c")
+			cluster.RunFor(5 * time.Second)
+			cluster.Filter = func(packet *simloop.Packet) bool {
+				if cells := packet.Message.GetControlResponse().GetGetStatus().GetCells(); len(cells) == 1 && cells[0].Cell == 1 {
+					cells[0].DepartedNodes = []*zephyrv1.NodeStatus{{Name: "old", Address: "store-2c", Role: "store", State: "removed"}}
+				}
+				return true
+			}
+		})
+		response, err := removeNode(t, service, "old")
+		require.NoError(t, err)
+		require.Empty(t, response.InformedStores)
+		require.Contains(t, listDownNames(getStatuses(t, service)[1]), "store-2c")
+		require.Empty(t, getStatuses(t, service)[1].DepartedNodes)
+	})
+}
