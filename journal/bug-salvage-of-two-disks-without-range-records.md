@@ -12,7 +12,7 @@
 
 **A remainder,** which an independent model-run test of the fix found. A disk without descriptors still replaced a copy with a position if it had one later object, and so dropped the objects of ranges that had left its store: 120 of a backup's 240. The two are now combined as well (`TestDiskWithoutDescriptorsKeepsTheObjectsOfARangeThatHasLeftIt`).
 
-**What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. Dropping the other disk's object could then lose its last copy, so salvage keeps it, unless a garbage record shows the delete. Likewise, a disk with neither descriptors nor positions cannot always show that its logged put precedes such a delete on another disk. The span is listed as one that may lack writes.
+**What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. Dropping the other disk's object could then lose its last copy, so salvage keeps it. A logged delete or a garbage record of that very object removes it, but only if the two copies can be ordered. On five stores with moves, 5 of 12 runs of a model-written fuzzer had one salvage in which a deleted object returned, each with such a disk, and none lost an object. Likewise, a disk with neither descriptors nor positions cannot always show that its logged put precedes such a delete on another disk. The span is listed as one that may lack writes.
 
 **Cost.** Four fields in backup format 3.
 

@@ -19,6 +19,8 @@
 
 Logs are now ordered by their splits and merges. Before, a leader whose clock was ahead could put the last write of an absorbed range behind later ones.
 
+**After moves.** An independent model-run test of this fix found that one disk without tombstones overrode four intact ones. The log of a replica that had left the store was taken for that of a range whose split was lost, so its writes counted as later than every descriptor. Such a log is now used only if the tombstones are readable, or a logged split leads to it (`TestLogOfARemovedReplicaOverridesNoIntactDisk`). A disk that has lost both tombstones and the frame of a split therefore lacks the child's writes, in a listed span.
+
 **Rejected.** Skipping every write that is older than the key's object is shorter. But an import may give an object any time, and then a later put would be lost. That comparison remains only where the positions are lost together with log frames or tombstones.
 
 **Cost.** None for an intact disk.

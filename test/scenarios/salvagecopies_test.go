@@ -53,6 +53,15 @@ func (s *scenario) flushByImport(expected map[string]simulation.Value) {
 	}
 }
 
+// flushByImportOfLastKey imports the key "unrecorded", which leaves no trace in the left range.
+func (s *scenario) flushByImportOfLastKey() {
+	i := s.NewImporter(asFiles)
+	i.Start(func(ctx context.Context) error {
+		return i.Loader.Load(ctx, importer.Stream{Source: newImportSource(1, encodeKey("unrecorded"))})
+	})
+	s.waitForImport(i)
+}
+
 // mergeAfterAFastClock merges the right range, whose last write of rightKey has a later time than the next ones.
 func (s *scenario) mergeAfterAFastClock() {
 	s.RunFor(settleDelay) // A new leader declines a transfer until the successor has acknowledged an entry.
@@ -135,11 +144,7 @@ func TestSalvageWithoutRangeRecordsKeepsAnObjectThatNoLoggedPutHasWritten(t *tes
 			s.commitMerge(s.freezeRightRange())
 			s.splitRange(splitKey)
 			s.RunFor(settleDelay)
-			i := s.NewImporter(asFiles) // It flushes the memtables, and leaves no trace in the first range.
-			i.Start(func(ctx context.Context) error {
-				return i.Loader.Load(ctx, importer.Stream{Source: newImportSource(1, encodeKey("unrecorded"))})
-			})
-			s.waitForImport(i)
+			s.flushByImportOfLastKey()
 			expected["unrecorded"] = importedSize
 		},
 		"snapshot": func(s *scenario, damaged *node, expected map[string]simulation.Value) {
@@ -185,6 +190,9 @@ func TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord(t *testing.T) {
 	deleted, replaced, lock := put("deleted", 1, false, 0), put("replaced", 1, false, 0), put("lock", 1, true, 0)
 	expected := map[string]simulation.Value{"created": 2, "replaced": 4}
 	s.flushByImport(expected)
+	s.RunFor(settleDelay) // The route gets the generation of the import.
+	mark := &wire.Import{Generation: s.getRoute(leftKey).Range.Generation, Run: &wire.ImportRun{Sequence: 1}}
+	s.requireSuccess(s.startLeaderRequest(leftKey, &wire.StoreRequest{Operation: &wire.StoreRequest_Import{Import: mark}}))
 	put("lock", 2, true, 0)
 	deleteVersion("lock", lock)
 	put("created", 2, true, 0)
@@ -288,6 +296,32 @@ func TestStoredDeleteFromBeforeASplitRemovesNoLaterObject(t *testing.T) {
 	s.damageRangeRecords(lagging, "d")
 	s.requireSalvaged(expected, current, lagging)
 	s.requireSalvaged(expected, lagging, current)
+}
+
+func TestLogOfARemovedReplicaOverridesNoIntactDisk(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, damaged, follower := s.getReplicas(leftKey)
+	const recreatedKey = rightKey + "-recreated"
+	s.putValue(rightKey)
+	s.writeUnrecorded(recreatedKey, true)
+	s.splitRange(splitKey)
+	s.RunFor(settleDelay)
+	leftID := s.getRangeID(leftKey)
+	s.finishChange(s.startMove(leftKey, leader, follower, s.getSpareStores(leftKey)[0]))
+	s.waitUntil("the replica is gone", func() bool { return s.inspectReplica(damaged, leftID) == nil })
+	s.writeUnrecorded(recreatedKey, false)
+	expected := map[string]simulation.Value{rightKey: s.putValue(rightKey), recreatedKey: 0, "unrecorded": importedSize}
+	s.RunFor(settleDelay)
+	s.flushByImportOfLastKey()
+	s.RunFor(settleDelay)
+	damaged.Kill()
+	for _, kinds := range []string{"t", "at", "dt", "adt"} {
+		t.Log("damaging", kinds)
+		repair := s.damageRangeRecords(damaged, kinds)
+		s.requireSalvaged(expected, damaged, leader)
+		s.requireSalvaged(expected, leader, damaged)
+		repair()
+	}
 }
 
 func TestDiskWithoutDescriptorsKeepsTheObjectsOfARangeThatHasLeftIt(t *testing.T) {

@@ -52,14 +52,14 @@ func (r *replayer) newVersionCounters(commands []remainingCommand) (versionCount
 	return counters, nil
 }
 
-// followCommand passes the counters on through a split or a merge that the state lacks. An import ends a
-// counter, because the records that it creates depend on the range's import history.
+// followCommand passes the counters on through a split or a merge that the state lacks. An import of objects
+// ends a counter, because the records that it creates depend on the range's import history.
 func (v versionCounters) followCommand(command remainingCommand) {
 	rangeID := command.position.RangeId
 	own, absorbed := v[rangeID], v[command.Change.GetAbsorbed().GetRangeId()]
 	switch {
 	case own == nil || command.isStored:
-	case command.Import != nil, command.Change.GetAbsorbed() != nil && absorbed == nil:
+	case len(command.Import.GetRecords()) > 0 || command.Import.GetMaxVersion() > 0, command.Change.GetAbsorbed() != nil && absorbed == nil:
 		delete(v, rangeID)
 	case absorbed != nil:
 		own.lastVersion = getMaxVersion(own.lastVersion, absorbed.lastVersion)

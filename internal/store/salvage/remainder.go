@@ -143,6 +143,9 @@ func (r *replayer) followChange(rangeID uint64, change *wire.Change) {
 			c.markEndUnknown()
 		}
 	}
+	if c := r.copies[rangeID]; c != nil && change.Range.Generation <= c.state.Range.Generation {
+		return // The state has the children, unless they have been destroyed.
+	}
 	for _, child := range change.Children {
 		r.addUnclaimedLogs(func(id raftlog.GroupID) bool {
 			return id.RangeID == child.RangeId && (r.estimate == nil || id.ReplicaID > r.estimate.Tombstones[id.RangeID])

@@ -79,6 +79,7 @@ func (d *Disk) load(ctx context.Context) error {
 	if damage != nil && !errors.Is(damage, storage.ErrCorrupt) {
 		return damage
 	}
+	lacksTombstones := damage != nil // It may also be that of the recovery point.
 	log, err := raftlog.ReadIntact(d.config.FS, d.config.FS.PathJoin(d.config.Directory, "log"))
 	if err != nil {
 		return err
@@ -93,15 +94,18 @@ func (d *Disk) load(ctx context.Context) error {
 			if err := r.addEstimatedCopies(log.HasLostFrames); err != nil {
 				return err
 			}
-			summary.Tombstones = r.estimate.Tombstones
+			summary.Tombstones, lacksTombstones = r.estimate.Tombstones, r.estimate.LacksTombstones
 		}
 		for _, c := range r.copies {
 			if c.markIncomplete(); !c.hasLastEntry || d.config.CopyDamage != nil {
 				c.markEndUnknown()
 			}
 		}
-		// These include the ranges that only a lost split would have created.
-		r.addUnclaimedLogs(func(id raftlog.GroupID) bool { return id.ReplicaID > summary.Tombstones[id.RangeID] })
+		// These include the ranges that only a lost split would have created. Their writes count as later than a
+		// descriptor, so it takes the tombstones to tell them from those of a destroyed replica.
+		if !lacksTombstones || r.copies[0] != nil {
+			r.addUnclaimedLogs(func(id raftlog.GroupID) bool { return id.ReplicaID > summary.Tombstones[id.RangeID] })
+		}
 	}
 	if d.copies = r.listCopies(); len(d.copies) == 0 {
 		return ErrNoReplica
