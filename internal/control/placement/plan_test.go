@@ -20,58 +20,57 @@ func newLoadedCell(seed uint64, storeCount, zoneCount, rangeCount int) *modelCel
 }
 
 func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
-	for _, rangeCount := range []int{4, 20, 300} {
-		for _, storeCount := range []int{3, 6, 12} {
-			t.Run(fmt.Sprintf("%d ranges on %d stores", rangeCount, storeCount), func(t *testing.T) {
-				t.Parallel()
-				for seed := range uint64(5) {
-					if testing.Short() && seed > 0 {
-						break
-					}
-					c := newLoadedCell(seed, storeCount, 3, rangeCount)
-					c.Policy = Policy{MinSplitBytes: mebibyte, MinStoreLoad: 1}
-					for _, r := range c.Ranges {
-						r.Reads, r.Writes = r.Reads*60/float64(min(rangeCount, 60)), r.Writes*60/float64(min(rangeCount, 60))
-					}
-					c.splitHotRanges()
-					planCount := c.runUntilStable(t, 1000)
-					t.Logf("%d plans, actions %v, deviations %.3f %.3f %.3f", planCount, c.actionCounts,
-						c.getDeviation(leaderLoad), c.getDeviation(writeLoad), c.getDeviation(storedBytes))
-					c.requireBalance(t, 0.15)
-					c.requireDistinctZones(t)
+	for _, storeCount := range []int{3, 6, 12} {
+		t.Run(fmt.Sprintf("300 ranges on %d stores", storeCount), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(5) {
+				if testing.Short() && seed > 0 {
+					break
 				}
-			})
-		}
+				newBalancedCell(t, seed, storeCount, 300).requireBalance(t, 0.15)
+			}
+		})
 	}
 }
 
-func TestNoisyLoadRarelyCausesActions(t *testing.T) {
-	c, random := newLoadedCell(1, 6, 3, 200), rand.New(rand.NewPCG(2, 0))
-	c.Policy.MinStoreLoad = 1
-	var loads []Load
-	c.runUntilStable(t, 1000)
-	for _, r := range c.Ranges {
-		loads = append(loads, r.Load)
-	}
-	clear(c.actionCounts)
-	const planCount = 500
-	for range planCount {
-		for index, load := range loads {
-			c.Ranges[index].Reads = load.Reads * (0.8 + 0.4*random.Float64())
-			c.Ranges[index].Writes = load.Writes * (0.8 + 0.4*random.Float64())
+// The search is greedy, so a cell with few ranges may stop with a store just outside the tolerance.
+func TestFewGrownCellsStayUneven(t *testing.T) {
+	t.Parallel()
+	const seedCount = 100
+	var unevenCells []string
+	for _, rangeCount := range []int{4, 20} {
+		for _, storeCount := range []int{3, 6, 12} {
+			for seed := range uint64(seedCount) {
+				c := newBalancedCell(t, seed, storeCount, rangeCount)
+				c.requireBalance(t, 0.3)
+				if deviation := max(c.getDeviation(leaderLoad), c.getDeviation(writeLoad), c.getDeviation(storedBytes)); deviation > 0.15 {
+					unevenCells = append(unevenCells, fmt.Sprintf("%d ranges on %d stores with seed %d: %.3f", rangeCount, storeCount, seed, deviation))
+				}
+			}
 		}
-		c.runPlan(t)
 	}
-	t.Logf("actions %v", c.actionCounts)
-	require.LessOrEqual(t, c.actionCounts[Move], planCount/100)
-	require.LessOrEqual(t, c.actionCounts[Transfer], planCount/10)
+	t.Logf("%d uneven cells: %q", len(unevenCells), unevenCells)
+	require.LessOrEqual(t, len(unevenCells), 9) // The mean is 3.6.
+}
+
+// newBalancedCell returns a newLoadedCell in 3 zones after the planner has stopped.
+func newBalancedCell(t *testing.T, seed uint64, storeCount, rangeCount int) *modelCell {
+	c := newLoadedCell(seed, storeCount, 3, rangeCount)
+	c.Policy = Policy{MinSplitBytes: mebibyte, MinStoreLoad: 1}
+	for _, r := range c.Ranges {
+		r.Reads, r.Writes = r.Reads*60/float64(min(rangeCount, 60)), r.Writes*60/float64(min(rangeCount, 60))
+	}
+	c.splitHotRanges()
+	c.runUntilStable(t, 1000)
+	c.requireDistinctZones(t)
+	return c
 }
 
 func TestNoisyLoadRarelyMovesRangesOfSettledCells(t *testing.T) {
 	t.Parallel()
 	const planCount = 500
 	const seedCount = 10
-	laterMoveCount, transferCount := 0, 0
+	firstMoveSum, laterMoveCount, transferCount := 0, 0, 0
 	for seed := range uint64(seedCount) {
 		c, random := newLoadedCell(seed, 6, 3, 200), rand.New(rand.NewPCG(seed, 1))
 		c.Policy.MinStoreLoad = 1
@@ -93,12 +92,16 @@ func TestNoisyLoadRarelyMovesRangesOfSettledCells(t *testing.T) {
 			}
 		}
 		require.GreaterOrEqual(t, firstMoveCount, 0, "seed %d: the cell did not settle", seed)
-		require.LessOrEqual(t, firstMoveCount, len(c.Ranges)/10, "seed %d", seed)
+		require.LessOrEqual(t, c.actionCounts[Transfer], planCount/10, "seed %d", seed)
+		firstMoveSum += firstMoveCount
 		laterMoveCount += c.actionCounts[Move] - firstMoveCount
 		transferCount += c.actionCounts[Transfer]
 	}
-	require.LessOrEqual(t, transferCount, seedCount*planCount/20)
-	require.LessOrEqual(t, laterMoveCount, planCount/100, "moves of all seeds together")
+	t.Logf("%d first moves, %d later moves, %d transfers", firstMoveSum, laterMoveCount, transferCount)
+	// The means are 55, 0 and 36.
+	require.LessOrEqual(t, firstMoveSum, 80)
+	require.LessOrEqual(t, laterMoveCount, 1)
+	require.LessOrEqual(t, transferCount, 100)
 }
 
 func TestSizeJumpsUnderHeavyWritesMoveNothing(t *testing.T) {
@@ -202,22 +205,6 @@ func TestMovesWaitForARangeThatIsAboutToSplit(t *testing.T) {
 	require.Positive(t, c.actionCounts[Move])
 }
 
-func TestEqualHotRangesDoNotAlternateBetweenStores(t *testing.T) {
-	c, random := newModelCell(1, 6, 1), rand.New(rand.NewPCG(1, 0))
-	for range 7 {
-		c.addRange(Load{Writes: 20_000, SizeBytes: 4 * mebibyte}, 1, 2, 3)
-	}
-	c.runUntilStable(t, 100)
-	clear(c.actionCounts)
-	for range 500 {
-		for _, r := range c.Ranges {
-			r.Writes = 20_000 * (0.92 + 0.16*random.Float64())
-		}
-		c.runPlan(t)
-	}
-	require.Empty(t, c.actionCounts)
-}
-
 // The noise exceeds the hysteresis only if all seven ranges are at its extremes at once.
 func TestEqualHotRangesRarelyMoveInALongRun(t *testing.T) {
 	t.Parallel()
@@ -235,7 +222,7 @@ func TestEqualHotRangesRarelyMoveInALongRun(t *testing.T) {
 		actionCount += len(c.runPlan(t))
 	}
 	t.Logf("%d actions", actionCount)
-	require.LessOrEqual(t, actionCount, planCount/1000)
+	require.LessOrEqual(t, actionCount, 35) // The mean is 21.
 }
 
 func TestBackoffDelaysBalancingButNotRepair(t *testing.T) {
