@@ -219,6 +219,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` was refused after the loss of a migration target](bug-recover-needs-migration-target.md)
 - [Lost stores that returned between two recoveries destroyed the second range](bug-recover-of-half-a-merge.md)
 - [`recover` refused a survivor that had missed a move](bug-recover-refuses-survivor-of-a-move.md)
+- [`recover` refused an intact survivor that had missed an import](bug-recover-refuses-survivor-without-import.md)
 - [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
 - [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
 - [`import --recreate-deleted` undid the deletes that followed its start](bug-recreation-undoes-later-deletes.md)
@@ -241,6 +242,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
 - [The salvage of two disks without range records regressed keys](bug-salvage-of-two-disks-without-range-records.md)
 - [Salvage replaced an intact object with an older one across a split or a merge](bug-salvage-repeats-stored-write.md)
+- [Salvage skipped conditional writes and imports if range records were damaged (partly open)](bug-salvage-skips-writes-without-range-records.md)
 - [Caches without enough CPU served almost nothing](bug-saturated-caches.md)
 - [One account's writes filled a Go client's window for all](bug-shared-client-window.md)
 - [A short rollback of all stores went unnoticed](bug-short-rollback-of-all-stores.md)
