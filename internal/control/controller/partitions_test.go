@@ -152,6 +152,26 @@ func TestCacheThatMissesTheControllerAndAnotherStoreIsNotReady(t *testing.T) {
 	require.True(t, caches[0].IsReady() && caches[1].IsReady(), "a cell without a controller keeps its caches")
 }
 
+// Without its witnesses and one voter, the system range has a leader that cannot commit. A new one starts
+// no controller, and the controller of an old one answers no heartbeat.
+func TestCacheStaysReadyWhileTheSystemRangeCannotCommit(t *testing.T) {
+	for name, isLeaderLost := range map[string]bool{"new leader": true, "old leader": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, simulation.Options{})
+			f.RunFor(2 * time.Second)
+			stores := f.GetNodes(1, simulation.RoleStore)
+			index := slices.IndexFunc(stores, func(store *simulation.Node) bool { return (store == f.findController(1)) == isLeaderLost })
+			for _, node := range append(f.GetNodes(1, simulation.RoleWitness), stores[index]) {
+				node.Kill()
+			}
+			for second := range 90 {
+				f.RunFor(time.Second)
+				require.True(t, f.GetNodes(1, simulation.RoleCache)[0].IsReady(), "second %d", second)
+			}
+		})
+	}
+}
+
 func TestCacheThatReachesOnlyTheStoresOfAnotherCellIsNotReady(t *testing.T) {
 	f := newFixture(t, simulation.Options{CellCount: 2})
 	cache := f.GetNodes(1, simulation.RoleCache)[0]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -22,7 +23,7 @@ type fallback struct {
 	// answeringAddress is the last store that answered during the current search, or "".
 	answeringAddress string
 	roundCount       int
-	// Until controllerKnownUntil, the cell counts as having a controller, because a store has named one.
+	// Until controllerKnownUntil, the cell counts as having a controller, because a store has named one that the node cannot reach.
 	controllerKnownUntil time.Duration
 }
 
@@ -35,9 +36,13 @@ func (l *Link) recordStoreAnswer(address string) {
 }
 
 // recordRedirect takes the routes of a redirect. A cell without a controller isolates no node, because
-// its ranges carry on.
+// its ranges carry on. A leader that cannot commit answers no heartbeat either, so only its connection counts.
 func (l *Link) recordRedirect(routes []*wire.Route) {
-	if len(routes) > 0 && routes[0].LeaderStoreId != 0 && routes[0].GetRange().GetCell() == l.config.Node.Cell {
+	if len(routes) == 0 || routes[0].GetRange().GetCell() != l.config.Node.Cell {
+		return
+	}
+	leader := routing.FindReplicaOnStore(routes[0].Range, routes[0].LeaderStoreId)
+	if peer := l.peers[leader.GetStore().GetAddress()]; peer != nil && peer.GetLastError() != nil {
 		l.fallback.controllerKnownUntil = l.loop.Now() + 2*fallbackDelay
 	}
 }
