@@ -22,8 +22,12 @@ The returned stores stay fenced, and so lead no range, until the right range has
 
 `TestLostStoresThatReturnBetweenTheRecoveriesOfAMergeDeleteNoKey`.
 
-## What is open
+## A split after the merge
 
-A model-run test of the fix let the lost stores also split the merged range, inside the former right range. Their new range overlaps no recovery, so it serves when they return. The keys between the two boundaries then stay unavailable, because `recover` cannot rebuild a part of the survivor's frozen replica. No key is deleted. A fix needs that, and was not tried.
+A model-run test of the fix let the lost stores also split the merged range, inside the former right range. Their new range overlaps no recovery, so the controller accepted it. `recover` then refused the survivor's frozen replica, which has some of its keys. No key was deleted. But the keys of both stayed unavailable, because the returned stores stayed fenced. An earlier version of this entry wrongly said that the new range served.
 
-Keeping the lost stores down until all ranges are recovered avoids it. Afterwards, the keys served again once both stores were stopped, the controller was restarted and the right range was recovered. That gives up the new range's writes. `TestKnownBugLostStoresThatHaveMergedAndSplitBlockTheSecondRecovery` shows the bug.
+A recovery of a frozen range now ends where newer ranges begin, and the survivor deletes its later keys in the same batch. That requires a working majority for each of those ranges, because the survivor could otherwise have the last copy. Without one the command still refuses, and a new controller recovers the whole replica. On real processes all keys served a second after the command, including a write that only the new range had.
+
+Giving up the new range was rejected, because it loses writes that running stores have. Ranges that are not frozen are refused as before. The cost is one field in the `Recover` message.
+
+`TestRecoveryOfAFrozenRangeEndsAtANewerRange` and `TestRecoveryOfAFrozenRangeKeepsTheKeysOfALostNewerRange` show both outcomes.

@@ -55,7 +55,7 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 		c.Fail(wire.Code_CODE_UNAVAILABLE, "the store has yet to reserve a range ID for the recovery of range %d", old.RangeId)
 		return
 	}
-	d := old.CloneVT()
+	d := routing.TruncateAt(old, request.RightNeighbour)
 	d.RangeId, d.OriginalRangeId, d.FrozenFor = rangeID, routing.GetBoundaryID(old), nil
 	d.Generation, d.Cell = max(old.Generation, request.BaseGeneration)+routing.RecoveryGenerationGap, cmp.Or(request.Cell, old.Cell)
 	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
@@ -70,7 +70,8 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	r.stop()
 	s.workers.MustRun("recover a range", func() error {
 		batch := s.machine.NewBatch()
-		batch.DestroyRange(old, replica.RangeTombstone, false)
+		remainder := &wire.Descriptor{RangeId: old.RangeId, StartKey: d.EndKey, EndKey: old.EndKey}
+		batch.DestroyRange(remainder, replica.RangeTombstone, routing.ContainsKey(old, d.EndKey))
 		batch.CreateRange(recovered)
 		if err := batch.Commit(); err != nil {
 			return err

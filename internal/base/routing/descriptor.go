@@ -121,6 +121,15 @@ func CountRecoveries(generation uint64) uint64 { return generation / RecoveryGen
 // GetBoundaryID returns the ID by which the left neighbour of d knows their boundary.
 func GetBoundaryID(d *wire.Descriptor) uint64 { return cmp.Or(d.OriginalRangeId, d.RangeId) }
 
+// TruncateAt returns a copy of d, which ends at the start of right if that is inside d. right may be nil.
+func TruncateAt(d, right *wire.Descriptor) *wire.Descriptor {
+	d = d.CloneVT()
+	if bytes.Compare(d.StartKey, right.GetStartKey()) < 0 && ContainsKey(d, right.StartKey) {
+		d.EndKey, d.NextRangeId = slices.Clone(right.StartKey), GetBoundaryID(right)
+	}
+	return d
+}
+
 // LacksBoundaryID reports whether right follows left, and may have got a new ID from a recovery in disk format 1
 // or 2, which set no original_range_id. An outdated left has the same effect.
 func LacksBoundaryID(left, right *wire.Descriptor) bool {

@@ -8,6 +8,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/placement"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -25,7 +26,8 @@ func handleRecover(c *cellController, r request, query *zephyrv1.RecoverRequest)
 		d := record.route.Range
 		findDestroyedReplicas(c, d, func(destroyed []*wire.Replica) {
 			planRecovery(c, r, d, destroyed, func(plan *wire.RecoveryRecord) {
-				if c.recoveries.find(record.id) != earlier || record.index < 0 || record.route.Range.Generation != d.Generation {
+				if c.recoveries.find(record.id) != earlier || record.index < 0 || record.route.Range.Generation != d.Generation ||
+					!bytes.Equal(findNewerSuffix(c, d).GetStartKey(), plan.Request.RightNeighbour.GetStartKey()) {
 					r.fail(wire.Code_CODE_UNAVAILABLE, "range %d has changed during the planning", record.id)
 				} else {
 					answerRecover(c, r, query, plan)
@@ -86,10 +88,12 @@ func planRecovery(c *cellController, r request, d *wire.Descriptor, destroyed []
 	})
 	findBestSurvivor(c, r, d, ignoresMajority, func(survivor *wire.Member, position routing.Position) {
 		replicationFactor := len(c.term.Bootstrap.Stores)
+		neighbour := findNewerSuffix(c, d)
+		recovered := routing.TruncateAt(d, neighbour)
 		request := &wire.Recover{
 			Stores:    append([]*wire.Member{survivor}, pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor.Id)...),
 			Witnesses: pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_WITNESS, routing.WitnessCount, 0),
-			Cell:      c.term.Cell, BaseGeneration: getBaseGeneration(c, d), IgnoresMajority: true,
+			Cell:      c.term.Cell, BaseGeneration: getBaseGeneration(c, d), IgnoresMajority: true, RightNeighbour: neighbour,
 		}
 		if request.Witnesses == nil {
 			request.Witnesses = d.Witnesses // Only witnesses can enforce the fence of a later recovery.
@@ -104,14 +108,18 @@ func planRecovery(c *cellController, r request, d *wire.Descriptor, destroyed []
 		response := &zephyrv1.RecoverResponse{PlanId: fmt.Sprintf("%d@%s", survivor.Id, position), Description: fmt.Sprintf(
 			"range %d is rebuilt on %s from the replica on %s at position %s; acknowledged writes after that position are lost",
 			d.RangeId, c.operator.formatDifference(request.Stores, nil), c.members.getName(survivor), position)}
+		if neighbour != nil {
+			response.PlanId += fmt.Sprintf("-%d", neighbour.RangeId)
+			response.Description += fmt.Sprintf("; it ends at %s, because newer ranges have its later keys", keys.Format(neighbour.StartKey))
+		}
 		checkWitnesses(c, r, func() {
 			cells := c.migrations.listPossibleTargets(d)
-			c.migrations.askCells(r, d, cells, d.StartKey, func() {
+			c.migrations.askCells(r, recovered, cells, d.StartKey, func() {
 				checkLostStores(c, r, func() {
 					if failure := checkRecoverable(c, d, destroyed, earlier != nil); failure != nil { // A store has returned meanwhile.
 						r.send(failure)
 					} else {
-						done(&wire.RecoveryRecord{Range: d, Request: request, Response: response, UninformedCells: cells})
+						done(&wire.RecoveryRecord{Range: recovered, Request: request, Response: response, UninformedCells: cells})
 					}
 				})
 			})
@@ -168,11 +176,32 @@ func mayBeAbsorbed(c *cellController, d *wire.Descriptor) bool {
 // outdated replica has reported the range. Its recovery would outrank, and so destroy, the ranges
 // that were split off.
 func isFromBeforeSplit(c *cellController, d *wire.Descriptor) bool {
-	return !c.ranges.routes.Covers(newSpan(d)) ||
+	neighbour := findNewerSuffix(c, d)
+	d = routing.TruncateAt(d, neighbour)
+	return neighbour == nil && !c.ranges.routes.Covers(newSpan(d)) ||
 		slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool {
 			return span.Cell != c.term.Cell && span.Generation > d.Generation
 		}) ||
 		slices.ContainsFunc(c.recoveries.attempts, func(a *recoveryAttempt) bool { return a.Range.RangeId != d.RangeId && a.supersedes(d) })
+}
+
+// findNewerSuffix returns the first of the newer ranges that have all keys of the frozen range d from some key on, or
+// nil. The lost stores have then merged d, and split the result. A recovery deletes the survivor's copy of those keys,
+// so each of these ranges must have a working majority.
+func findNewerSuffix(c *cellController, d *wire.Descriptor) *wire.Descriptor {
+	_, _, boundary := c.ranges.routes.FindInterval(d.StartKey)
+	suffix := &wire.Span{StartKey: boundary, EndKey: d.EndKey, Generation: d.Generation + 1}
+	if d.FrozenFor == nil || !routing.ContainsKey(d, boundary) || !c.ranges.routes.Covers(suffix) {
+		return nil
+	}
+	for key := boundary; routing.ContainsKey(d, key); {
+		newer := c.ranges.routes.Find(key).Range
+		if !c.members.isHeldByQuorum(newer) || c.recoveries.supersedes(newer) {
+			return nil
+		}
+		key = newer.EndKey
+	}
+	return c.ranges.routes.Find(boundary).Range
 }
 
 // findBestSurvivor calls done with the replica that has the newest log, or fails r. One with other

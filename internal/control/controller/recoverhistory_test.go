@@ -20,6 +20,9 @@ import (
 // After split(1, 1), these keys are in different ranges.
 const leftKey, rightKey = "", "key"
 
+// splitOffKey is separated from rightKey by a split at "m".
+const splitOffKey = "n"
+
 func (f *fixture) recoverRange(rangeID uint64) *wire.Error {
 	return f.sendRecover(&zephyrv1.RecoverRequest{RangeId: rangeID, Confirm: true}).GetError()
 }
@@ -76,9 +79,9 @@ func TestRecoveryOutranksAMergeWithARecoveredRange(t *testing.T) {
 	require.Greater(t, f.getLastVersion(survivor, leftKey), lostVersion+1<<39)
 }
 
-// loseMergedRange merges two ranges on survivor and lost, splits the result at splitKeys, and kills lost.
+// loseMergedRange merges two ranges on survivor and lost, calls each of afterMerge, and kills lost.
 // It returns the routes from before.
-func (f *fixture) loseMergedRange(survivor *simulation.Node, lost []*simulation.Node, splitKeys ...[]byte) (left, right *wire.Route) {
+func (f *fixture) loseMergedRange(survivor *simulation.Node, lost []*simulation.Node, afterMerge ...func()) (left, right *wire.Route) {
 	t := f.t
 	f.moveRange(leftKey, lost[0], lost[1], survivor)
 	f.moveRange(rightKey, lost[0], lost[1], survivor)
@@ -95,10 +98,8 @@ func (f *fixture) loseMergedRange(survivor *simulation.Node, lost []*simulation.
 	}
 	f.Operator.CommitMerge(f.findRoute(leftKey), f.findRoute(rightKey).Range, func(*wire.Message) {})
 	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
-	if len(splitKeys) > 0 {
-		f.waitUntil("the split", func() bool {
-			return f.Call(func(done func(*wire.Message)) { f.Operator.Split(f.findRoute(leftKey), splitKeys, done) }).GetError() == nil
-		})
+	for _, action := range afterMerge {
+		action()
 	}
 	f.killUntilDead(lost...)
 	f.Filter = nil
@@ -141,17 +142,67 @@ func TestLostStoresThatReturnBetweenTheRecoveriesOfAMergeDeleteNoKey(t *testing.
 	f.waitUntil("the removal of the merged replica", func() bool { return !f.hasReplica(lost[0], left.Range.RangeId) })
 }
 
-// The keys from "000" up to "m" are only in the survivor's frozen replica and in the superseded one.
-func TestKnownBugLostStoresThatHaveMergedAndSplitBlockTheSecondRecovery(t *testing.T) {
-	f, stores := newFixtureWithMerges(t, 5)
-	left, right := f.loseMergedRange(stores[2], stores[3:], keys.Encode(simulation.Bucket, "m"))
+// returnAfterMergeAndSplit starts the lost stores between two recoveries. The keys from "000" up to "m" are then only
+// in the frozen replica of stores[2] and in a superseded one, and the later keys are in a range that no recovery overlaps.
+func returnAfterMergeAndSplit(t *testing.T, writesAfterSplit bool) (f *fixture, stores []*simulation.Node, frozenID uint64) {
+	f, stores = newFixtureWithMerges(t, 5)
+	f.requireService(rightKey)
+	f.requireService(splitOffKey)
+	left, right := f.loseMergedRange(stores[2], stores[3:], func() {
+		splitKeys := [][]byte{keys.Encode(simulation.Bucket, "m")}
+		f.waitUntil("the split", func() bool {
+			return f.Call(func(done func(*wire.Message)) { f.Operator.Split(f.findRoute(leftKey), splitKeys, done) }).GetError() == nil
+		})
+		if writesAfterSplit {
+			f.requireService(splitOffKey)
+		}
+	})
 	f.blockPlannedMoves()
 	require.Nil(t, f.recoverRange(left.Range.RangeId))
 	f.StartAll()
 	f.RunFor(30 * time.Second)
-	require.Contains(t, f.recoverRange(right.Range.RangeId).GetMessage(), "some of its keys belong to a newer range")
-	require.Error(t, f.client.GetAndWait(rightKey))
-	require.True(t, f.hasReplica(stores[2], right.Range.RangeId))
+	return f, stores, right.Range.RangeId
+}
+
+func (f *fixture) requireReads(keys ...string) {
+	for _, key := range keys {
+		f.waitUntil("a read of "+key, func() bool { return f.client.GetAndWait(key) == nil })
+	}
+	require.NoError(f.t, f.History.Check())
+}
+
+func TestRecoveryOfAFrozenRangeEndsAtANewerRange(t *testing.T) {
+	for name, isInterrupted := range map[string]bool{"one controller": false, "two controllers": true} {
+		t.Run(name, func(t *testing.T) {
+			f, stores, frozenID := returnAfterMergeAndSplit(t, true)
+			if isInterrupted {
+				f.Filter = func(packet *simloop.Packet) bool {
+					return len(packet.Message.GetStoreRequest().GetRecover().GetStores()) == 0
+				}
+				require.NotNil(t, f.recoverRange(frozenID))
+				f.transferController(1)
+			}
+			f.Filter = nil
+			require.Nil(t, f.recoverRange(frozenID))
+			stores[2].CutPower()
+			stores[2].Start()
+			f.requireReads(rightKey, splitOffKey)
+			f.requireService(rightKey)
+			f.waitUntil("the merges", func() bool { return len(f.listUserRanges()) == 1 })
+			require.NoError(t, f.WaitUntilConsistent())
+			f.requireReads(rightKey, splitOffKey)
+		})
+	}
+}
+
+func TestRecoveryOfAFrozenRangeKeepsTheKeysOfALostNewerRange(t *testing.T) {
+	f, stores, frozenID := returnAfterMergeAndSplit(t, false)
+	f.killUntilDead(stores[3:]...)
+	require.Contains(t, f.recoverRange(frozenID).GetMessage(), "some of its keys belong to a newer range")
+	f.transferController(1)
+	f.waitUntilDead(stores[3:]...)
+	require.Nil(t, f.recoverRange(frozenID))
+	f.requireReads(rightKey, splitOffKey)
 }
 
 func TestRecoverRefusesARangeThatHasMigratedWhileTheRootIsDown(t *testing.T) {

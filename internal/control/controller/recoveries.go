@@ -157,18 +157,24 @@ func (s *recoverySet) tick() {
 
 func (s *recoverySet) hasSupersededReplica(store *node) bool {
 	for _, held := range store.replicas {
-		if !held.isStopped && slices.ContainsFunc(s.attempts, func(a *recoveryAttempt) bool { return a.supersedes(held.descriptor) }) {
+		if !held.isStopped && s.supersedes(held.descriptor) {
 			return true
 		}
 	}
 	return false
 }
 
+func (s *recoverySet) supersedes(d *wire.Descriptor) bool {
+	return slices.ContainsFunc(s.attempts, func(a *recoveryAttempt) bool { return a.supersedes(d) })
+}
+
 // supersedesPartly reports whether a recovery has superseded d, but has not recovered all of its keys. The
-// survivor has then missed a merge, or d is from before a split.
+// survivor has then missed a merge, or d is from before a split. The descriptor that a recovery has truncated does
+// not count, because a further attempt needs its route.
 func (s *recoverySet) supersedesPartly(d *wire.Descriptor) bool {
 	return slices.ContainsFunc(s.attempts, func(a *recoveryAttempt) bool {
-		return a.supersedes(d) && (bytes.Compare(d.StartKey, a.Range.StartKey) < 0 || bytes.Compare(d.EndKey, a.Range.EndKey) > 0)
+		isSource := d.RangeId == a.Range.RangeId && d.Generation == a.Range.Generation
+		return !isSource && a.supersedes(d) && (bytes.Compare(d.StartKey, a.Range.StartKey) < 0 || bytes.Compare(d.EndKey, a.Range.EndKey) > 0)
 	})
 }
 

@@ -1427,9 +1427,11 @@ type Recover struct {
 	// The number of earlier attempts, any of which may have issued versions.
 	EarlierAttemptCount uint32 `protobuf:"varint,6,opt,name=earlier_attempt_count,json=earlierAttemptCount,proto3" json:"earlier_attempt_count,omitempty"`
 	// The cell of the new range. 0 means that of the replica.
-	Cell          uint32 `protobuf:"varint,7,opt,name=cell,proto3" json:"cell,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cell uint32 `protobuf:"varint,7,opt,name=cell,proto3" json:"cell,omitempty"`
+	// If set, a newer range that starts inside the replica. The new range ends there, and the receiver deletes the later keys.
+	RightNeighbour *Descriptor `protobuf:"bytes,8,opt,name=right_neighbour,json=rightNeighbour,proto3" json:"right_neighbour,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Recover) Reset() {
@@ -1509,6 +1511,13 @@ func (x *Recover) GetCell() uint32 {
 		return x.Cell
 	}
 	return 0
+}
+
+func (x *Recover) GetRightNeighbour() *Descriptor {
+	if x != nil {
+		return x.RightNeighbour
+	}
+	return nil
 }
 
 // InspectReplica goes to any store and is answered with a RangeState.
@@ -1976,7 +1985,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bevidence\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bevidence\"G\n" +
 	"\rRemoveReplica\x126\n" +
 	"\bevidence\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bevidence\"\b\n" +
-	"\x06Verify\"\xa9\x02\n" +
+	"\x06Verify\"\xee\x02\n" +
 	"\aRecover\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x124\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\x12\x1c\n" +
@@ -1985,7 +1994,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x10ignores_majority\x18\x04 \x01(\bR\x0fignoresMajority\x12'\n" +
 	"\x0fbase_generation\x18\x05 \x01(\x04R\x0ebaseGeneration\x122\n" +
 	"\x15earlier_attempt_count\x18\x06 \x01(\rR\x13earlierAttemptCount\x12\x12\n" +
-	"\x04cell\x18\a \x01(\rR\x04cell\"7\n" +
+	"\x04cell\x18\a \x01(\rR\x04cell\x12C\n" +
+	"\x0fright_neighbour\x18\b \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0erightNeighbour\"7\n" +
 	"\x0eInspectReplica\x12%\n" +
 	"\x0emin_generation\x18\x01 \x01(\x04R\rminGeneration\")\n" +
 	"\vGetChecksum\x12\x1a\n" +
@@ -2106,14 +2116,15 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	24, // 36: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
 	21, // 37: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
 	21, // 38: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	33, // 39: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	20, // 40: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	21, // 41: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	24, // 39: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
+	33, // 40: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	20, // 41: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	21, // 42: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
