@@ -21,6 +21,7 @@ type localReplica struct {
 	apply        applyQueue
 	waitingReads []*read
 	checksum     *checksumResult
+	survivorScan *survivorScan
 	// isTicking records membership in the scheduler's list.
 	isTicking bool
 	// lacksKeys repeats that of the state. See discardOutdatedKeys.

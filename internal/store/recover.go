@@ -27,12 +27,7 @@ func (s *Store) handleRecover(c call, r *localReplica, request *wire.Recover) {
 		case !request.IgnoresMajority && (r.GetLeaderID() != 0 || r.HasLiveQuorum()):
 			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", r.GetRangeID())
 		case request.IsDryRun:
-			evidence := r.GetEvidence()
-			if r.NeedsSnapshot() { // It lacks the files of its next entry, so a recovery gets only the applied state.
-				evidence.LastPosition, evidence.Committed = uint64(r.GetApplied()), r.GetDescriptor()
-			}
-			response := &wire.EvidenceResponse{Replicas: []*wire.ReplicaEvidence{evidence}}
-			c.Reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
+			s.requireReadable(c, r, func() { c.Reply(describeSurvivor(r)) })
 		case !replica.IsPlacementValid(r.GetDescriptor(), request.Stores, request.Witnesses) || !routing.ContainsMember(request.Stores, s.self.Id):
 			c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", replica.MinVoterCount)
 		default:
@@ -40,6 +35,15 @@ func (s *Store) handleRecover(c call, r *localReplica, request *wire.Recover) {
 			s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsIdle() || r.IsStopped() }, func(bool) { s.recoverRange(c, r, request) })
 		}
 	})
+}
+
+func describeSurvivor(r *localReplica) *wire.Message {
+	evidence := r.GetEvidence()
+	if r.NeedsSnapshot() { // It lacks the files of its next entry, so a recovery gets only the applied state.
+		evidence.LastPosition, evidence.Committed = uint64(r.GetApplied()), r.GetDescriptor()
+	}
+	response := &wire.EvidenceResponse{Replicas: []*wire.ReplicaEvidence{evidence}}
+	return &wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}}
 }
 
 // recoverRange makes the applied state of this replica a new range. The other stores have no

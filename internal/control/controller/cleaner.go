@@ -72,7 +72,7 @@ func (l *cleaner) cleanRange(rangeID uint64) (count int) {
 		if newest == nil {
 			continue
 		}
-		if c.recoveries.mayBeLastCopy(held) {
+		if c.recoveries.mayBeLastCopy(held) || c.recoveries.isSpareSurvivor(held, store.Id, newest) {
 			count++
 		} else if routing.IsReplicaObsolete(held, store.Id, newest) {
 			removal := &wire.StoreRequest_RemoveReplica{RemoveReplica: &wire.RemoveReplica{Evidence: newest}}

@@ -86,7 +86,7 @@ func planRecovery(c *cellController, r request, d *wire.Descriptor, destroyed []
 		n := c.members.find(replica.Store.Id)
 		return n != nil && n.replicas[d.RangeId].isStopped
 	})
-	findBestSurvivor(c, r, d, ignoresMajority, func(survivor *wire.Member, position routing.Position) {
+	findBestSurvivor(c, r, d, ignoresMajority, func(survivor *wire.Member, position routing.Position, damage string) {
 		replicationFactor := len(c.term.Bootstrap.Stores)
 		neighbour := findNewerSuffix(c, d)
 		recovered := routing.TruncateAt(d, neighbour)
@@ -106,8 +106,8 @@ func planRecovery(c *cellController, r request, d *wire.Descriptor, destroyed []
 			request.BaseGeneration, request.EarlierAttemptCount = max(request.BaseGeneration, earlier.getGeneration()), earlier.Request.EarlierAttemptCount+1
 		}
 		response := &zephyrv1.RecoverResponse{PlanId: fmt.Sprintf("%d@%s", survivor.Id, position), Description: fmt.Sprintf(
-			"range %d is rebuilt on %s from the replica on %s at position %s; acknowledged writes after that position are lost",
-			d.RangeId, c.operator.formatDifference(request.Stores, nil), c.members.getName(survivor), position)}
+			"range %d is rebuilt on %s from the replica on %s at position %s; acknowledged writes after that position are lost%s",
+			d.RangeId, c.operator.formatDifference(request.Stores, nil), c.members.getName(survivor), position, damage)}
 		if neighbour != nil {
 			response.PlanId += fmt.Sprintf("-%d", neighbour.RangeId)
 			response.Description += fmt.Sprintf("; it ends at %s, because newer ranges have its later keys", keys.Format(neighbour.StartKey))
@@ -205,8 +205,11 @@ func findNewerSuffix(c *cellController, d *wire.Descriptor) *wire.Descriptor {
 }
 
 // findBestSurvivor calls done with the replica that has the newest log, or fails r. One with other
-// bounds than d does not count, because its recovery would take keys from a live range.
-func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresMajority bool, done func(*wire.Member, routing.Position)) {
+// bounds than d does not count, because its recovery would take keys from a live range. Neither does
+// a damaged one, which damage then describes.
+func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresMajority bool,
+	done func(survivor *wire.Member, position routing.Position, damage string),
+) {
 	// A migrating range also has replicas in another cell, whose stores do not report here.
 	isForeign := func(store *wire.Member) bool { return routing.GetIssuingCell(store.Id) != c.term.Cell }
 	candidates := slices.DeleteFunc(slices.Clone(d.Replicas), func(replica *wire.Replica) bool {
@@ -217,16 +220,20 @@ func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresM
 	})
 	var best *wire.Member
 	var bestPosition uint64
+	var damage string
 	var inspect func(index int)
 	inspect = func(index int) {
 		switch {
 		case index < len(candidates):
+		case best == nil && damage != "":
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `range %d has no intact survivor, so it needs a lost store or "zephyr salvage"%s`, d.RangeId, damage)
+			return
 		case best == nil:
 			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "no reachable store has a replica of range %d with its current bounds; "+
 				"to recover from a survivor that has missed a split or merge, first restart the store of the controller", d.RangeId)
 			return
 		default:
-			done(best, routing.Position(bestPosition))
+			done(best, routing.Position(bestPosition), damage)
 			return
 		}
 		store := candidates[index].Store
@@ -237,7 +244,14 @@ func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresM
 		// A replica that is reported as stopped refuses, unless it only awaits a snapshot.
 		mayFail := isForeign(store) || n != nil && n.replicas[d.RangeId].isStopped
 		c.stores.call(store, request, operationTimeout, func(reply *wire.Message) {
-			if failure := reply.GetError(); failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION || failure != nil && !mayFail {
+			failure := reply.GetError()
+			switch isScanning := failure.GetCode() == wire.Code_CODE_RESOURCE_EXHAUSTED; {
+			case isScanning && r.deadline-c.loop.Now() > operationTimeout:
+				c.loop.After(leaderRetryDelay, func() { inspect(index) })
+				return
+			case failure.GetCode() == wire.Code_CODE_NOT_FOUND:
+				damage += fmt.Sprintf("; the replica on %s is damaged (%s)", c.members.getName(store), failure.Message)
+			case isScanning || failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION || failure != nil && !mayFail:
 				r.fail(failure.Code, "inspect range %d on %s: %s", d.RangeId, c.members.getName(store), failure.Message)
 				return
 			}

@@ -190,6 +190,14 @@ func (s *recoverySet) mayBeLastCopy(d *wire.Descriptor) bool {
 	})
 }
 
+// isSpareSurvivor reports whether held has survived the loss that the recovery of newest repairs, while newest may
+// have only one copy. A snapshot replaces it on a store of newest, and a fenced store leads no range until it is gone.
+func (s *recoverySet) isSpareSurvivor(held *wire.Descriptor, storeID uint32, newest *wire.Descriptor) bool {
+	c := s.cell
+	return s.supersedes(held) && routing.FindReplicaOnStore(newest, storeID) == nil && !c.members.isFenced(storeID) &&
+		c.ranges.find(newest.RangeId) != nil && !c.members.isHeldByQuorum(newest)
+}
+
 func (s *recoverySet) describeUnfinished() (descriptions []string) {
 	for _, a := range s.attempts {
 		if !a.isFinished() {
