@@ -2,11 +2,13 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -42,6 +44,44 @@ func TestReturnedAbsentVoterLosesNoWrite(t *testing.T) {
 	}
 }
 
+// Two voters remove the range's revoked witnesses while the third is absent. Those witnesses then prove a log
+// complete that lacks later writes, so a skip on their proof must not let the absent voter count.
+func TestProofBesideAnAbsentVoterLosesNoWrite(t *testing.T) {
+	for _, losesWrite := range []bool{false, true} {
+		t.Run(fmt.Sprint("disk loses a write=", losesWrite), func(t *testing.T) {
+			s := newScenarioWithSeparateUserRange(t)
+			current, restored, absent := s.getReplicas(leftKey)
+			rangeID, witnesses := s.getRangeID(leftKey), s.GetNodes(1, simulation.RoleWitness)
+			s.makeAbsent(absent)
+			s.dropDurablePositions()
+			latest := s.putValue(leftKey)
+			image := restored.SaveDisk()
+			for _, witness := range witnesses {
+				s.SetIsolated(witness, true)
+			}
+			if losesWrite {
+				s.waitUntil("the range has removed its witnesses", func() bool { return len(s.getRoute(leftKey).Range.Witnesses) == 0 })
+				latest = s.putValue(leftKey)
+			}
+
+			current.Kill()
+			s.restartWithDisk(restored, image)
+			absent.Start()
+			for _, witness := range witnesses {
+				s.SetIsolated(witness, false)
+			}
+			for _, store := range []*node{restored, absent} {
+				s.pollUntil(store.Name+" has skipped the silent voter", func() bool {
+					return slices.ContainsFunc(s.queryEvidence(store, rangeID), (*wire.ReplicaEvidence).GetIsAdmitted)
+				})
+			}
+			s.RunFor(2 * maxSkipDuration) // An election would discard the write.
+			current.Start()
+			require.Equal(t, latest, s.getValue(leftKey))
+		})
+	}
+}
+
 // Each of three machines has one disk for a store and a witness. The first stays down after a power loss.
 func TestPowerLossWithALostMachineWaitsForIt(t *testing.T) {
 	for _, losesWrite := range []bool{false, true} {
@@ -66,4 +106,12 @@ func TestPowerLossWithALostMachineWaitsForIt(t *testing.T) {
 			require.Equal(t, latest, s.getValue(leftKey))
 		})
 	}
+}
+
+// newScenarioWithSeparateUserRange is newScenarioBesideSystemRanges with the default dead timeout and absence delay.
+func newScenarioWithSeparateUserRange(t *testing.T) *scenario {
+	s := newScenario(t, simulation.Options{StoreCount: 6})
+	s.finishChange(s.startMove(leftKey, s.getSpareStores(leftKey)...))
+	s.RunFor(settleDelay)
+	return s
 }

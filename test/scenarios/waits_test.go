@@ -86,13 +86,20 @@ func TestCellWithoutWitnessesSurvivesTheLossOfAStore(t *testing.T) {
 
 // A majority and all witnesses run. This test must fail once the range serves: see journal/bug-absent-voter.md.
 func TestKnownBugReturnedAbsentVoterFormsNoMajority(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
+	newScenario(t, simulation.Options{}).requireWaitBesideReturnedVoter()
+}
+
+func TestKnownBugReturnedAbsentVoterFormsNoMajorityWithAController(t *testing.T) {
+	newScenarioWithSeparateUserRange(t).requireWaitBesideReturnedVoter()
+}
+
+func (s *scenario) requireWaitBesideReturnedVoter() {
 	leader, second, absent := s.getReplicas(leftKey)
 	s.makeAbsent(absent)
 	second.Kill()
 	absent.Start()
 	s.requireNoWrite(leftKey, time.Minute)
-	require.NotEmpty(t, s.getWait(leader, second).GetVeto())
+	require.NotEmpty(s.t, s.getWait(leader, second).GetVeto())
 	s.DeclareLost(second.GetID())
 	s.putValue(leftKey)
 }
