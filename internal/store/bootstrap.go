@@ -17,7 +17,7 @@ func (s *Store) handleProbe(c call) {
 	identity := s.config.Identity.Get()
 	c.Reply(&wire.Message{Body: &wire.Message_ProbeResponse{ProbeResponse: &wire.ProbeResponse{
 		Address: s.self.Address, Cell: identity.Cell, Incarnation: identity.Incarnation,
-		ClusterId: identity.ClusterId, Bootstrap: identity.Bootstrap,
+		ClusterId: identity.ClusterId, Bootstrap: identity.Bootstrap, HasQuarantinedData: s.hasQuarantinedData,
 	}}})
 }
 

@@ -64,6 +64,8 @@ type Store struct {
 	// acceptsMigrations is from the last heartbeat response, and false before the first. See isMigration.
 	acceptsMigrations                          bool
 	hasReachedController, hasRemovedQuarantine bool
+	// hasQuarantinedData is that of datadir.Data at boot.
+	hasQuarantinedData bool
 }
 
 // Open recovers the store from its directory and starts it. It blocks while disk space or file
@@ -77,7 +79,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s := &Store{resources: &resources{
 		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics), self: &wire.Member{Address: config.Node.Address},
 		engine: data.Engine, machine: data.Machine, replicas: newReplicaSet(loop, data.Tombstones, data.Groups),
-	}}
+	}, hasQuarantinedData: data.HasQuarantinedData}
 	s.workers = worker.NewRunner(loop, s.logger, s.handleWorkFailure)
 	s.adoptIdentity()
 	s.createComponents(data)

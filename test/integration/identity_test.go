@@ -1,6 +1,8 @@
 package integration
 
 import (
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/control/member"
 )
 
 func (c *testCluster) getStoreAddresses(cell int) (addresses []string) {
@@ -54,4 +57,25 @@ func TestCommandsAndClientsKeepTwoClustersApart(t *testing.T) {
 	require.NoError(t, foreign.Kill(store.Name))
 	runZephyr(t, "store", "--cluster-id", ownID, "--data-dir", store.DataDirectory, "--listen", store.Address, "--http-listen", store.HTTPAddress).
 		requireFailure(t, 1, "belongs to cluster "+foreignID+", but --cluster-id is "+ownID)
+}
+
+// A new cell is fully replicated at once, so its stores would delete the only copy of the old one.
+func TestInitRefusesAStoreWithQuarantinedData(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
+	cluster.runClientCommand("put", "clips/a").requireSuccess(t)
+	survivor := cluster.getNode("store-3")
+	require.NoError(t, cluster.Kill(survivor.Name))
+	require.NoError(t, cluster.Wipe("store-1"))
+	require.NoError(t, cluster.Wipe("store-2"))
+	require.NoError(t, os.Remove(filepath.Join(survivor.DataDirectory, member.IdentityFileName)))
+	// The survivor quarantines its data at the first boot, and finds it quarantined at the second.
+	for _, name := range []string{"store-1", "store-2", survivor.Name, survivor.Name} {
+		require.NoError(t, cluster.Restart(newContext(t), name))
+	}
+	cluster.repeatInit(1).requireFailure(t, 1, "store "+survivor.Address+" has quarantined data")
+
+	require.NoError(t, cluster.Wipe(survivor.Name))
+	require.NoError(t, cluster.Restart(newContext(t), survivor.Name))
+	require.Contains(t, cluster.repeatInit(1).requireSuccess(t), "initialized cell 1")
 }

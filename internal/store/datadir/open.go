@@ -47,6 +47,8 @@ type Data struct {
 	// BootPosition is that of Log after it has recorded this boot.
 	BootPosition *wire.DurableLogPosition
 	Groups       map[raftlog.GroupID]*raftlog.Recovered
+	// HasQuarantinedData means that Config.Directory also has the data of an earlier incarnation.
+	HasQuarantinedData bool
 }
 
 // Open opens the data of the current incarnation. If that is damaged, it quarantines it and
@@ -81,7 +83,7 @@ func openOrReplaceIncarnation(config Config, wallTime time.Time) (*Data, error) 
 
 // openIncarnation opens the state for writing only after it has been checked against the log.
 func openIncarnation(config Config, wallTime time.Time) (_ *Data, err error) {
-	directory, err := prepareDataDirectory(config)
+	directory, hasQuarantinedData, err := prepareDataDirectory(config)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +93,7 @@ func openIncarnation(config Config, wallTime time.Time) (_ *Data, err error) {
 	if err := upgrade.Convert(config.OpenEngine, stateOptions); err != nil {
 		return nil, err
 	}
-	d, storeID := &Data{}, config.Identity.Get().NodeId
+	d, storeID := &Data{HasQuarantinedData: hasQuarantinedData}, config.Identity.Get().NodeId
 	if d.Summary, err = apply.ReadSummary(config.OpenEngine, stateOptions); err != nil {
 		return nil, err
 	}

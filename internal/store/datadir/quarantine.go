@@ -25,32 +25,33 @@ func listDataDirectories(config Config) ([]string, error) {
 
 // prepareDataDirectory durably creates the directory of the current incarnation, quarantines all
 // others, and returns its path.
-func prepareDataDirectory(config Config) (string, error) {
+func prepareDataDirectory(config Config) (path string, hasQuarantinedData bool, err error) {
 	fs := config.FS
 	names, err := listDataDirectories(config)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	// An identity without an ID or a directory is new, or else an old copy. The controller would give
 	// the incarnation of an old copy its former ID.
 	if config.Identity.Get().NodeId == 0 && len(names) > 0 && !slices.Contains(names, getDataDirectoryName(config)) {
 		if err := config.Identity.Reset(); err != nil {
-			return "", err
+			return "", false, err
 		}
 	}
 	current := getDataDirectoryName(config)
 	for _, name := range names {
+		hasQuarantinedData = hasQuarantinedData || name != current
 		if name != current && !strings.HasSuffix(name, quarantineSuffix) {
 			if err := quarantineDirectory(config, name, names); err != nil {
-				return "", err
+				return "", false, err
 			}
 		}
 	}
-	path := fs.PathJoin(config.Directory, current)
+	path = fs.PathJoin(config.Directory, current)
 	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return "", err
+		return "", false, err
 	}
-	return path, syncDataDirectories(config)
+	return path, hasQuarantinedData, syncDataDirectories(config)
 }
 
 // syncDataDirectories makes the names of the data directories, and the identity file, durable.

@@ -1717,9 +1717,11 @@ type ProbeResponse struct {
 	// 0 until the store has been bootstrapped or has joined.
 	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The record that bootstrapped this store, if one did.
-	Bootstrap     *Bootstrap `protobuf:"bytes,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bootstrap *Bootstrap `protobuf:"bytes,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	// At boot, the data directory had the data of an earlier incarnation.
+	HasQuarantinedData bool `protobuf:"varint,6,opt,name=has_quarantined_data,json=hasQuarantinedData,proto3" json:"has_quarantined_data,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -1785,6 +1787,13 @@ func (x *ProbeResponse) GetBootstrap() *Bootstrap {
 		return x.Bootstrap
 	}
 	return nil
+}
+
+func (x *ProbeResponse) GetHasQuarantinedData() bool {
+	if x != nil {
+		return x.HasQuarantinedData
+	}
+	return false
 }
 
 // Bootstrap founds a cell. It is idempotent, and only the listed incarnations accept it, so a
@@ -2005,14 +2014,15 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x1a.zephyr.wire.v1.RangeStateR\x05state\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\a\n" +
-	"\x05Probe\"\xb7\x01\n" +
+	"\x05Probe\"\xe9\x01\n" +
 	"\rProbeResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x127\n" +
-	"\tbootstrap\x18\x05 \x01(\v2\x19.zephyr.wire.v1.BootstrapR\tbootstrap\"\xb9\x01\n" +
+	"\tbootstrap\x18\x05 \x01(\v2\x19.zephyr.wire.v1.BootstrapR\tbootstrap\x120\n" +
+	"\x14has_quarantined_data\x18\x06 \x01(\bR\x12hasQuarantinedData\"\xb9\x01\n" +
 	"\tBootstrap\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +

@@ -651,6 +651,7 @@ func (m *ProbeResponse) CloneVT() *ProbeResponse {
 	r.Incarnation = m.Incarnation
 	r.ClusterId = m.ClusterId
 	r.Bootstrap = m.Bootstrap.CloneVT()
+	r.HasQuarantinedData = m.HasQuarantinedData
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1862,6 +1863,9 @@ func (this *ProbeResponse) EqualVT(that *ProbeResponse) bool {
 		return false
 	}
 	if !this.Bootstrap.EqualVT(that.Bootstrap) {
+		return false
+	}
+	if this.HasQuarantinedData != that.HasQuarantinedData {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3584,6 +3588,16 @@ func (m *ProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasQuarantinedData {
+		i--
+		if m.HasQuarantinedData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Bootstrap != nil {
 		size, err := m.Bootstrap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4488,6 +4502,9 @@ func (m *ProbeResponse) SizeVT() (n int) {
 	if m.Bootstrap != nil {
 		l = m.Bootstrap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasQuarantinedData {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8247,6 +8264,26 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasQuarantinedData = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12190,6 +12227,26 @@ func (m *ProbeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasQuarantinedData = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
