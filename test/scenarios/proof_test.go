@@ -11,6 +11,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
@@ -330,4 +331,22 @@ func TestPendingSkipAcknowledgesNothingInASkippedTerm(t *testing.T) {
 	for _, response := range responses.raftMessages {
 		require.Greater(t, response.Term, term)
 	}
+}
+
+func TestRestartedCellNeedsNoDrainedWitness(t *testing.T) {
+	s := newScenario(t, simulation.Options{WitnessCount: 6})
+	s.controller.stop()
+	drained := s.GetNodes(1, simulation.RoleWitness)[:3]
+	for _, witness := range drained {
+		require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(witness, true, done) }).GetError())
+	}
+	s.waitUntil("the range has other witnesses", func() bool {
+		return !slices.ContainsFunc(drained, func(witness *node) bool {
+			return routing.ContainsMember(s.getRoute(leftKey).Range.Witnesses, witness.GetID())
+		})
+	})
+	s.RunFor(settleDelay)
+	killNodes(drained...)
+	restartNodes(s.GetNodes(1, simulation.RoleStore)...)
+	s.requireWriteWithin(leftKey, maxSkipDuration)
 }

@@ -272,9 +272,10 @@ func (m *membership) listNodesSince(rosterVersion uint64) (nodes []*wire.Node) {
 }
 
 // listWitnessAddresses returns nil instead of an incomplete set, so that the stores keep their last one.
+// It omits draining witnesses, because a restart of all stores waits for a majority of the set.
 func (m *membership) listWitnessAddresses() (addresses []string) {
 	for _, n := range m.nodes {
-		if !n.isStore() {
+		if !n.isStore() && !n.IsDraining {
 			addresses = append(addresses, n.Node.Address)
 		}
 	}
