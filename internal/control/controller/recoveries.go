@@ -73,10 +73,16 @@ func (s *recoverySet) handleList(r request, storeID uint32) {
 }
 
 // handleAdd lists a recovery of another cell, whose range may have reached stores of this one that are removed.
+// It succeeds once the witnesses have forgotten the tags that the range had here.
 func (s *recoverySet) handleAdd(r request, span *wire.Span) {
-	if m := s.cell.members; !slices.ContainsFunc(m.record.ForeignRecoveries, span.EqualVT) {
+	m := s.cell.members
+	if !slices.ContainsFunc(m.record.ForeignRecoveries, span.EqualVT) {
 		m.record.ForeignRecoveries = append(m.record.ForeignRecoveries, span.CloneVT())
-		m.save()
+		m.changeFence(func(fence *wire.RecoveryFence) { fence.RecoveryCount++ })
+	}
+	if !m.isFenceEffective(m.record.RecoveryFence.GetVersion()) {
+		r.fail(wire.Code_CODE_UNAVAILABLE, "the witnesses of cell %d have yet to adopt the fence", s.cell.term.Cell)
+		return
 	}
 	s.cell.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
 }
@@ -255,11 +261,11 @@ func (a *recoveryAttempt) answerWaiters() {
 	a.waiters = nil
 }
 
-// isFenced counts all of the cell's witnesses, because the lost replicas may have had a later set than
+// isFenceEffective counts all of the cell's witnesses, because the lost replicas may have had a later set than
 // any known descriptor.
-func (a *recoveryAttempt) isFenced() bool {
-	unconfirmed := slices.DeleteFunc(slices.Clone(a.cell.members.nodes), func(n *node) bool {
-		return n.isStore() || n.recoveryFenceVersion >= a.FenceVersion
+func (m *membership) isFenceEffective(version uint64) bool {
+	unconfirmed := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool {
+		return n.isStore() || n.recoveryFenceVersion >= version
 	})
 	return len(unconfirmed) < routing.WitnessQuorum
 }
@@ -272,9 +278,9 @@ func (a *recoveryAttempt) advance() {
 		c.events.add("recover", d.RangeId, "%s", a.Response.Description)
 		c.storage.commit(a.encodeRecord())
 		a.answerWaiters()
-	} else if a.UninformedCells = slices.DeleteFunc(a.UninformedCells, c.migrations.isCellLost); len(a.UninformedCells) > 0 {
+	} else if len(a.UninformedCells) > 0 {
 		a.informNextCell()
-	} else if !a.isCalling && a.isFenced() {
+	} else if !a.isCalling && c.members.isFenceEffective(a.FenceVersion) {
 		a.isCalling = true
 		c.storage.runAfterCommits(func() {
 			c.stores.call(a.getSurvivor(), newRecoverRequest(a.Range.RangeId, a.Request), operationTimeout, func(reply *wire.Message) {
@@ -291,11 +297,18 @@ func (a *recoveryAttempt) informNextCell() {
 	}
 	c, cell := a.cell, a.UninformedCells[0]
 	a.isCalling = true
+	finish := func(isInformed bool) {
+		if a.isCalling = false; isInformed {
+			a.UninformedCells = a.UninformedCells[1:]
+		}
+	}
+	if c.migrations.isCellLost(cell) { // No fence reaches its witnesses, but they get no further lease.
+		c.members.runAfterLeases(func() { finish(c.migrations.isCellLost(cell)) })
+		return
+	}
 	c.storage.runAfterCommits(func() {
 		c.uplink.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_AddRecovery{AddRecovery: a.getSpan()}}, offerTimeout, func(reply *wire.Message) {
-			if a.isCalling = false; reply.GetError() == nil {
-				a.UninformedCells = slices.DeleteFunc(a.UninformedCells, func(other uint32) bool { return other == cell })
-			}
+			finish(reply.GetError() == nil)
 		})
 	})
 }

@@ -324,6 +324,39 @@ func TestRemovedStoresOfTheTargetThatRestartServeNothing(t *testing.T) {
 	f.requireService(rightKey)
 }
 
+// The witnesses of cell 2 outlive the stores, and have just confirmed the entry of a cache that misses the new route.
+func TestWitnessesOfTheTargetConfirmNoEntryAfterARecovery(t *testing.T) {
+	t.Parallel()
+	for name, isCellLost := range map[string]bool{"lost cell": true, "removed stores": false} {
+		t.Run(name, func(t *testing.T) {
+			f, rangeID := newFixtureWithUnrecordedMigration(t, func(*fixture) {})
+			stores, cache := f.GetNodes(2, simulation.RoleStore), f.GetNodes(2, simulation.RoleCache)[0]
+			near, far := f.NewPinnedClient(f.GetNodes(1, simulation.RoleCache)[0]), f.NewPinnedClient(cache)
+			f.moveRange(rightKey, stores[3:]...)
+			require.NoError(t, far.GetAndWait(rightKey))
+			f.RunFor(time.Second)
+			require.NoError(t, far.GetAndWait(rightKey))
+			f.partitionNodes([]*simulation.Node{cache}, f.GetNodes(0, simulation.RoleStore))
+			for index, store := range stores {
+				if isCellLost || index >= 3 {
+					store.Kill()
+				}
+			}
+			if isCellLost {
+				f.declareCellLost(2)
+			} else {
+				f.transferController(2)
+				f.removeNodes(stores[3:]...)
+			}
+			f.waitUntil("the recovery", func() bool { return f.recoverRange(rangeID) == nil })
+			require.NoError(t, near.PutAndWait(rightKey))
+			far.Get(rightKey, func(simulation.Value, *wire.Error) {})
+			f.RunFor(5 * time.Second)
+			require.NoError(t, f.History.Check())
+		})
+	}
+}
+
 func (f *fixture) getRangeStatus(cell uint32, key string) *zephyrv1.RangeStatus {
 	query := &wire.ListRanges{IsLookup: true, StartKey: keys.Encode(simulation.Bucket, key)}
 	return f.requireCall(&wire.Control{Cell: cell, Body: &wire.Control_ListRanges{ListRanges: query}}).GetListRanges().Ranges[0]
