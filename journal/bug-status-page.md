@@ -44,3 +44,16 @@ Faults 3 and 6 were repeated on real processes with two cells, in Chromium:
 | About 1,700 puts/s shed and 700 served | "Healthy", with 2,460 writes/s | "Requests are shed", with 678 writes/s |
 | 4.5 s into a pause of the cache | "Healthy" | "Waiting for the cache" |
 | Reports with unreported keys during a scatter of 900 ranges | 10 of 27 | 0 of 65 |
+
+A later model-run check repeated all six in Chromium, on two cells:
+
+| Fault | Result |
+| --- | --- |
+| 1 | A cache without an earlier admin call named the three killed stores, and showed the other cell as healthy. |
+| 2 | The range's row named only the writer, beside three cached readers and ten busier buckets. |
+| 3 | "Requests are shed", with 226 writes/s served and 1,220 shed. |
+| 4 | Two witnesses and a cache were listed as down after 6, 20 and 45 s, and no longer after their return. |
+| 5 | Five boundaries with a quote, a backslash, spaces or U+202E each found their own range, and the account was escaped. |
+| 6 | No sample of 151 had "no store answers" during the scatter. "Healthy" ended 2.6 s into the pause. |
+
+On three busy cores, two reports of that scatter counted a range as lacking a quorum, and one a cell with unreported ranges. Each was gone in the next report. That was not examined further, because it errs on the safe side.

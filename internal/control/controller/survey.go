@@ -237,9 +237,9 @@ func (s *Survey) GetStatus() *zephyrv1.CellStatus {
 		if n.Id != 0 {
 			usage = assessment.Nodes[n.Id]
 		}
-		// Only a controller can tell that no range needs a store.
-		nodeStatus := newMemberStatus(n, usage, !n.isStore() && n.IsDraining && usage.RangeCount == 0)
-		if !n.isWorking() && nodeStatus.State != "drained" {
+		// Only a controller can tell that no range needs a node.
+		nodeStatus := newMemberStatus(n, usage, false)
+		if !n.isWorking() {
 			nodeStatus.State = "unreachable"
 		}
 		status.Nodes = append(status.Nodes, nodeStatus)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,6 +47,13 @@ func (s *service) drainNode(ctx context.Context, drain *zephyrv1.DrainRequest) (
 	}
 	if err != nil {
 		return nil, err
+	}
+	// The disk at the address may belong to either cell, and only the other one may be done with it.
+	for _, status := range statuses {
+		isTarget := func(n *zephyrv1.NodeStatus) bool { return n.Name == drain.Node || n.Address == drain.Node }
+		if !target.IsUp && status != target.cell && slices.ContainsFunc(status.Nodes, isTarget) {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s is down in cells %d and %d; start it first", drain.Node, target.cell.Cell, status.Cell))
+		}
 	}
 	drain = proto.CloneOf(drain)
 	drain.Node = target.Address

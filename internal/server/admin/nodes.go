@@ -163,7 +163,7 @@ func (n cellNode) isAwaitedWitness() bool {
 }
 
 // findNode returns the node with the given name or address. A replaced node and its replacement
-// can share both, so of several matches in one cell, those for which isPreferred holds count.
+// can share both, so of several matches in one cell or at one address, those for which isPreferred holds count.
 func findNode(statuses []*zephyrv1.CellStatus, name string, isPreferred func(*zephyrv1.NodeStatus) bool) (cellNode, error) {
 	var matches []cellNode
 	notFound := connect.NewError(connect.CodeNotFound, fmt.Errorf("no node has the name or address %q", name))
@@ -178,7 +178,8 @@ func findNode(statuses []*zephyrv1.CellStatus, name string, isPreferred func(*ze
 		}
 	}
 	preferred := slices.DeleteFunc(slices.Clone(matches), func(n cellNode) bool { return !isPreferred(n.NodeStatus) })
-	if len(preferred) > 0 && matches[0].cell == matches[len(matches)-1].cell {
+	haveOneAddress := !slices.ContainsFunc(matches, func(n cellNode) bool { return n.Address != matches[0].Address })
+	if len(preferred) > 0 && (haveOneAddress || matches[0].cell == matches[len(matches)-1].cell) {
 		matches = preferred
 	}
 	var addresses []string

@@ -12,6 +12,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -316,5 +317,58 @@ func TestRepeatedRemoveSparesAnotherNodeAtTheAddress(t *testing.T) {
 		require.Empty(t, response.InformedStores)
 		require.Contains(t, listDownNames(getStatuses(t, service)[1]), "store-2c")
 		require.Empty(t, getStatuses(t, service)[1].DepartedNodes)
+	})
+}
+
+// The filter stands in for a dead store of cell 1, whose name and address store-2c has taken.
+func startServiceWithReusedAddress(t *testing.T, killed ...string) zephyrv1connect.AdminServiceHandler {
+	return startService(t, func(cluster *simulation.Cluster) {
+		killNodes(cluster, killed...)
+		cluster.Filter = func(packet *simloop.Packet) bool {
+			if cells := packet.Message.GetControlResponse().GetGetStatus().GetCells(); len(cells) == 1 && cells[0].Cell == 1 {
+				cells[0].Nodes = append(cells[0].Nodes, &zephyrv1.NodeStatus{Id: routing.NewNodeID(1, 99), Name: "store-2c", Address: "store-2c", Role: "store", State: "dead"})
+			}
+			return true
+		}
+	})
+}
+
+func TestDrainAndRemoveDistinguishTwoCellsNodesAtOneAddress(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startServiceWithReusedAddress(t)
+		_, err := service.Drain(t.Context(), connect.NewRequest(&zephyrv1.DrainRequest{Node: "store-2c"}))
+		require.ErrorContains(t, err, "cell 2 needs 3 nodes")
+		_, err = removeNode(t, service, "store-2c")
+		require.NoError(t, err)
+		require.Empty(t, getStatuses(t, service)[1].DepartedNodes)
+	})
+}
+
+func TestDrainRefusesAnAddressThatIsDownInTwoCells(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		_, err := startServiceWithReusedAddress(t, "store-2c").Drain(t.Context(), connect.NewRequest(&zephyrv1.DrainRequest{Node: "store-2c"}))
+		require.ErrorContains(t, err, "is down in cells 1 and 2")
+	})
+}
+
+func TestWitnessIsNotDrainedWithoutAController(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var witness *simulation.Node
+		service := startService(t, func(cluster *simulation.Cluster) {
+			witnesses, userRange := cluster.GetNodes(1, simulation.RoleWitness), cluster.Ranges.FindByID(routing.FirstUserRangeID).Range
+			witness = witnesses[slices.IndexFunc(witnesses, func(n *simulation.Node) bool { return routing.ContainsMember(userRange.Witnesses, n.GetID()) })]
+			// The filter stands in for a range that keeps the witness, and has no replica on a reachable store.
+			cluster.Filter = func(packet *simloop.Packet) bool {
+				if description := packet.Message.GetStoreDescription(); description != nil {
+					description.Replicas = slices.DeleteFunc(description.Replicas, func(route *wire.Route) bool { return !routing.IsSystem(route.Range) })
+				}
+				return packet.Message.GetStoreRequest().GetReconfigure() == nil
+			}
+			cluster.Call(func(done func(*wire.Message)) { cluster.Operator.SetDraining(witness, true, done) })
+			cluster.RunFor(time.Second)
+			killNodes(cluster, "store-1b", "store-1c")
+		})
+		nodes := getStatuses(t, service)[0].Nodes
+		require.Equal(t, "draining", nodes[slices.IndexFunc(nodes, func(n *zephyrv1.NodeStatus) bool { return n.Name == witness.Name })].State)
 	})
 }
