@@ -1,12 +1,17 @@
 package scenarios
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
+	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -160,4 +165,41 @@ func (s *scenario) requireLogOfSkippedSplitIsKept() {
 	s.requireNoElection(childID)
 	offers.stop()
 	require.Equal(t, latest, s.getValue(rightKey))
+}
+
+// The store flushed its state between the removal of a replica and its deletion, which is slow after the boot.
+func TestStoreBootsWithAReplicaThatHasAppliedItsRemoval(t *testing.T) {
+	var slow *node
+	openEngine := func(options storage.Options) (storage.Engine, error) {
+		if slow != nil { // The deletion starts before Node.Start returns.
+			slow.Process.SetWorkDelay(simloop.Interval{Min: settleDelay, Max: settleDelay})
+		}
+		return simulation.OpenEngine(options)
+	}
+	s := newScenario(t, simulation.Options{StoreCount: 4, Store: store.Config{OpenEngine: openEngine, MaxLogMemoryBytes: 1}})
+	s.putValue(leftKey)
+	s.waitForCheckpoint()
+	leader, follower, removed := s.getReplicas(leftKey)
+	removed.Kill()
+	moved := s.finishChange(s.startMove(leftKey, leader, follower, s.getSpareStores(leftKey)[0]))
+
+	image := removed.SaveDisk()
+	state := s.readState(image, moved.RangeId)
+	state.Range = moved
+	engine, err := lsm.Open(storage.Options{FS: image, Directory: s.getDirectory(image, "state"), MemoryBytes: 1 << 20, IsDeterministic: true})
+	require.NoError(t, err)
+	machine, err := apply.New(engine)
+	require.NoError(t, err)
+	batch := machine.NewBatch()
+	batch.CreateRange(state)
+	require.NoError(t, errors.Join(batch.Commit(), engine.Flush(storage.Urgent), engine.Close()))
+
+	slow = removed
+	s.restartWithDisk(removed, image)
+	slow = nil
+	s.RunFor(time.Second)
+	require.Empty(t, s.queryEvidence(removed, moved.RangeId), "the replica is already deleted")
+	removed.Process.SetWorkDelay(simloop.DefaultWorkDelay)
+	s.RunFor(2 * settleDelay)
+	require.NotZero(t, s.queryEvidence(removed, moved.RangeId)[0].Tombstone)
 }

@@ -78,6 +78,7 @@ func (r *Replica) Start(env *Environment, storeID uint32, state *wire.RangeState
 	r.setState(state)
 	r.index.update(state.Range)
 	if r.isRemoved() { // It applied its own removal before the last shutdown.
+		r.log, _ = newMemoryLog(nil, r.applied) // The store reads the log until the deletion has ended.
 		return r.Destroy(state.Range.NextReplicaId - 1)
 	}
 	if fence.IsAdmitted {
