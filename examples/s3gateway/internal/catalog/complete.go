@@ -65,6 +65,10 @@ func (u *Upload) Complete(ctx context.Context, completion Completion) error {
 			pending.abandon(ctx)
 		}
 		if err == nil {
+			if _, err := beginWrite(ctx); err != nil {
+				// The claim may outlast a failed release, so the blob is left to the collector.
+				return cmp.Or(current.releaseClaim(ctx), err)
+			}
 			err = current.executeClaim(ctx)
 		}
 		if err == nil {

@@ -140,19 +140,22 @@ func (k keyspace) put(ctx context.Context, key string, content Content, conditio
 	}
 }
 
-// remove deletes key, and leaves its bytes to the collector.
+// remove deletes key even if the request's client has gone, and leaves its bytes to the collector.
 func (k keyspace) remove(ctx context.Context, key string, condition Condition) error {
-	return k.removeForRequest(ctx, key, condition, time.Now())
+	return k.removeForRequest(context.WithValue(ctx, WriteCheckKey{}, nil), key, condition, time.Now())
 }
 
-// removeForRequest is remove for a request that began at startedAt. Its timeout counts from then, and so
-// does Zephyr's retry window, after which no leader accepts the write, wherever it was delayed.
+// removeForRequest is remove for a request that began at startedAt, and whose client still waits. Its timeout counts
+// from then, and so does Zephyr's retry window, after which no leader accepts the write, wherever it was delayed.
 func (k keyspace) removeForRequest(ctx context.Context, key string, condition Condition, startedAt time.Time) error {
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), startedAt.Add(metadataTimeout))
 	defer cancel()
 	for {
 		version, err := k.evaluateCondition(ctx, key, condition)
 		if err != nil || condition != nil && version == nil {
+			return err
+		}
+		if _, err := beginWrite(ctx); err != nil {
 			return err
 		}
 		_, err = k.catalog.metadata.Delete(ctx, client.DeleteRequest{

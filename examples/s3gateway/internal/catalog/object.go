@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/zephyrline/zephyr/client"
 )
@@ -102,11 +102,7 @@ type Deletion struct {
 func (b *Bucket) DeleteObjects(ctx context.Context, deletions []Deletion) []error {
 	// The 1,000 keys of a request fit in the timeout if one takes up to about a second.
 	const maxConcurrentDeletions = 64
-	startedAt, err := beginWrite(ctx)
-	results := slices.Repeat([]error{err}, len(deletions))
-	if err != nil {
-		return results
-	}
+	startedAt, results := time.Now(), make([]error, len(deletions))
 	var workers sync.WaitGroup
 	for firstIndex := range min(maxConcurrentDeletions, len(deletions)) {
 		workers.Go(func() {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
 func (f *fixture) deleteObject(key string) {
@@ -207,6 +208,71 @@ func TestAbandonedRequestStartsNoWrite(t *testing.T) {
 		<-hasEnded
 		require.Equal(t, "later", f.readObject(operation.name))
 	}
+}
+
+// newAbandonableContext returns a context whose write check fails with context.Canceled after a call of abandon.
+func newAbandonableContext(t *testing.T) (ctx context.Context, abandon func()) {
+	connection, abandon := context.WithCancel(t.Context())
+	return context.WithValue(t.Context(), catalog.WriteCheckKey{}, connection.Err), abandon
+}
+
+func TestDeleteObjectsStopsWhenItsClientHasGone(t *testing.T) {
+	f := newFixture(t)
+	ctx, abandon := newAbandonableContext(t)
+	bucket, err := f.openCatalog(interceptedMetadata{beforeDelete: func(client.DeleteRequest) { abandon() }}).GetBucket(ctx, *f.bucket)
+	require.NoError(t, err)
+	deletions := make([]catalog.Deletion, 100)
+	for index := range deletions {
+		deletions[index].Key = fmt.Sprint(index)
+	}
+	f.putObject("99", "body")
+	require.ErrorIs(t, bucket.DeleteObjects(ctx, deletions)[99], context.Canceled)
+	require.Equal(t, "body", f.readObject("99"))
+}
+
+func TestDeleteThatIsAbandonedDuringItsConditionStartsNoWrite(t *testing.T) {
+	f := newFixture(t)
+	ctx, abandon := newAbandonableContext(t)
+	bucket, err := f.collector.GetBucket(ctx, *f.bucket)
+	require.NoError(t, err)
+	f.putObject("key", "body")
+	require.ErrorIs(t, bucket.DeleteObject(ctx, "key", func(*client.Object) error {
+		abandon()
+		return nil
+	}), context.Canceled)
+	require.Equal(t, "body", f.readObject("key"))
+}
+
+func TestCompleteThatIsAbandonedDuringItsClaimStartsNoWrite(t *testing.T) {
+	const halfCloseTimeout = time.Second
+	f := newFixture(t)
+	input := f.uploadParts("key", "uploaded")
+	ctx, disconnect := context.WithCancel(t.Context())
+	canResume, hasEnded, putCount := make(chan struct{}), make(chan struct{}), 0
+	gateway := f.startGateway(interceptedMetadata{afterPut: func(request client.PutRequest, err error) error {
+		// The write after the claim either releases it or stores the object.
+		if putCount > 0 || strings.Contains(fmt.Sprint(request.UserMetadata), "request_id") {
+			switch putCount++; putCount {
+			case 1:
+				disconnect()
+				<-canResume
+			case 2:
+				close(hasEnded)
+			}
+		}
+		return err
+	}})
+	require.Contains(t, completeOperation.call(ctx, gateway, *input), "canceled")
+	f.putObject("key", "later")
+	time.Sleep(halfCloseTimeout + 100*time.Millisecond)
+	close(canResume)
+	<-hasEnded
+	require.Equal(t, "later", f.readObject("key"))
+
+	require.Empty(t, completeOperation.call(t.Context(), f.first, *input))
+	f.collectAfterCrash()
+	require.Equal(t, "uploaded", f.readObject("key"))
+	require.Len(t, f.listBlobs(), 1)
 }
 
 func TestLostBlobOfUnappliedClaimKeepsUploadOpen(t *testing.T) {
