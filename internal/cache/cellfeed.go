@@ -18,6 +18,8 @@ type cellFeed struct {
 	isWatching map[event.Conn]bool
 	// isComplete is set once the controller has sent everything that it knew. Watchers wait until then.
 	isComplete bool
+	// isOutdated is set while the cache is isolated. Its snapshots are then incomplete, so watchers move on.
+	isOutdated bool
 }
 
 type cellWatcher struct {
@@ -60,9 +62,18 @@ func (f *cellFeed) removeWatcher(conn event.Conn) {
 	}
 }
 
+// setOutdated disconnects the watchers, whose snapshots had the previous value.
+func (f *cellFeed) setOutdated(isOutdated bool) {
+	for _, watcher := range f.watchers {
+		watcher.conn.Close()
+	}
+	f.watchers, f.isOutdated = nil, isOutdated
+	clear(f.isWatching)
+}
+
 // sendSnapshot omits the spans, which only save hops, if the memory budget has no space for them.
 func (f *cellFeed) sendSnapshot(watcher cellWatcher) {
-	snapshot := &wire.RoutingUpdate{Cells: f.cells.Cells(), IsComplete: true}
+	snapshot := &wire.RoutingUpdate{Cells: f.cells.Cells(), IsComplete: !f.isOutdated}
 	if watcher.includesSpans && watcher.conn.TryReserve(routing.MaxSnapshotBytes) {
 		defer watcher.conn.Release(routing.MaxSnapshotBytes)
 		snapshot.Spans = f.spans.getSnapshot()

@@ -66,7 +66,7 @@ func newMembership(workers []*worker, config *Config) *membership {
 		OnRoutingUpdate: m.distributeUpdate,
 
 		GetFallbackAddresses: workers[0].router.listNodeAddresses,
-		OnIsolationChange:    m.isIsolated.Store,
+		OnIsolationChange:    m.setIsolation,
 	}, func() { m.hasRegistered.Store(true) })
 	m.link = m.registration.link
 	return m
@@ -74,6 +74,13 @@ func newMembership(workers []*worker, config *Config) *membership {
 
 func (m *membership) isServing() bool {
 	return int(m.routedWorkerCount.Load()) == len(m.workers) && m.hasRegistered.Load() && !m.isStopping.Load()
+}
+
+func (m *membership) setIsolation(isIsolated bool) {
+	m.isIsolated.Store(isIsolated)
+	for _, w := range m.workers {
+		w.loop.Post(func() { w.router.feed.setOutdated(isIsolated) })
+	}
 }
 
 func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
