@@ -255,6 +255,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A replica on a full disk never caught up with a large range](bug-snapshot-exceeds-free-space.md)
 - [Two intact stores deleted the right half of a split](bug-split-last-copy.md)
 - [A crash during an import stopped a range for good](bug-staged-files-deleted-during-replay.md)
+- [All caches failed `/readyz` while the system range could not commit](bug-stalled-controller-unreadies-caches.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)
 - [`status` hid the lost majority of a range in the last step of a move](bug-status-misses-old-voters.md)
 - [`status` and the status page misreported outages and load](bug-status-page.md)
