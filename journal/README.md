@@ -125,12 +125,14 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
 - [An unreadable sector in the log or the manifest was a crash loop](bug-bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
+- [A store panicked at boot after the removal of a replica](bug-boot-panics-after-removal.md)
 - [The promise check tolerated failed imports, backups and restores](bug-bulk-commands-beside-faults.md)
 - [A restored object had no bytes, and a wrong clock shortened the retention](bug-bytes-freed-too-early.md)
 - [Caches that could not reach the store of the controller went unnoticed](bug-caches-cut-off-from-controller.md)
 - [A cell without witnesses stopped at the loss of one store](bug-cell-without-witnesses.md)
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
 - [Errors outlasted a flood because two waits in the client added up](bug-client-waits-add-up.md)
+- [A Go client kept the routing of an isolated cache](bug-client-watches-isolated-cache.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
 - [One sender could hold all connections](bug-connection-lockout.md)
 - [A connection to the wrong witness blocked writes for good](bug-connection-to-another-witness.md)
@@ -147,6 +149,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Stores used up their own disk reserve](bug-disk-reserve.md)
 - [The new limits took distance and pauses for queues](bug-distance-counts-as-queue.md)
 - [`drain` ended too early or too late](bug-drain-ends-early-or-late.md)
+- [`drain` called a store drained that held 13 ranges](bug-drain-of-another-cells-node.md)
 - [`remove` failed when repeated, and drain orders were lost](bug-drain-orders-are-lost.md)
 - [`drain` reported stores as drained that were still needed](bug-drain-without-evidence.md)
 - [Errors during a backup](bug-errors-during-backup.md)
@@ -191,6 +194,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Tests of imports and salvage were flaky or weakened](bug-import-tests-assumed-speed.md)
 - [A stalled or repeated import or restore undid deletes](bug-import-undoes-deletes.md)
 - [An import undid the deletes that its history did not cover](bug-import-undoes-unrecorded-deletes.md)
+- [A repeated `init` deleted the last copy of a cell](bug-init-deletes-quarantined-data.md)
 - [A repeated `init` failed once all founders had been replaced](bug-init-fails-after-replacement.md)
 - [A leader with long pauses or recurring delays kept its ranges](bug-intermittently-slow-leader.md)
 - [Listings created boundaries that made backups unrestorable](bug-invalid-range-boundaries.md)
@@ -215,12 +219,14 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` ran beside a majority that no fence could reach](bug-recover-beside-running-majority.md)
 - [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
 - [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
+- [Stale reads after the recovery of a range that was migrating](bug-recover-leaves-foreign-witnesses.md)
 - [`recover` ignored merges and migrations that the survivor had missed](bug-recover-misses-merges-and-migrations.md)
 - [`recover` was refused after the loss of a migration target](bug-recover-needs-migration-target.md)
 - [Lost stores that returned between two recoveries destroyed the second range](bug-recover-of-half-a-merge.md)
 - [`recover` refused a survivor that had missed a move](bug-recover-refuses-survivor-of-a-move.md)
 - [`recover` refused an intact survivor that had missed an import](bug-recover-refuses-survivor-without-import.md)
 - [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
+- [`recover` chose a damaged survivor, and deleted the intact one](bug-recover-uses-damaged-survivor.md)
 - [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
 - [`import --recreate-deleted` undid the deletes that followed its start](bug-recreation-undoes-later-deletes.md)
 - [Refused snapshots delayed all others](bug-refused-snapshots.md)
@@ -232,6 +238,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Replayed ClientHellos kept nodes from connecting](bug-replayed-client-hello.md)
 - [Large replies queued without a bound on their delay](bug-reply-queues.md)
 - [More requests took a node past its memory](bug-request-paths-exceed-memory.md)
+- [A restarted cell waited for its drained witnesses](bug-restart-waits-for-drained-witnesses.md)
 - [Restores and backups misjudged their target](bug-restore-repetition-and-cluster-checks.md)
 - [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
 - [A restore skipped garbage records after a merge](bug-restore-skips-garbage-after-merge.md)
