@@ -181,12 +181,16 @@ func TestCachesThatForwardToOneCellDoNotOverloadItWithPackets(t *testing.T) {
 	f.assertRecovery("the cold start")
 }
 
-// The clients serve their waiting calls oldest first, and only the capacity that the load leaves removes that backlog.
-func TestKnownBugBacklogOfClientsOutlastsAFlood(t *testing.T) {
-	f, capacity := newScaledDownCell(t)
-	f.floodRate = 4*capacity - f.rate
-	f.runPeriod("four times the capacity", 4*time.Second)
-	f.floodRate = capacity*7/10 - f.rate
-	f.runPeriod("70% of the capacity", recoverySeconds*time.Second)
-	assert.Positive(t, f.runPeriod("still 70% of the capacity", time.Second).failureCount)
+// After the short flood, the first call times out in a client's queue only when the flood has ended.
+func TestBacklogOfClientsEndsAfterAFloodDespiteLittleSpareCapacity(t *testing.T) {
+	t.Parallel()
+	for _, floodDuration := range []time.Duration{1500 * time.Millisecond, 4 * time.Second} {
+		t.Run(floodDuration.String(), func(t *testing.T) {
+			f, capacity := newScaledDownCell(t)
+			f.floodRate = 4*capacity - f.rate
+			f.runPeriod("four times the capacity", floodDuration)
+			f.floodRate = capacity*7/10 - f.rate
+			f.assertRecovery("the overload")
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -30,7 +31,7 @@ type attemptLimit struct {
 	limit     float64
 	expiresAt time.Duration
 	accounts  *admission.FairLimiter
-	// waiting has the operations beyond the limit, in the order of arrival.
+	// waiting has the operations beyond the limit: the retries, and then the first attempts in the order of arrival.
 	waiting []*Operation
 	// successCount is that of the window that ends at windowEnd, and previousCount that of the one before.
 	successCount, previousCount int
@@ -79,7 +80,11 @@ func (c *Client) tryAdmitAttempt(cache *cacheConn, o *Operation) bool {
 	if o.latestStart == 0 || o.sentAt != 0 {
 		o.latestStart = c.loop.Now() + (o.deadline-c.loop.Now())/2
 	}
-	l.waiting = append(l.waiting, o)
+	if o.sentAt == 0 {
+		l.waiting = append(l.waiting, o)
+	} else { // A retry has too little time left to pass the whole queue again.
+		l.waiting = slices.Insert(l.waiting, 0, o)
+	}
 	return false
 }
 
@@ -103,23 +108,30 @@ func (c *cacheConn) tryAcquireAttempt(o *Operation) bool {
 func (c *Client) resumeWaitingAttempts(cache *cacheConn) {
 	for l := &cache.limit; len(l.waiting) > 0; {
 		o := l.waiting[0]
-		isOverdue := c.loop.Now() >= o.latestStart
-		needsOtherHandling := isOverdue || c.isClosed || c.isExpired(o) || !cache.peer.CheckResponsiveness()
-		if !needsOtherHandling && !cache.tryAcquireAttempt(o) {
+		hasEnded := c.tryEndAttemptWait(cache, o)
+		if !hasEnded && !cache.tryAcquireAttempt(o) {
 			return
 		}
-		if l.waiting[0], l.waiting = nil, l.waiting[1:]; !needsOtherHandling {
+		if l.waiting[0], l.waiting = nil, l.waiting[1:]; !hasEnded {
 			cache.sendAttempt(o)
-			continue
-		}
-		failure := newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
-			"cache %s is saturated, and the call waited for half of its time behind the client's other calls", cache.peer.Address())
-		if isOverdue {
-			c.loop.Post(func() { c.abortOperation(o, failure) })
-		} else {
-			c.loop.Post(func() { c.resendOperation(o, failure, minCacheWait) })
 		}
 	}
+}
+
+// tryEndAttemptWait fails or reroutes the waiting o in a later iteration, if it may no longer go to cache.
+func (c *Client) tryEndAttemptWait(cache *cacheConn, o *Operation) bool {
+	isOverdue := c.checkWaitTimeout(o)
+	if !isOverdue && !c.isClosed && !c.isExpired(o) && cache.peer.CheckResponsiveness() {
+		return false
+	}
+	failure := newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
+		"cache %s is saturated, and the account's calls wait for half of their time in the client's queue", cache.peer.Address())
+	if isOverdue {
+		c.loop.Post(func() { c.abortOperation(o, failure) })
+	} else {
+		c.loop.Post(func() { c.resendOperation(o, failure, minCacheWait) })
+	}
+	return true
 }
 
 func (o *Operation) releaseAdmission() {

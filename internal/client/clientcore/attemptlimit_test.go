@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -49,8 +50,8 @@ func TestOnlyASaturatedCacheLimitsTheAttemptsOfHeavyAccounts(t *testing.T) {
 	}
 }
 
-func TestWaitsForTheWindowAndForASaturatedCacheShareHalfOfTheTimeout(t *testing.T) {
-	const putCount, timeout = 3 * writeWindowBytes / largePutBytes, 4 * time.Second
+// newSaturatedFixture returns a fixture whose client limits its attempts to cache d, at a round trip of 200 ms.
+func newSaturatedFixture(t *testing.T) *fixture {
 	f := newFixture(t, Config{MaxBatchDelay: -1})
 	f.respond = func(string) *wire.Message {
 		reply := rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "scripted")
@@ -59,10 +60,68 @@ func TestWaitsForTheWindowAndForASaturatedCacheShareHalfOfTheTimeout(t *testing.
 	}
 	f.startLargePuts("videos", 1, 0)
 	f.waitForResults(1)
-	f.respond = nil
+	f.respond, f.failures = nil, nil
 	f.setOneWayLatency(100 * time.Millisecond)
+	return f
+}
+
+func TestWaitsForTheWindowAndForASaturatedCacheShareHalfOfTheTimeout(t *testing.T) {
+	const putCount, timeout = 3 * writeWindowBytes / largePutBytes, 4 * time.Second
+	f := newSaturatedFixture(t)
 	f.startLargePuts("videos", putCount, timeout)
 	f.world.RunFor(timeout/2 + 300*time.Millisecond)
-	require.Equal(t, putCount+1, f.successCount+len(f.failures))
+	require.Equal(t, putCount, f.successCount+len(f.failures))
 	require.Positive(t, f.successCount)
+}
+
+func TestWaitTimeoutEndsTheBacklogOfItsAccount(t *testing.T) {
+	const timeout = 2 * time.Second
+	for queue, putCount := range map[string]int{"attempt limit": 200, "window": 8 * writeWindowBytes / largePutBytes} {
+		t.Run(queue, func(t *testing.T) {
+			f := newSaturatedFixture(t)
+			if queue == "window" {
+				f.world.RunFor(attemptLimitLifetime)
+			}
+			f.startLargePuts("videos", putCount, timeout)
+			f.world.RunFor(timeout / 4)
+			codes := map[string]wire.Code{}
+			startPut := func(bucket, key string, timeout time.Duration) {
+				request := &zephyrv1.PutRequest{Bucket: bucket, Key: key, UserMetadata: largeMetadata}
+				f.client.Put(request, timeout, func(_ *wire.WriteReply, failure *wire.Error) { codes[key] = failure.GetCode() })
+			}
+			startPut("videos", "same backlog", timeout)
+			startPut("videos", "longer timeout", 10*timeout)
+			startPut("quiet", "idle account", timeout)
+			startPut("quiet", "other account", timeout)
+			f.world.RunFor(timeout/4 + 2*hedgeCheckInterval)
+			startPut("videos", "later call", timeout)
+			f.waitUntil(func() bool { return f.client.outstandingCount == 0 })
+			require.Equal(t, map[string]wire.Code{
+				"same backlog": wire.Code_CODE_RESOURCE_EXHAUSTED, "longer timeout": 0, "idle account": 0, "other account": 0, "later call": 0,
+			}, codes)
+		})
+	}
+}
+
+func TestShortTimeoutEndsAWaitBehindCallsWithLongOnes(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	f := newSaturatedFixture(t)
+	f.startLargePuts("videos", 40, time.Minute)
+	f.startLargePuts("videos", 1, timeout)
+	f.world.RunFor(timeout)
+	require.Len(t, f.failures, 1)
+	f.waitForResults(41)
+	require.Len(t, f.failures, 1)
+}
+
+func TestRetryPassesTheFirstAttemptsThatWaitForASaturatedCache(t *testing.T) {
+	const putCount = 200
+	f := newSaturatedFixture(t)
+	f.client.getRetryBudget(2).addTokens(1, f.client.loop.Now())
+	f.failAttempts(wire.Code_CODE_RESOURCE_EXHAUSTED, wire.Code_CODE_UNSPECIFIED)
+	var hasSucceeded bool
+	f.client.Put(&zephyrv1.PutRequest{Bucket: "videos", Key: "retried"}, 0, func(_ *wire.WriteReply, failure *wire.Error) { hasSucceeded = failure == nil })
+	f.startLargePuts("videos", putCount, time.Minute)
+	f.waitForResults(putCount)
+	require.True(t, hasSucceeded)
 }

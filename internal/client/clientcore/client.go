@@ -81,6 +81,8 @@ type Client struct {
 	retryBudgets map[uint32]*retryBudget
 	windows      []*cellWindows
 	hedgeCheck   *event.Trigger
+	// queueDelays has the longest wait that has timed out since the last endOverdueWaits.
+	queueDelays map[backlogKey]time.Duration
 }
 
 // New returns a client and starts to watch routing. It panics if config has no cache address.
@@ -96,6 +98,7 @@ func New(loop event.Loop, config Config) *Client {
 		getRank:        config.GetRank,
 		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
 		retryBudgets:   map[uint32]*retryBudget{},
+		queueDelays:    map[backlogKey]time.Duration{},
 	}
 	c.accounts = admission.NewFairLimiter(admission.GetFilledCapacity(c.maxOutstanding))
 	c.hedgeCheck = event.NewTrigger(loop, c.hedgeOverdueAttempts)

@@ -97,12 +97,30 @@ func (c *Client) leaveWindow(o *Operation) {
 // endOverdueWaits fails the waiting operations that may no longer start.
 func (c *Client) endOverdueWaits() {
 	for _, cache := range c.router.caches {
+		cache.limit.waiting = slices.DeleteFunc(cache.limit.waiting, func(o *Operation) bool { return c.tryEndAttemptWait(cache, o) })
 		c.resumeWaitingAttempts(cache)
 	}
 	for _, windows := range c.windows {
 		windows.writes.waiting = slices.DeleteFunc(windows.writes.waiting, c.tryEndWait)
 		windows.pages.waiting = slices.DeleteFunc(windows.pages.waiting, c.tryEndWait)
 	}
+	clear(c.queueDelays)
+}
+
+// backlogKey identifies the waiting operations of one account for one cell.
+type backlogKey struct{ cell, account uint32 }
+
+// checkWaitTimeout reports whether the waiting o has reached its latestStart, or would reach it within the queue
+// delay that another operation of its backlog has just shown.
+//
+// If only the oldest operations failed, a flood would leave a queue with the longest permitted delay. Only spare
+// capacity would shorten that, and until then each fluctuation would fail more calls.
+func (c *Client) checkWaitTimeout(o *Operation) bool {
+	key, now := backlogKey{o.cell, o.account}, c.loop.Now()
+	if now >= o.latestStart { // That is halfway between the start of its wait and its deadline.
+		c.queueDelays[key] = max(c.queueDelays[key], o.deadline-o.latestStart)
+	}
+	return now+c.queueDelays[key] >= o.latestStart
 }
 
 // tryEndWait fails the waiting o in a later iteration, if it may no longer start.
@@ -110,9 +128,9 @@ func (c *Client) tryEndWait(o *Operation) bool {
 	switch {
 	case c.isClosed:
 		c.rejectOperation(o, newClosedError())
-	case o.isCanceled || c.loop.Now() >= o.latestStart:
+	case o.isCanceled || c.checkWaitTimeout(o):
 		c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
-			"the call waited for half of its timeout behind the client's other calls to cell %d", o.cell))
+			"the account's calls to cell %d wait for half of their timeout in the client's queue", o.cell))
 	default:
 		return false
 	}
