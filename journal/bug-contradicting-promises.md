@@ -22,7 +22,7 @@ Both are known issues, and the promises name them.
 
 | Promise | Contradiction | State |
 | --- | --- | --- |
-| A cell survives the loss of any one machine. | With two of three stores running, a range could wait for the third. | [Fixed for one failing machine](bug-absent-voter.md). After two failures in turn the wait is needed in a cell of three stores, and a fix is left to try in larger ones. |
+| A cell survives the loss of any one machine. | With two of three stores running, a range could wait for the third. | [Fixed for one failing machine](bug-absent-voter.md). After two failures in turn the wait is needed in a cell of three stores, and in larger ones a record in the controller alone was shown to lose writes. A safe design is described there, and was not built. |
 | No promise depends on clocks. | A clock that was far ahead causes a later outage. | [No store with bounded space can avoid it](bug-future-dates-refuse-writes.md). |
 
 ## Settled in the text
@@ -30,7 +30,7 @@ Both are known issues, and the promises name them.
 | Sentence | Why the behaviour is right | Now |
 | --- | --- | --- |
 | Requests fail without a majority. | The aim is that no answer is stale. A read that two witnesses prove fresh is not, and neither is the first result of a retry. | The guarantees say which requests succeed, and for how long. |
-| A flooded prefix splits within seconds. | Strictly ascending keys all go to the last range, wherever it is split. | Random keys under the prefix split. The README names the limit for ascending ones. |
+| A flooded prefix splits within seconds. | Strictly ascending keys all go to the last range, wherever it is split. | Random keys under the prefix split, and the performance page has the times. At 40,000 writes per second on six stores, the split took 1.0 to 2.1 s, and the first moves ended within 5 s. The README names the limit for ascending ones. |
 | Writes resume within a second after the loss of two witnesses. | Revocation needs the caches' confirmation. | The changelog and the guarantees both say 2 s. The performance page reports the runs that missed it. |
 | One lost witness costs nothing. | Its replacement has an empty table, and can prove no old entry fresh. | It delays no request, and caches fetch the entries again. |
 | A cached entry survives a split. | Tags and the history of written keys are bounded. | The guarantee states both bounds. |
