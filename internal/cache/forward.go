@@ -115,6 +115,10 @@ func (o *operation) pollForward() {
 }
 
 func (o *operation) abandonForward(cause string) {
+	// The span map can be outdated too, and only a success ends the denial of a local route. So that gets one more attempt.
+	if state := o.target; state != nil && state.cell == o.worker.router.cell && state.isDenied() {
+		state.mismatchCount = len(state.replicas) - 1
+	}
 	o.recordUncertainAttempt()
 	o.isWaitingForLeader = false
 	o.retryLater(cause)

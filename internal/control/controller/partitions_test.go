@@ -270,3 +270,22 @@ func TestWitnessThatOneStoreCannotReachKeepsItsIDBesideALostOne(t *testing.T) {
 	require.Equal(t, id, witnesses[1].GetID())
 	require.Equal(t, "live", f.getNodeState(witnesses[1]))
 }
+
+// While the root is down, the span map keeps naming the cell that the range has left.
+func TestCacheReturnsToItsOwnRouteIfForwardingFails(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2})
+	f.split(1, 1)
+	f.RunFor(5 * time.Second)
+	f.Filter = func(packet *simloop.Packet) bool { return packet.Message.GetControl().GetCellReport() == nil }
+	caches, stores := f.GetNodes(2, simulation.RoleCache), f.GetNodes(0, simulation.RoleStore)
+	f.partitionNodes(f.GetNodes(1, simulation.RoleCache), stores)
+	f.startMigration(2)
+	f.RunFor(10 * time.Second)
+	f.client = f.NewPinnedClient(caches[0])
+	f.requireService(rightKey)
+	f.partitionNodes(caches, stores)
+	f.writeFor(4*time.Second, f.client)
+	f.Heal()
+	f.partitionNodes(f.GetNodes(1, simulation.RoleCache), stores)
+	f.requireService(rightKey)
+}
