@@ -38,6 +38,9 @@ func (s *Store) finishAdminEntry(r *localReplica, command *wire.Command, outcome
 		r.HandleImportRefused()
 	}
 	r.execute(r.HandleAdminEntryApplied(outcome.State))
+	if command.GetImport().GetRestore() != nil {
+		s.reporter.markChanged(r.GetRangeID())
+	}
 	if command.ComputesChecksum {
 		s.computeChecksum(r)
 	}

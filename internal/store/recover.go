@@ -69,7 +69,7 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	recovered := &wire.RangeState{
 		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition),
 		ImportHistory: r.GetState().ImportHistory,
-		LastVersion:   r.GetState().LastVersion + gapCount*recoveryVersionGap,
+		LastVersion:   max(r.GetState().LastVersion, request.RestoreVersion) + gapCount*recoveryVersionGap,
 	}
 	r.stop()
 	s.workers.MustRun("recover a range", func() error {

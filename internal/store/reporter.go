@@ -72,6 +72,7 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 	for _, rangeID := range r.changedRanges.Pop(maxReportedRanges) {
 		if replica := r.replicas.get(rangeID); replica != nil {
 			report.Replicas = append(report.Replicas, replica.GetRoute())
+			report.RestoreVersion = max(report.RestoreVersion, replica.GetState().GetImportHistory().GetRestore().GetVersion())
 			if replica.IsStopped() || replica.NeedsSnapshot() {
 				report.StoppedRangeIds = append(report.StoppedRangeIds, rangeID)
 			}

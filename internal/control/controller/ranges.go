@@ -59,6 +59,10 @@ func (t *rangeTable) getSummary(record *rangeRecord) *placement.Range {
 }
 
 func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
+	if m := t.cell.members; report.RestoreVersion > m.record.RestoreVersion {
+		m.record.RestoreVersion = report.RestoreVersion
+		m.save()
+	}
 	for _, route := range report.Replicas {
 		d := route.GetRange()
 		if d == nil {

@@ -94,6 +94,7 @@ func planRecovery(c *cellController, r request, d *wire.Descriptor, destroyed []
 			Stores:    append([]*wire.Member{survivor}, pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor.Id)...),
 			Witnesses: pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_WITNESS, routing.WitnessCount, 0),
 			Cell:      c.term.Cell, BaseGeneration: getBaseGeneration(c, d), IgnoresMajority: true, RightNeighbour: neighbour,
+			RestoreVersion: c.members.record.RestoreVersion,
 		}
 		if request.Witnesses == nil {
 			request.Witnesses = d.Witnesses // Only witnesses can enforce the fence of a later recovery.

@@ -315,3 +315,31 @@ func TestRefusedConnectionsProveNothingWhileACacheIsMissing(t *testing.T) {
 	f.RunFor(time.Second)
 	require.Nil(t, f.recoverRange(rangeID))
 }
+
+func TestRecoveryOutranksTheVersionsOfAMissedRestore(t *testing.T) {
+	const restoreVersion = uint64(1 << 48)
+	f, stores := newFixtureWithStores(t, 5)
+	f.blockPlannedMoves()
+	survivor := stores[2]
+	f.moveRange(rightKey, stores[2:]...)
+	survivor.Kill()
+	f.RunFor(10 * time.Second)
+	route := f.findRoute(rightKey)
+	load := &wire.Import{
+		Generation: route.Range.Generation, MaxVersion: restoreVersion,
+		Run: &wire.ImportRun{InputId: []byte("backup"), Sequence: 1}, Restore: &wire.RestoreMarker{Version: restoreVersion},
+	}
+	request := &wire.StoreRequest{RangeId: route.Range.RangeId, Operation: &wire.StoreRequest_Import{Import: load}}
+	require.Nil(t, f.Call(func(done func(*wire.Message)) {
+		f.Operator.CallStore(f.FindNode(route.LeaderStoreId).Address, request, done)
+	}).GetError())
+	f.RunFor(100 * time.Millisecond)
+	for _, store := range stores[3:] {
+		store.Kill()
+	}
+	survivor.Start()
+	f.transferController(1)
+	f.waitUntilDead(stores[3:]...)
+	require.Nil(t, f.recoverRange(route.Range.RangeId))
+	require.Greater(t, f.getLastVersion(survivor, rightKey), restoreVersion+1<<39)
+}

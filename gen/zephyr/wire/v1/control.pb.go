@@ -1541,8 +1541,10 @@ type StoreReport struct {
 	SoleBlockerIds []uint32 `protobuf:"varint,62,rep,packed,name=sole_blocker_ids,json=soleBlockerIds,proto3" json:"sole_blocker_ids,omitempty"`
 	// Serving caches of the cell whose heartbeats the store has redirected since the last report.
 	RedirectedCacheAddresses []string `protobuf:"bytes,63,rep,name=redirected_cache_addresses,json=redirectedCacheAddresses,proto3" json:"redirected_cache_addresses,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The highest RestoreMarker.version among the ranges of replicas.
+	RestoreVersion uint64 `protobuf:"varint,64,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1720,6 +1722,13 @@ func (x *StoreReport) GetRedirectedCacheAddresses() []string {
 		return x.RedirectedCacheAddresses
 	}
 	return nil
+}
+
+func (x *StoreReport) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
 }
 
 type RangeLoad struct {
@@ -2873,8 +2882,10 @@ type MembershipRecord struct {
 	LostCells []uint32 `protobuf:"varint,55,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
 	// From Control.add_recovery.
 	ForeignRecoveries []*Span `protobuf:"bytes,56,rep,name=foreign_recoveries,json=foreignRecoveries,proto3" json:"foreign_recoveries,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest StoreReport.restore_version.
+	RestoreVersion uint64 `protobuf:"varint,57,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
@@ -3017,6 +3028,13 @@ func (x *MembershipRecord) GetForeignRecoveries() []*Span {
 		return x.ForeignRecoveries
 	}
 	return nil
+}
+
+func (x *MembershipRecord) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
 }
 
 // RecoveryFence lists the announcements that witnesses refuse, so that the replicas which a recovery
@@ -3598,7 +3616,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x85\a\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xae\a\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -3625,7 +3643,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"isDiskFull\x12,\n" +
 	"\x12disk_reserve_bytes\x18= \x01(\x04R\x10diskReserveBytes\x12(\n" +
 	"\x10sole_blocker_ids\x18> \x03(\rR\x0esoleBlockerIds\x12<\n" +
-	"\x1aredirected_cache_addresses\x18? \x03(\tR\x18redirectedCacheAddresses\"\xba\x01\n" +
+	"\x1aredirected_cache_addresses\x18? \x03(\tR\x18redirectedCacheAddresses\x12'\n" +
+	"\x0frestore_version\x18@ \x01(\x04R\x0erestoreVersion\"\xba\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -3723,7 +3742,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
 	"\tis_manual\x18\x04 \x01(\bR\bisManual\x12\x1d\n" +
 	"\n" +
-	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\x89\a\n" +
+	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xb2\a\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -3743,7 +3762,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x14lost_cache_addresses\x186 \x03(\tR\x12lostCacheAddresses\x12\x1d\n" +
 	"\n" +
 	"lost_cells\x187 \x03(\rR\tlostCells\x12C\n" +
-	"\x12foreign_recoveries\x188 \x03(\v2\x14.zephyr.wire.v1.SpanR\x11foreignRecoveries\"\x8a\x01\n" +
+	"\x12foreign_recoveries\x188 \x03(\v2\x14.zephyr.wire.v1.SpanR\x11foreignRecoveries\x12'\n" +
+	"\x0frestore_version\x189 \x01(\x04R\x0erestoreVersion\"\x8a\x01\n" +
 	"\rRecoveryFence\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erecovery_count\x18\x02 \x01(\x04R\rrecoveryCount\x12\x1b\n" +

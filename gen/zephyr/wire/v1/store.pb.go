@@ -1430,6 +1430,8 @@ type Recover struct {
 	Cell uint32 `protobuf:"varint,7,opt,name=cell,proto3" json:"cell,omitempty"`
 	// If set, a newer range that starts inside the replica. The new range ends there, and the receiver deletes the later keys.
 	RightNeighbour *Descriptor `protobuf:"bytes,8,opt,name=right_neighbour,json=rightNeighbour,proto3" json:"right_neighbour,omitempty"`
+	// The version to which a restore has raised all ranges. The receiver may have missed it.
+	RestoreVersion uint64 `protobuf:"varint,9,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1518,6 +1520,13 @@ func (x *Recover) GetRightNeighbour() *Descriptor {
 		return x.RightNeighbour
 	}
 	return nil
+}
+
+func (x *Recover) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
 }
 
 // InspectReplica goes to any store and is answered with a RangeState.
@@ -1994,7 +2003,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bevidence\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bevidence\"G\n" +
 	"\rRemoveReplica\x126\n" +
 	"\bevidence\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bevidence\"\b\n" +
-	"\x06Verify\"\xee\x02\n" +
+	"\x06Verify\"\x97\x03\n" +
 	"\aRecover\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x124\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\x12\x1c\n" +
@@ -2004,7 +2013,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x0fbase_generation\x18\x05 \x01(\x04R\x0ebaseGeneration\x122\n" +
 	"\x15earlier_attempt_count\x18\x06 \x01(\rR\x13earlierAttemptCount\x12\x12\n" +
 	"\x04cell\x18\a \x01(\rR\x04cell\x12C\n" +
-	"\x0fright_neighbour\x18\b \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0erightNeighbour\"7\n" +
+	"\x0fright_neighbour\x18\b \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0erightNeighbour\x12'\n" +
+	"\x0frestore_version\x18\t \x01(\x04R\x0erestoreVersion\"7\n" +
 	"\x0eInspectReplica\x12%\n" +
 	"\x0emin_generation\x18\x01 \x01(\x04R\rminGeneration\")\n" +
 	"\vGetChecksum\x12\x1a\n" +

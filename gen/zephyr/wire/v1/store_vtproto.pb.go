@@ -547,6 +547,7 @@ func (m *Recover) CloneVT() *Recover {
 	r.EarlierAttemptCount = m.EarlierAttemptCount
 	r.Cell = m.Cell
 	r.RightNeighbour = m.RightNeighbour.CloneVT()
+	r.RestoreVersion = m.RestoreVersion
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -1753,6 +1754,9 @@ func (this *Recover) EqualVT(that *Recover) bool {
 		return false
 	}
 	if !this.RightNeighbour.EqualVT(that.RightNeighbour) {
+		return false
+	}
+	if this.RestoreVersion != that.RestoreVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3323,6 +3327,11 @@ func (m *Recover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.RightNeighbour != nil {
 		size, err := m.RightNeighbour.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4419,6 +4428,9 @@ func (m *Recover) SizeVT() (n int) {
 	if m.RightNeighbour != nil {
 		l = m.RightNeighbour.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestoreVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7799,6 +7811,25 @@ func (m *Recover) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreVersion", wireType)
+			}
+			m.RestoreVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11758,6 +11789,25 @@ func (m *Recover) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreVersion", wireType)
+			}
+			m.RestoreVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
