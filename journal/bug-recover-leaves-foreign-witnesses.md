@@ -13,3 +13,5 @@
 **Cost.** Only for a range that was migrating: its recovery invalidates the cached entries of all cells, and takes 12 s longer for each removed cell.
 
 **Test.** `TestWitnessesOfTheTargetConfirmNoEntryAfterARecovery` runs both cases. Only the first was repeated on real processes.
+
+The same test read that a confirmed recovery waits without end for a cell that goes down. That wait is needed, and `zephyr remove --cell` ends it, but `status` named only the survivor. It now names the cell, as `TestStatusNamesTheCellForWhichARecoveryWaits` shows.

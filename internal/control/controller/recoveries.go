@@ -206,7 +206,12 @@ func (s *recoverySet) isSpareSurvivor(held *wire.Descriptor, storeID uint32, new
 
 func (s *recoverySet) describeUnfinished() (descriptions []string) {
 	for _, a := range s.attempts {
-		if !a.isFinished() {
+		switch {
+		case a.isFinished():
+		case len(a.UninformedCells) > 0 && !s.cell.migrations.isCellLost(a.UninformedCells[0]):
+			descriptions = append(descriptions, fmt.Sprintf(`Range %d takes no write until the controller and the witnesses of cell %d know of its recovery. `+
+				`If all stores of that cell are lost, run "zephyr remove --cell %[2]d".`, a.Range.RangeId, a.UninformedCells[0]))
+		default:
 			descriptions = append(descriptions, fmt.Sprintf(
 				`Range %[1]d takes no write until its recovery on %[2]s has finished. If %[2]s is lost, run "zephyr recover %[1]d" again.`,
 				a.Range.RangeId, s.cell.members.getName(a.getSurvivor())))

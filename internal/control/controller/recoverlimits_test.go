@@ -329,10 +329,11 @@ func TestWitnessesOfTheTargetConfirmNoEntryAfterARecovery(t *testing.T) {
 	t.Parallel()
 	for name, isCellLost := range map[string]bool{"lost cell": true, "removed stores": false} {
 		t.Run(name, func(t *testing.T) {
-			f, rangeID := newFixtureWithUnrecordedMigration(t, func(*fixture) {})
+			f, rangeID := newFixtureWithUnrecordedMigration(t, func(f *fixture) {
+				f.moveRange(rightKey, f.GetNodes(2, simulation.RoleStore)[3:]...) // This ends the last step, which needs the old voters.
+			})
 			stores, cache := f.GetNodes(2, simulation.RoleStore), f.GetNodes(2, simulation.RoleCache)[0]
 			near, far := f.NewPinnedClient(f.GetNodes(1, simulation.RoleCache)[0]), f.NewPinnedClient(cache)
-			f.moveRange(rightKey, stores[3:]...)
 			require.NoError(t, far.GetAndWait(rightKey))
 			f.RunFor(time.Second)
 			require.NoError(t, far.GetAndWait(rightKey))
@@ -355,6 +356,22 @@ func TestWitnessesOfTheTargetConfirmNoEntryAfterARecovery(t *testing.T) {
 			require.NoError(t, f.History.Check())
 		})
 	}
+}
+
+func TestStatusNamesTheCellForWhichARecoveryWaits(t *testing.T) {
+	f, rangeID := newFixtureWithDownTargetStores(t)
+	targets := f.GetNodes(2, simulation.RoleStore)[3:]
+	f.waitUntilDead(targets...)
+	f.removeNodes(targets...)
+	rootFilter := f.Filter
+	f.Filter = func(packet *simloop.Packet) bool {
+		control := packet.Message.GetControl()
+		return rootFilter(packet) && (control.GetAddRecovery() == nil || control.Cell != 3)
+	}
+	require.NotNil(t, f.recoverRange(rangeID))
+	require.Contains(t, fmt.Sprint(f.getStatus(1).BlockedRevocations), `"zephyr remove --cell 3"`)
+	f.declareCellLost(3)
+	f.waitUntil("the end of the recovery", func() bool { return len(f.getStatus(1).BlockedRevocations) == 0 })
 }
 
 func (f *fixture) getRangeStatus(cell uint32, key string) *zephyrv1.RangeStatus {
