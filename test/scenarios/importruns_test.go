@@ -182,6 +182,20 @@ func TestSlowSourceOutlastsTheIdleTimeoutOfAnUpload(t *testing.T) {
 	s.requireImported("import-0000", "import-0149")
 }
 
+func TestSlowSourceProgressesBesideFrequentImports(t *testing.T) {
+	const recordCount, delay = 150, 100 * time.Millisecond
+	s := newScenario(t, simulation.Options{})
+	i := startPacedImport(s.NewImporter(throughLog), recordCount, 10, delay)
+	for fenceCount := 0; i.IsRunning; fenceCount++ {
+		require.Less(t, fenceCount, 60)
+		fence := &wire.Import{Generation: s.getRoute(leftKey).Range.Generation} // Each import starts with one.
+		s.startLeaderRequest(leftKey, &wire.StoreRequest{Operation: &wire.StoreRequest_Import{Import: fence}})
+		s.RunFor(time.Second)
+	}
+	require.NoError(t, i.Err)
+	s.requireImported("import-0000", "import-0149")
+}
+
 // A killed importer has left uploads that fill one store until they expire.
 func TestRefusedUploadHoldsNoCapacityOnOtherStores(t *testing.T) {
 	s := newScenario(t, simulation.Options{})

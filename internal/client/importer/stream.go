@@ -26,6 +26,8 @@ const (
 	// maxSendDelay ends a part of which a slow source has let nothing be sent for that long. It is far
 	// below the time after which a store deletes an idle upload.
 	maxSendDelay = 5 * time.Second
+	// minSendDelay is the limit of that delay after failures.
+	minSendDelay = 50 * time.Millisecond
 )
 
 // ErrTooManyDeletes means that a range cannot tell whether a client has deleted a key of the stream.
@@ -51,7 +53,7 @@ type Stream struct {
 // Load creates those records of stream whose keys do not exist. After a success, none of its attempts
 // can take effect any more. Concurrent streams should have different ranges, or they repeat work.
 func (l *Loader) Load(ctx context.Context, stream Stream) error {
-	s := &streamLoader{Loader: l, Stream: stream, uploadBytes: l.getMaxUploadBytes()}
+	s := &streamLoader{Loader: l, Stream: stream, uploadBytes: l.getMaxUploadBytes(), sendDelay: maxSendDelay}
 	s.records = make([]byte, 0, l.getMinUploadBytes()+keys.MaxObjectBytes)
 	return l.retry(ctx, &s.resumeKey, func() error {
 		err := stream.Source(s.resumeKey, func(key, value []byte) error { return s.addRecord(ctx, key, value) })
@@ -79,8 +81,10 @@ type streamLoader struct {
 	// The current part is either records, as in wire.Import, or upload.
 	records []byte
 	upload  *upload
-	// sendDeadline is maxSendDelay after the start of the part, or after its last chunk.
+	// sendDeadline is sendDelay after the start of the part, or after its last chunk.
 	sendDeadline time.Time
+	// sendDelay halves with each discarded part, so that one fits between frequent changes of the range's generation.
+	sendDelay time.Duration
 	// sentCount is what Stream.LoadedCount has of the records that are not durable yet.
 	sentCount int
 	// uploadBytes halves with each failed upload, so that one succeeds between frequent failures.
@@ -125,7 +129,7 @@ func (s *streamLoader) startPart(ctx context.Context, key []byte) (err error) {
 	if err := checkTarget(s.target, s.Run); err != nil {
 		return err
 	}
-	s.sendDeadline = s.Now().Add(maxSendDelay)
+	s.sendDeadline = s.Now().Add(s.sendDelay)
 	loaded := importhistory.ListLoaded(s.Run, s.target.ImportHistory).FindNext(key)
 	blocked := importhistory.ListBlocked(s.Run, s.target.ImportHistory).FindNext(key)
 	switch {
@@ -147,7 +151,7 @@ func (s *streamLoader) uploadRecord(key, value []byte) error {
 	chunkCount := s.upload.chunkCount
 	err := s.upload.addRecord(key, value)
 	if s.upload.chunkCount > chunkCount {
-		s.sendDeadline = s.Now().Add(maxSendDelay)
+		s.sendDeadline = s.Now().Add(s.sendDelay)
 	}
 	return err
 }
@@ -234,7 +238,7 @@ func (s *streamLoader) getStartKey(lastKey []byte) []byte {
 func (s *streamLoader) recordProgress(lastKey []byte, recordCount int) {
 	s.reportSent(recordCount)
 	s.resumeKey, s.sentCount = slices.Concat(lastKey, []byte{0}), 0
-	s.loadedEnd = s.resumeKey
+	s.loadedEnd, s.sendDelay = s.resumeKey, min(s.sendDelay+s.sendDelay/8, maxSendDelay)
 }
 
 func (s *streamLoader) reportSent(sentCount int) {
@@ -248,6 +252,9 @@ func (s *streamLoader) reportSent(sentCount int) {
 func (s *streamLoader) discardPart(cause error) {
 	if isUnanswered(cause) {
 		s.fencedRangeID = 0
+	}
+	if s.upload != nil || len(s.records) > 0 {
+		s.sendDelay = max(s.sendDelay/2, minSendDelay)
 	}
 	if s.upload != nil {
 		s.upload.abort()
