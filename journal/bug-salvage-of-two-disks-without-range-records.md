@@ -1,4 +1,4 @@
-# The salvage of two disks without range records regressed keys
+# The salvage of two disks without range records regressed keys (partly open)
 
 **Found by** reading the code during the fix in [bug-salvage-keeps-one-copy.md](bug-salvage-keeps-one-copy.md).
 
@@ -12,8 +12,24 @@
 
 **A remainder,** which an independent model-run test of the fix found. A disk without descriptors still replaced a copy with a position if it had one later object, and so dropped the objects of ranges that had left its store: 120 of a backup's 240. The two are now combined as well (`TestDiskWithoutDescriptorsKeepsTheObjectsOfARangeThatHasLeftIt`).
 
-**What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. Dropping the other disk's object could then lose its last copy, so salvage keeps it. A logged delete or a garbage record of that very object removes it, but only if the two copies can be ordered. On five stores with moves, 5 of 12 runs of a model-written fuzzer had one salvage in which a deleted object returned, each with such a disk, and none lost an object. Likewise, a disk with neither descriptors nor positions cannot always show that its logged put precedes such a delete on another disk. The span is listed as one that may lack writes.
+**Readable deletes.** On five stores with moves, 5 of 12 runs of a model-written fuzzer had a salvage in which a deleted object returned. A second fuzzer, which built two or three disks from each of 500 random histories, found these causes:
+
+| The disk without descriptors had | Why the object returned | Now |
+| --- | --- | --- |
+| A flushed delete in its log | It had no version, so it could not be ordered against another range. | It gets the counter of the range that has the key after the logged splits and merges. |
+| A flushed conditional delete | Its outcome counted as unknown. | The key is absent, so it is deleted, unless it has left the store. |
+| A delete in the log of a merged range | That log was ignored. | It counts as flushed. |
+| A garbage record | Only live objects showed that a state was later. | So does the garbage record of the other copy's object, or of a later version of its key. |
+
+It also found a lost put. The second disk gave a logged write a generation just above its own, and a third disk with that generation then dropped it. Each disk now compares the versions again.
+
+**What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. `TestTwoHistoriesLeaveTheSameDiskWithoutDescriptors` shows that both leave the same readable records and entries, once the deduplication records have expired. Dropping the other disk's object could lose its last copy, so salvage keeps it, and lists the span.
+
+**Open.** In two cases a deleted object returns, in a listed span, although the disks have enough evidence. Neither fix was attempted.
+
+- The log may show that the store had the key's range: by a change of its descriptor, or by writes on both sides of the key. Using that takes parts that have a span and a counter but no generation (`TestKnownBugSalvageInfersNoSpanFromTheLog`).
+- A disk has lost descriptors and positions, and the other disk has the key in another range, after a split or merge that the first does not have in its log. Their writes are ordered by [estimated versions and clocks](bug-salvage-orders-imports-by-time.md), and a doubt keeps the object. The other disk's position of the first range could decide, but an export sees only the part with the same keys (`TestKnownBugSalvageOrdersAPutBeforeASplitByItsTime`).
 
 **Cost.** Four fields in backup format 3.
 
-**Tests.** `TestTwoDisksWithoutRangeRecordsRegressNoKey`, `TestLaterStateWithoutPositionsAndLogReplacesAnEarlierOne` and `TestOnlyADescriptorShowsThatAnAbsentKeyIsDeleted`.
+**Tests.** `TestTwoDisksWithoutRangeRecordsRegressNoKey`, `TestLaterStateWithoutPositionsAndLogReplacesAnEarlierOne`, `TestOnlyADescriptorShowsThatAnAbsentKeyIsDeleted`, `TestReadableDeleteRemovesTheObjectOfALaggingDisk`, `TestRefusedDeleteOfAKeyThatHasLeftTheStoreRemovesNothing` and `TestTwoLaggingDisksDropNoWriteOfADiskWithoutDescriptors`.

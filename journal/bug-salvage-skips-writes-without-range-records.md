@@ -1,4 +1,4 @@
-# Salvage skipped conditional writes and imports if range records were damaged (partly open)
+# Salvage skipped conditional writes and imports if range records were damaged
 
 **Found by** an independent model-run test of the salvage fixes.
 
@@ -8,8 +8,28 @@
 
 **Fix.** If the log continues the state without a gap, the replay decides conditions as for an intact disk. An applied record has the exact version counter. A descriptor gives an interval that starts at the highest stored version, under the [assumption about `if_version`](bug-salvage-drops-decidable-writes.md). Counters follow splits and merges. The log of a merged range is no longer reached through the split that created it.
 
-**What stays unknown.** Without positions, a condition is skipped if its version fits two puts, or if a delete of its key may already be in the state. All are skipped if descriptors and positions are both lost, or if tombstones or log frames are lost too.
+**Imports** stayed open at first, although the third release had kept them. With real processes, one flipped bit cost all 4,980 objects of an import. The records that an entry creates depend on the range's import history, which now follows the counter through imports, deletes, splits and merges. It is stored with the descriptor. If that is lost, salvage rebuilds it from the whole log, stored entries included. A restore's records keep their versions, and its marker raises the counters.
 
-**Open.** The records that an import has sent through the log since the last flush are skipped, and with them the later conditional writes of their range. Their outcome depends on the import history. That is lost with the descriptors, but it is readable if only the positions are damaged, and using it was not attempted. Import that input again after the restore.
+A throwaway, model-written fuzzer compared damaged disks with intact ones after random histories. It found three more causes, which are fixed:
 
-**Tests.** `TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord` and `TestKnownBugSalvageWithoutPositionsSkipsLoggedImports`. `TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite` expected a successful `if_absent` put to be missing, and now requires it.
+| Loss | Cause |
+| --- | --- |
+| All conditional writes | An empty range, or a disk with two kinds of damaged records, got no counter. |
+| The writes before a repeated import | An equal object of an earlier round counted as proof that the state included the entry. |
+| A conditional put after a conditional delete | Any delete that the state might include made its key unknown. Only a put before it does now. |
+
+**Rejected.** A draft skipped each `if_version` in a range without a stored version. With damaged positions, 30 of 500 histories then ended with an outdated object, and 8 without that rule. A lock's `if_absent` applied, and its release did not.
+
+**What stays unknown.** The span is listed in each case.
+
+| Lost | Unknown | Salvage |
+| --- | --- | --- |
+| Descriptors | Whether a client has deleted a key during the import, before the log begins. Both histories leave the same records and entries (`TestTwoHistoriesLeaveTheSameDiskWithoutDescriptors`). | Creates the object. The importer sends no key that was deleted when its run began, so that is nearly always right. |
+| Positions | Whether an `if_version` names the logged put of its key, or an earlier object of which the disk has no trace. | Assumes the put. |
+| Positions | Which of two logged puts an `if_version` names, or whether a put precedes a delete that the state includes. | Skips the write. |
+| Descriptors, positions and tombstones | Whether a log belongs to a destroyed replica, whose keys are gone. | Skips conditional writes, and imported records whose key a client may have put. |
+| A log frame | [Any key and version](bug-salvage-drops-decidable-writes.md). | Skips conditional writes and imported records. |
+
+The files of an import that the store had staged and not yet installed count as a missed import.
+
+**Tests.** `TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord`, `TestSalvageWithoutRangeRecordsHasLoggedImports`, and those in `internal/store/salvage/rangerecords_test.go`, which try every flush point of a history. `TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite` expected a successful `if_absent` put to be missing, and now requires it.

@@ -211,18 +211,23 @@ func TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord(t *testing.T) {
 	}
 }
 
-// The correct result has importedKeys too. See journal/bug-salvage-skips-writes-without-range-records.md.
-func TestKnownBugSalvageWithoutPositionsSkipsLoggedImports(t *testing.T) {
+func TestSalvageWithoutRangeRecordsHasLoggedImports(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, damaged, _ := s.getReplicas(leftKey)
-	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey), firstImportedKey: importedSize, lastImportedKey: importedSize}
 	s.waitForCheckpoints()
-	s.waitForImport(s.startImport(throughLog))
+	s.openImport()
+	s.writeUnrecorded("import-m", true)
+	s.waitForImport(startRun(s.NewImporter(throughLog), 1))
 	s.RunFor(settleDelay)
 	damaged.Kill()
-	s.damageRangeRecords(damaged, "a")
-	s.requireSalvaged(expected, damaged)
-	require.False(t, s.isSalvageComplete(damaged))
+	for _, kinds := range []string{"a", "d", "ad"} {
+		t.Log("damaging", kinds)
+		repair := s.damageRangeRecords(damaged, kinds)
+		s.requireSalvaged(expected, damaged)
+		require.False(t, s.isSalvageComplete(damaged))
+		repair()
+	}
 }
 
 func TestTwoDisksWithoutRangeRecordsRegressNoKey(t *testing.T) {

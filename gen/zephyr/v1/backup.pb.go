@@ -569,8 +569,12 @@ type LoggedWrite struct {
 	UnixNanoseconds int64 `protobuf:"varint,4,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	// Set if the disk showed neither the range's generation nor its version counter, so both may be far too low.
 	HasUnknownOrder bool `protobuf:"varint,5,opt,name=has_unknown_order,json=hasUnknownOrder,proto3" json:"has_unknown_order,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One above the range's counter before the write, or 0 if the disk had descriptors. An object with at least
+	// this version counts as later, whatever its time is, because an import keeps the times of its input.
+	NextVersion            uint64 `protobuf:"varint,6,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
+	IsNextVersionEstimated bool   `protobuf:"varint,7,opt,name=is_next_version_estimated,json=isNextVersionEstimated,proto3" json:"is_next_version_estimated,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LoggedWrite) Reset() {
@@ -634,6 +638,20 @@ func (x *LoggedWrite) GetUnixNanoseconds() int64 {
 func (x *LoggedWrite) GetHasUnknownOrder() bool {
 	if x != nil {
 		return x.HasUnknownOrder
+	}
+	return false
+}
+
+func (x *LoggedWrite) GetNextVersion() uint64 {
+	if x != nil {
+		return x.NextVersion
+	}
+	return 0
+}
+
+func (x *LoggedWrite) GetIsNextVersionEstimated() bool {
+	if x != nil {
+		return x.IsNextVersionEstimated
 	}
 	return false
 }
@@ -846,13 +864,15 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"lacksState\x122\n" +
 	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\">\n" +
 	"\fLoggedWrites\x12.\n" +
-	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\"\xc2\x01\n" +
+	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\"\xa0\x02\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x124\n" +
 	"\bposition\x18\x03 \x01(\v2\x18.zephyr.v1.RangePositionR\bposition\x12)\n" +
 	"\x10unix_nanoseconds\x18\x04 \x01(\x03R\x0funixNanoseconds\x12*\n" +
-	"\x11has_unknown_order\x18\x05 \x01(\bR\x0fhasUnknownOrder\"\x89\x01\n" +
+	"\x11has_unknown_order\x18\x05 \x01(\bR\x0fhasUnknownOrder\x12!\n" +
+	"\fnext_version\x18\x06 \x01(\x04R\vnextVersion\x129\n" +
+	"\x19is_next_version_estimated\x18\a \x01(\bR\x16isNextVersionEstimated\"\x89\x01\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +

@@ -51,11 +51,12 @@ func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) 
 	if err := b.createImportedKeys(state, load); err != nil || load.Run == nil {
 		return false, err
 	}
-	recordImport(state, load)
+	RecordImport(state, load)
 	return false, b.putRange(state)
 }
 
-func recordImport(state *wire.RangeState, load *wire.Import) {
+// RecordImport adds load, which the range has not refused, to state.ImportHistory.
+func RecordImport(state *wire.RangeState, load *wire.Import) {
 	var span storage.Span
 	if marked := load.MarkedSpan; marked != nil {
 		span = GetSpan(state.Range).Intersect(storage.Span{Start: marked.StartKey, End: marked.EndKey})
@@ -136,7 +137,7 @@ func (b *Batch) applyImportedFiles(state *wire.RangeState, command *wire.Command
 	isNew = isNew && !importhistory.ListBlocked(load.Run, state.ImportHistory).Overlaps(span)
 	// A refusal needs no files. A replay may repeat it after they have been deleted.
 	if isRefused = !isNew || !hasNewVersions || !bytes.Equal(gapEnd, span.End); !isRefused {
-		recordImport(state, load)
+		RecordImport(state, load)
 		err = b.machine.installUpload(load.Files.UploadId, state)
 	}
 	return isRefused, errors.Join(err, b.putRange(state))

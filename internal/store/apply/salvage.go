@@ -31,8 +31,12 @@ func NewForSalvage(engine storage.Engine) (*StateMachine, Summary, error) {
 type IntactRecords struct {
 	// Descriptors is nil unless all of them can be read.
 	Descriptors []*wire.Descriptor
+	// ImportHistories has those of Descriptors, by range ID.
+	ImportHistories map[uint64]*wire.ImportHistory
 	// Applied has the readable applied records by range ID, as states with an empty descriptor.
 	Applied map[uint64]*wire.RangeState
+	// LacksPositions is set if Applied may lack a record.
+	LacksPositions bool
 	// Tombstones are those of [StateMachine.Load], and may lack some if LacksTombstones is set.
 	Tombstones      map[uint64]uint32
 	LacksTombstones bool
@@ -51,18 +55,22 @@ func (m *StateMachine) ReadIntactRecords(rangeIDs []uint64) (records IntactRecor
 		}
 		return readErr != nil
 	}
+	records.ImportHistories = map[uint64]*wire.ImportHistory{}
 	start, end := getLocalSpan(kindDescriptor)
 	if isDamaged(reader.ScanRaw(start, end, func(key, value []byte) {
 		state := &wire.RangeState{Range: &wire.Descriptor{}}
 		err = errors.Join(err, decodeDescriptorRecord(state, value))
+		records.ImportHistories[state.Range.RangeId] = state.ImportHistory
 		records.Descriptors, rangeIDs = append(records.Descriptors, state.Range), append(rangeIDs, getKeyComponent(key, 0))
 	})) {
-		records.Descriptors = nil
+		records.Descriptors, records.ImportHistories = nil, nil
 	}
 	tombstones, readErr := reader.readTombstones()
 	records.Tombstones, records.LacksTombstones, records.Applied = tombstones, isDamaged(readErr), map[uint64]*wire.RangeState{}
 	for _, rangeID := range rangeIDs {
-		if value, readErr := reader.Get(encodeLocalKey(kindApplied, rangeID)); !isDamaged(readErr) && value != nil {
+		if value, readErr := reader.Get(encodeLocalKey(kindApplied, rangeID)); isDamaged(readErr) {
+			records.LacksPositions = true
+		} else if value != nil {
 			records.Applied[rangeID], readErr = decodeAppliedRecord(rangeID, value)
 			err = errors.Join(err, readErr)
 		}

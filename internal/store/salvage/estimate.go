@@ -3,6 +3,8 @@ package salvage
 import (
 	"bytes"
 	"errors"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 // This file finds the entries that a state with damaged range records includes. A replay of such an entry
@@ -20,6 +23,53 @@ import (
 type stateEstimate struct {
 	apply.IntactRecords
 	hasLostFrames bool
+	// storedChanges has the stored commands with a change, the last one first.
+	storedChanges []remainingCommand
+	// logBases has the highest base of the logs of each range.
+	logBases map[uint64]uint64
+	// lastVersion is the highest stored version, plus those that the entries after the state can have issued. For each
+	// log, logVersions counts only its own keys and entries. Both ignore objects that have left no trace.
+	lastVersion uint64
+	logVersions map[uint64]uint64
+}
+
+// isMerged reports whether the state includes the merge that has absorbed a range, and so all of its log.
+func (e *stateEstimate) isMerged(rangeID uint64) bool { return e.Tombstones[rangeID] == math.MaxUint32 }
+
+// lacksAllRecords reports whether nothing tells the log of a replica from that of a destroyed one.
+func (e *stateEstimate) lacksAllRecords() bool {
+	return e.Descriptors == nil && e.LacksPositions && e.LacksTombstones
+}
+
+// hasReplica reports whether the state has the keys of a range that has a log. Without the applied record, it
+// assumes that the replica has not discarded them.
+func (r *replayer) hasReplica(rangeID uint64) bool {
+	if applied := r.estimate.Applied[rangeID]; applied != nil {
+		return !applied.LacksKeys
+	}
+	return r.copies[rangeID] != nil || r.copies[0] != nil && r.estimate.LacksPositions && !r.estimate.LacksTombstones && r.estimate.Tombstones[rangeID] == 0
+}
+
+// findStoredOwner returns the range of the state that has key, which the stored command has written. It returns 0
+// if the key has left the store, or if the logs may lack one of its splits.
+func (r *replayer) findStoredOwner(command remainingCommand, key []byte) uint64 {
+	rangeID, position := command.position.RangeId, command.position.Position
+	hasKey := func(d *wire.Descriptor) bool { return routing.ContainsKey(d, key) }
+	for _, later := range r.estimate.storedChanges {
+		if later.sortTime < command.sortTime {
+			break
+		} else if hasKey(later.Change.Range) {
+			rangeID, position = later.position.RangeId, later.position.Position
+			break
+		} else if index := slices.IndexFunc(later.Change.Children, hasKey); index >= 0 {
+			rangeID, position = later.Change.Children[index].RangeId, uint64(routing.InitialPosition)
+			break
+		}
+	}
+	if r.estimate.hasLostFrames || r.estimate.logBases[rangeID] > position || !r.hasReplica(rangeID) {
+		return 0
+	}
+	return rangeID
 }
 
 // addEstimatedCopies adds a copy for each descriptor. Without descriptors, or without both the position and the
@@ -33,7 +83,7 @@ func (r *replayer) addEstimatedCopies(hasLostFrames bool) error {
 	if err != nil {
 		return err
 	}
-	r.estimate = &stateEstimate{records, hasLostFrames}
+	r.estimate = &stateEstimate{IntactRecords: records, hasLostFrames: hasLostFrames, logBases: map[uint64]uint64{}}
 	descriptors := slices.DeleteFunc(records.Descriptors, func(d *wire.Descriptor) bool { return routing.IsSystem(d) || records.Applied[d.RangeId].GetLacksKeys() })
 	lacksPosition := func(d *wire.Descriptor) bool {
 		_, log := r.findLog(d.RangeId, 0)
@@ -67,15 +117,18 @@ func (r *replayer) addEstimatedCopies(hasLostFrames bool) error {
 // A state that includes a command also includes the earlier ones of its log, and in any log those with one of its keys.
 func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
 	storedPositions, storedKeys := map[uint64]uint64{}, map[string]bool{}
+	for _, log := range r.remainders {
+		r.estimate.logBases[log.rangeID] = max(r.estimate.logBases[log.rangeID], uint64(log.base))
+	}
 	// A log restarts only at a position that the state has, unless the whole state is lost.
 	if slices.ContainsFunc(r.listCopies(), func(c *rangeCopy) bool { return c.state.LastVersion > 0 }) {
-		for _, log := range r.remainders {
-			storedPositions[log.rangeID] = max(storedPositions[log.rangeID], uint64(log.base))
-		}
+		maps.Copy(storedPositions, r.estimate.logBases)
 	}
+	hasStoredEntry := func(d *wire.Descriptor) bool { return storedPositions[d.RangeId] > uint64(routing.InitialPosition) }
 	for index, command := range slices.Backward(commands) {
 		position := command.position
-		isStored := position.Position <= storedPositions[position.RangeId]
+		isStored := position.Position <= storedPositions[position.RangeId] || r.estimate.isMerged(position.RangeId) ||
+			slices.ContainsFunc(command.Change.GetChildren(), hasStoredEntry)
 		if applied := r.estimate.Applied[position.RangeId]; applied != nil {
 			isStored = position.Position <= applied.AppliedPosition
 		} else if isStored || slices.ContainsFunc(command.Writes, func(write *wire.Write) bool { return storedKeys[string(write.Key)] }) {
@@ -83,11 +136,18 @@ func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
 		} else if isStored, err = r.hasEffectOfCommand(command); err != nil {
 			return err
 		}
-		if commands[index].isStored = isStored; isStored {
-			storedPositions[position.RangeId] = max(storedPositions[position.RangeId], position.Position)
-			for _, write := range command.Writes {
-				storedKeys[string(write.Key)] = true
-			}
+		if commands[index].isStored = isStored; !isStored {
+			continue
+		}
+		storedPositions[position.RangeId] = max(storedPositions[position.RangeId], position.Position)
+		for _, write := range command.Writes {
+			storedKeys[string(write.Key)] = true
+		}
+		if command.Change != nil {
+			r.estimate.storedChanges = append(r.estimate.storedChanges, command)
+		}
+		if absorbed := command.Change.GetAbsorbed(); absorbed != nil {
+			storedPositions[absorbed.RangeId] = math.MaxUint64
 		}
 	}
 	for rangeID, c := range r.copies {
@@ -102,15 +162,46 @@ func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
 	return nil
 }
 
+// estimateVersions sets lastVersion and logVersions for a disk without descriptors, before the replay changes its state.
+func (r *replayer) estimateVersions(commands []remainingCommand) error {
+	storedVersions, issuedCounts := map[uint64]uint64{}, map[uint64]uint64{}
+	for _, command := range commands {
+		rangeID := command.position.RangeId
+		if !command.isStored && command.Import.GetRecords() != nil {
+			issuedCounts[rangeID]++
+		}
+		for _, write := range command.Writes {
+			value, _, err := readValue(r.engine, write.Key)
+			if err != nil {
+				return err
+			}
+			if storedVersions[rangeID] = max(storedVersions[rangeID], keys.GetVersion(value)); !command.isStored && !write.IsDelete {
+				issuedCounts[rangeID]++
+			}
+		}
+	}
+	r.estimate.lastVersion, r.estimate.logVersions = r.copies[0].state.LastVersion, storedVersions
+	for rangeID, count := range issuedCounts {
+		r.estimate.lastVersion += count
+		r.estimate.logVersions[rangeID] += count
+	}
+	return nil
+}
+
 // hasEffectOfCommand reports whether a record of the state shows that command has been applied.
 func (r *replayer) hasEffectOfCommand(command remainingCommand) (isFound bool, err error) {
-	if c := r.copies[command.position.RangeId]; c != nil && command.Change != nil {
+	c := r.copies[command.position.RangeId]
+	switch {
+	case c != nil && command.Change != nil:
 		return command.Change.Range.Generation <= c.state.Range.Generation, nil
-	}
-	if slices.ContainsFunc(command.Change.GetChildren(), func(child *wire.Descriptor) bool { return r.estimate.Tombstones[child.RangeId] > 0 }) {
+	case r.estimate.isMerged(command.Change.GetAbsorbed().GetRangeId()),
+		slices.ContainsFunc(command.Change.GetChildren(), func(child *wire.Descriptor) bool { return r.estimate.Tombstones[child.RangeId] > 0 }):
 		return true, nil
-	}
-	if command.Import != nil {
+	case c != nil && command.Import.GetRun() != nil:
+		return isInHistory(r.engine, r.estimate.ImportHistories[command.position.RangeId], command.Import)
+	case c == nil && command.Import.GetRecords() != nil && !r.estimate.hasLostFrames:
+		return false, nil // An earlier round may have created equal objects, and the replay can repeat the entry.
+	case command.Import != nil:
 		return hasImportedObject(r.engine, command.Import)
 	}
 	for _, write := range command.Writes {
@@ -119,6 +210,18 @@ func (r *replayer) hasEffectOfCommand(command remainingCommand) (isFound bool, e
 		}
 	}
 	return isFound, err
+}
+
+// isInHistory reports whether the state with history includes load, which has a run. An equal object is no
+// proof by itself, because an earlier round of the same input may have created it.
+func isInHistory(engine storage.Engine, history *wire.ImportHistory, load *wire.Import) (bool, error) {
+	hasRun := slices.ContainsFunc(history.GetSpans(), func(span *wire.LoadedSpan) bool {
+		return bytes.Equal(span.Run.InputId, load.Run.InputId) && span.Run.Sequence >= load.Run.Sequence
+	})
+	if !hasRun || !importhistory.ListSpans(load.Run, []*wire.ImportHistory{history}, importhistory.Loaded).Contains(load.LastKey) {
+		return hasRun && load.MarkedSpan.GetKind() == importhistory.Open, nil
+	}
+	return hasImportedObject(engine, load)
 }
 
 // hasImportedObject reports whether engine has an object that load has created.

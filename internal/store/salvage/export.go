@@ -33,6 +33,8 @@ type partExport struct {
 	previousWrites, ownWrites []*zephyrv1.LoggedWrite
 	// lacksPosition is set if either copy has none, so that the generations of its writes are mostly unknown.
 	lacksPosition bool
+	// maxTrueVersion is below every version that the replay of the disk has chosen.
+	maxTrueVersion uint64
 }
 
 // ExportPart executes request from the replica listed. It returns backup.UnavailableError if that is nil,
@@ -46,7 +48,7 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
 	source := d.copies[slices.IndexFunc(d.copies, func(c *rangeCopy) bool { return c.state.Range.RangeId == listed.Id })]
-	e := &partExport{Disk: d, files: files, request: proto.CloneOf(request), source: source, ownWrites: d.writes}
+	e := &partExport{Disk: d, files: files, request: proto.CloneOf(request), source: source, ownWrites: d.writes, maxTrueVersion: source.getLastExact().LastVersion}
 	if e.previousWrites, err = backup.ReadLoggedWrites(ctx, files, request.Previous); err != nil {
 		return nil, err
 	}
@@ -180,8 +182,8 @@ func (e *partExport) writeIncompletePart(
 	all, missing := e.mergeWrites(included, added, exact)
 	outdated := map[*zephyrv1.LoggedWrite]bool{}
 	for _, write := range missing {
-		if exact.RangeId == 0 {
-			if isLater, err := isLaterThanState(engine, included, write); err != nil {
+		if exact.RangeId == 0 || write.HasUnknownOrder && write.Position.RangeId != exact.RangeId {
+			if isLater, err := isLaterThanState(engine, included, write, exact.LastVersion); err != nil {
 				return nil, err
 			} else if !isLater {
 				outdated[write] = true

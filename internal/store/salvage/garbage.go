@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -36,9 +37,21 @@ func hasGarbage(engine storage.Engine, key []byte, isMatch func(replaced []byte,
 	return isFound, err
 }
 
-// isEnqueued reports whether a garbage record shows that the object of key with value has been replaced.
-func isEnqueued(engine storage.Engine, key, value []byte) (bool, error) {
-	return hasGarbage(engine, key, func(replaced []byte, _ time.Time) bool { return isSameObject(replaced, value) })
+// isReplaced reports whether a garbage record shows that the object of put has been replaced.
+func isReplaced(engine storage.Engine, put *zephyrv1.LoggedWrite, maxTrueVersion uint64) (bool, error) {
+	return hasGarbage(engine, put.Key, func(replaced []byte, _ time.Time) bool { return isSameOrLaterObject(replaced, put, maxTrueVersion) })
+}
+
+// isSameOrLaterObject compares a value with put, which has the same key. A replay may have raised the version
+// of a logged put, and that of replaced if it is above maxTrueVersion.
+func isSameOrLaterObject(replaced []byte, put *zephyrv1.LoggedWrite, maxTrueVersion uint64) bool {
+	replacedVersion, putVersion := keys.GetVersion(replaced), keys.GetVersion(put.Value)
+	if put.NextVersion != 0 && !put.IsNextVersionEstimated {
+		putVersion = min(putVersion, put.NextVersion)
+	}
+	// An import can create an equal object again. Only a put gives its object the time of its entry.
+	isLoggedPut := put.Position != nil && put.UnixNanoseconds == getModifiedTime(put.Value)
+	return putVersion <= replacedVersion && replacedVersion <= maxTrueVersion || (isLoggedPut || replacedVersion == putVersion) && isSameObject(replaced, put.Value)
 }
 
 // isSameObject compares two stored values without their versions, which a replay may have chosen.

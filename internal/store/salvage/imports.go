@@ -17,23 +17,19 @@ import (
 
 // This file replays the entries of imports, which are conditional on the absence of their keys.
 
-// applyImportedRecords creates the records of load whose keys are known to be absent.
-func (r *replayer) applyImportedRecords(c *rangeCopy, position routing.Position, load *wire.Import, unixNanoseconds int64) error {
-	var batch storage.Batch
-	records, history := load.Records, c.state.ImportHistory
-	if apply.RefusesRecords(history, load) {
-		return r.commitEntry(c, position, nil)
-	}
-	base, loaded := c.lastVersion, importhistory.ListLoaded(load.Run, history)
+// decideImportedRecords returns the records of load that the range of c is known to have created, and the highest
+// of their versions. It requires that the history of c does not refuse load. isSkipped accepts further keys to omit.
+func (r *replayer) decideImportedRecords(c *rangeCopy, load *wire.Import, isSkipped func(key []byte) bool) (batch storage.Batch, highestVersion uint64, _ error) {
+	base, loaded := c.lastVersion, importhistory.ListLoaded(load.Run, c.state.ImportHistory)
 	if load.KeepsVersions {
 		base = version{}
 	}
 	// highest has the highest version of a record for each verdict.
 	var highest [verdictRefused]uint64
 	var readErr error
-	err := apply.VisitImportedRecords(records, func(key, value []byte) {
+	err := apply.VisitImportedRecords(load.Records, func(key, value []byte) {
 		logged, err := r.readKey(key)
-		if readErr = cmp.Or(readErr, err); err != nil || loaded.Contains(key) || logged.isPresent && !logged.isUnknown {
+		if readErr = cmp.Or(readErr, err); err != nil || loaded.Contains(key) || isSkipped(key) || logged.isPresent && !logged.isUnknown {
 			return
 		}
 		outcome := verdictUnknown
@@ -47,18 +43,29 @@ func (r *replayer) applyImportedRecords(c *rangeCopy, position routing.Position,
 		logged.addVersion(base.addCount(keys.GetVersion(value)))
 	})
 	if err := errors.Join(err, readErr); err != nil {
-		return err
+		return batch, 0, err
 	}
 	r.advanceVersion(c, getMaxVersion(base.addCount(highest[verdictApplied]), version{base: load.MaxVersion}), verdictApplied)
 	if highest[verdictUnknown] > highest[verdictApplied] {
 		r.advanceVersion(c, base.addCount(highest[verdictUnknown]), verdictUnknown)
 	}
+	return batch, highest[verdictApplied], nil
+}
 
+// applyImportedRecords creates the records of load whose keys are known to be absent.
+func (r *replayer) applyImportedRecords(c *rangeCopy, position routing.Position, load *wire.Import, unixNanoseconds int64) error {
+	if apply.RefusesRecords(c.state.ImportHistory, load) {
+		return r.commitEntry(c, position, nil)
+	}
+	batch, highestVersion, err := r.decideImportedRecords(c, load, func([]byte) bool { return false })
+	if err != nil {
+		return err
+	}
 	storedBase := c.state.LastVersion
 	if load.KeepsVersions {
 		storedBase = 0
 	}
-	load.Records, load.MaxVersion = nil, max(load.MaxVersion, storedBase+highest[verdictApplied])
+	load.Records, load.MaxVersion = nil, max(load.MaxVersion, storedBase+highestVersion)
 	if err := r.commitEntry(c, position, &wire.Command{Import: load}); err != nil {
 		return err
 	}
@@ -100,11 +107,67 @@ func (r *replayer) applyImportedFiles(c *rangeCopy, position routing.Position, c
 		}
 	}
 	r.reportLoss(c, err)
+	r.addMissedImport(span)
+	// The later entries need only the descriptor and the versions of the import.
+	c.state.LastVersion = max(c.state.LastVersion, load.MaxVersion)
+	return r.commitEntry(c, position, &wire.Command{Change: command.Change})
+}
+
+// addMissedImport makes the absent keys of span unknown.
+func (r *replayer) addMissedImport(span storage.Span) {
 	r.missedImports = append(r.missedImports, span)
 	for key, logged := range r.keys {
 		logged.isUnknown = logged.isUnknown || !logged.isPresent && span.Contains([]byte(key))
 	}
-	// The later entries need only the descriptor and the versions of the import.
-	c.state.LastVersion = max(c.state.LastVersion, load.MaxVersion)
-	return r.commitEntry(c, position, &wire.Command{Change: command.Change})
+}
+
+// decideRemainingImport returns the records that command, which the state lacks, is known to have created.
+//
+// Without descriptors, the history has only what the log shows. A record is then assumed to be created unless the
+// log has a delete of its key, because the importer sends no key that was loaded or deleted when its run began.
+func (r *replayer) decideRemainingImport(command remainingCommand) ([]storage.Write, error) {
+	load, counter := command.Import, r.counters[command.position.RangeId]
+	switch {
+	case counter == nil || apply.RefusesRecords(counter.state.ImportHistory, load):
+		return nil, nil
+	case load.Files != nil:
+		r.addMissedImport(getUploadSpan(load))
+		r.advanceVersion(counter, version{base: load.MaxVersion}, verdictApplied)
+		return nil, nil
+	}
+	// If the entry that has opened a key precedes the log, then the range has recorded every logged delete of it.
+	opened := importhistory.ListSpans(load.Run, []*wire.ImportHistory{counter.state.ImportHistory}, importhistory.Open)
+	batch, _, err := r.decideImportedRecords(counter, load, func(key []byte) bool {
+		logged := r.keys[string(key)]
+		return r.copies[0] != nil && load.Run.GetDropsWholeInputs() && logged != nil && logged.lastWrite != nil && !opened.Contains(key)
+	})
+	return batch.Writes, err
+}
+
+// applyRemainingImport adds the records that command has created to the one of copies that has their key.
+func (r *replayer) applyRemainingImport(copies []*rangeCopy, command remainingCommand) error {
+	records, err := r.decideRemainingImport(command)
+	if err != nil {
+		return err
+	}
+	for _, c := range copies {
+		if c.skipVersions(); command.Import.MaxVersion > 0 {
+			c.state.LastVersion = max(c.state.LastVersion, command.Import.MaxVersion+lostVersionCount)
+		}
+	}
+	var batch storage.Batch
+	for _, record := range records {
+		c := findCopy(copies, record.Key)
+		if c == nil {
+			continue
+		}
+		if !command.Import.KeepsVersions {
+			c.state.LastVersion += keys.GetVersion(record.Value)
+			record.Value = keys.AppendWithVersion(nil, record.Value, c.state.LastVersion)
+		}
+		batch.Set(record.Key, record.Value)
+		logged := r.newLoggedWrite(c, command, record.Key, nil)
+		logged.Value, logged.UnixNanoseconds, r.keys[string(record.Key)].lastWrite = record.Value, command.sortTime, logged
+	}
+	return r.engine.Commit(batch)
 }

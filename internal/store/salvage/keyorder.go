@@ -17,8 +17,9 @@ import (
 // objects of a state have their true versions, and those of logged writes need not.
 
 // compareWithoutPosition corrects replacesPrevious if a copy has no position. Its state is needless unless
-// it has a version that the other state had yet to issue. It never replaces that state, because its store may have
-// had only some of the keys. So the two are combined, and the result has no position either.
+// it has a version that the other state had yet to issue, or the garbage record of one of its objects. It never
+// replaces that state, because its store may have had only some of the keys.
+// So the two are combined, and the result has no position either.
 func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPrevious bool) (bool, error) {
 	previous, hasOwnPosition := e.request.Previous, e.source.state.Range.RangeId != 0
 	e.lacksPosition = !hasOwnPosition || previous != nil && previous.RangeId == 0
@@ -26,6 +27,12 @@ func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPreviou
 	case previous == nil || previous.LacksState:
 		return true, nil
 	case !e.lacksPosition:
+		if replacesPrevious { // An earlier disk without descriptors may have added writes to previous.
+			exact := e.source.getLastExact()
+			e.previousWrites = raiseGenerations(e.previousWrites, exact, func(write *zephyrv1.LoggedWrite) bool {
+				return write.NextVersion != 0 && write.Position.LastVersion >= exact.LastVersion
+			})
+		}
 		return replacesPrevious, nil
 	case !hasOwnPosition && previous.RangeId == 0:
 		return true, e.addPreviousState(ctx)
@@ -41,20 +48,27 @@ func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPreviou
 		own.addRecord(e.ownWrites, key, value)
 		return needsOwnTime || !hasOwnPosition && own.lastVersion <= exact.LastVersion // The span may hold many parts.
 	})
-	err := errors.Join(ownErr, e.visitPrevious(ctx, func(key, value []byte) error {
-		other.addRecord(e.previousWrites, key, value)
-		return nil
+	var hasLaterGarbage bool
+	err := errors.Join(ownErr, e.visitPrevious(ctx, func(key, value []byte) (err error) {
+		if other.addRecord(e.previousWrites, key, value); hasLaterGarbage || keys.IsGarbage(key) != hasOwnPosition {
+			return nil
+		} else if hasOwnPosition {
+			hasLaterGarbage, err = e.replacesOwnObject(key, value)
+		} else {
+			hasLaterGarbage, err = isReplaced(e.engine, findPut(e.previousWrites, key, value), e.maxTrueVersion)
+		}
+		return err
 	}))
 	if !hasOwnPosition {
-		e.ownWrites = raiseGenerations(e.ownWrites, exact, other.lastTime)
-		if err != nil || own.lastVersion <= exact.LastVersion {
+		e.ownWrites = raiseGenerations(e.ownWrites, exact, newOrderCheck(exact, other.lastTime))
+		if err != nil || own.lastVersion <= exact.LastVersion && !hasLaterGarbage {
 			return false, err
 		}
-	} else if e.previousWrites = raiseGenerations(e.previousWrites, exact, own.lastTime); err != nil || other.lastVersion <= exact.LastVersion {
+	} else if e.previousWrites = raiseGenerations(e.previousWrites, exact, newOrderCheck(exact, own.lastTime)); err != nil || other.lastVersion <= exact.LastVersion && !hasLaterGarbage {
 		return true, err
 	}
 	combined := *e.source
-	combined.lastExact, e.source = &zephyrv1.RangePosition{}, &combined
+	combined.lastExact, e.source = &zephyrv1.RangePosition{LastVersion: e.maxTrueVersion}, &combined
 	return true, e.addPreviousState(ctx)
 }
 
@@ -79,14 +93,18 @@ func findWrite(writes []*zephyrv1.LoggedWrite, key []byte) *zephyrv1.LoggedWrite
 	return nil
 }
 
-// raiseGenerations returns writes, with a generation above that of exact for each one that is from another range
-// and follows all versions of exact. One with an unknown order may follow lastTime instead.
-func raiseGenerations(writes []*zephyrv1.LoggedWrite, exact *zephyrv1.RangePosition, lastTime int64) []*zephyrv1.LoggedWrite {
+// newOrderCheck accepts each write that follows all versions of exact. A put with an unknown order may follow lastTime instead.
+func newOrderCheck(exact *zephyrv1.RangePosition, lastTime int64) func(*zephyrv1.LoggedWrite) bool {
+	return func(write *zephyrv1.LoggedWrite) bool {
+		return write.Position.LastVersion >= exact.LastVersion || write.HasUnknownOrder && len(write.Value) > 0 && write.UnixNanoseconds > lastTime
+	}
+}
+
+// raiseGenerations returns writes, with a generation above that of exact for each later one from another range.
+func raiseGenerations(writes []*zephyrv1.LoggedWrite, exact *zephyrv1.RangePosition, isLater func(*zephyrv1.LoggedWrite) bool) []*zephyrv1.LoggedWrite {
 	raised := slices.Clone(writes)
 	for index, write := range writes {
-		position := write.Position
-		isLater := position.LastVersion >= exact.LastVersion || write.HasUnknownOrder && write.UnixNanoseconds > lastTime
-		if isLater && position.RangeId != exact.RangeId && position.Generation <= exact.Generation {
+		if write.Position.RangeId != exact.RangeId && write.Position.Generation <= exact.Generation && isLater(write) {
 			raised[index] = proto.CloneOf(write)
 			raised[index].Position.Generation = exact.Generation + 1
 		}
@@ -99,6 +117,14 @@ func newStoredWrite(key, value []byte) *zephyrv1.LoggedWrite {
 	return &zephyrv1.LoggedWrite{Key: key, Value: value, UnixNanoseconds: getModifiedTime(value)}
 }
 
+// findPut returns the write that has given key its value, in a copy whose logged writes are logged.
+func findPut(logged []*zephyrv1.LoggedWrite, key, value []byte) *zephyrv1.LoggedWrite {
+	if write := findWrite(logged, key); bytes.Equal(write.GetValue(), value) {
+		return write
+	}
+	return newStoredWrite(key, value)
+}
+
 // isLaterWrite compares two writes of one key by versions or by positions, and only failing that by the
 // leaders' clocks. An object of a state counts as later than its own logged write, which may lack the true version.
 func isLaterWrite(a, b *zephyrv1.LoggedWrite) bool {
@@ -109,6 +135,8 @@ func isLaterWrite(a, b *zephyrv1.LoggedWrite) bool {
 		return !isLaterWrite(b, a)
 	case b.Position == nil && keys.GetVersion(b.Value) <= a.Position.LastVersion:
 		return true
+	case b.Position == nil && a.NextVersion != 0 && keys.GetVersion(b.Value) >= a.NextVersion:
+		return false
 	case b.Position != nil && a.Position.RangeId == b.Position.RangeId:
 		return a.Position.Position > b.Position.Position
 	}
@@ -117,7 +145,7 @@ func isLaterWrite(a, b *zephyrv1.LoggedWrite) bool {
 
 // isLaterThanState reports whether write, which is from another copy, must be added to engine, which has a state
 // without a position and the writes of included.
-func isLaterThanState(engine storage.Engine, included []*zephyrv1.LoggedWrite, write *zephyrv1.LoggedWrite) (bool, error) {
+func isLaterThanState(engine storage.Engine, included []*zephyrv1.LoggedWrite, write *zephyrv1.LoggedWrite, maxTrueVersion uint64) (bool, error) {
 	current := findWrite(included, write.Key)
 	if current == nil {
 		value, _, err := readValue(engine, write.Key)
@@ -134,8 +162,16 @@ func isLaterThanState(engine storage.Engine, included []*zephyrv1.LoggedWrite, w
 	if len(write.Value) == 0 {
 		return true, nil
 	}
-	isReplaced, err := isEnqueued(engine, write.Key, write.Value)
-	return !isReplaced, err
+	isOutdated, err := isReplaced(engine, write, maxTrueVersion)
+	return !isOutdated, err
+}
+
+// replacesOwnObject reports whether a garbage record of the previous part shows that the disk's object is outdated.
+func (e *partExport) replacesOwnObject(garbageKey, garbageValue []byte) (bool, error) {
+	key := keys.DecodeGarbageKey(garbageKey)
+	object, _, err := readValue(e.engine, key)
+	replaced, _ := keys.DecodeGarbageValue(garbageValue)
+	return len(object) > 0 && isSameOrLaterObject(replaced, findPut(e.ownWrites, key, object), getExactPosition(e.request.Previous).LastVersion), err
 }
 
 // addPreviousState adds the garbage records and the later objects of the previous part's state to the disk's own.
@@ -153,15 +189,14 @@ func (e *partExport) addPreviousState(ctx context.Context) error {
 			if findWrite(e.previousWrites, key) != nil {
 				return nil
 			}
-			if isLater, err := isLaterThanState(e.engine, e.ownWrites, newStoredWrite(key, value)); err != nil || !isLater {
+			if isLater, err := isLaterThanState(e.engine, e.ownWrites, newStoredWrite(key, value), e.maxTrueVersion); err != nil || !isLater {
 				return err
 			}
 			return replaceValue(key, value)
 		}
-		objectKey := keys.DecodeGarbageKey(key)
-		object, _, err := readValue(e.engine, objectKey)
-		if replaced, _ := keys.DecodeGarbageValue(value); err == nil && len(object) > 0 && isSameObject(replaced, object) {
-			err = replaceValue(objectKey, nil)
+		isOutdated, err := e.replacesOwnObject(key, value)
+		if isOutdated {
+			err = replaceValue(keys.DecodeGarbageKey(key), nil)
 		}
 		if err != nil {
 			return err

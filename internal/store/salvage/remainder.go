@@ -161,21 +161,38 @@ func (r *replayer) applyRemainders(ctx context.Context) error {
 		if err = r.markStoredCommands(commands); err == nil {
 			r.counters, err = r.newVersionCounters(commands)
 		}
+		if err == nil && r.copies[0] != nil {
+			err = r.estimateVersions(commands)
+		}
 	}
 	copies := slices.DeleteFunc(r.listCopies(), func(c *rangeCopy) bool { return c.lastExact == nil })
 	for _, command := range commands {
-		r.counters.followCommand(command)
+		if err == nil && command.Import != nil && !command.isStored {
+			err = cmp.Or(r.applyRemainingImport(copies, command), context.Cause(ctx))
+		}
 		for _, write := range command.Writes {
-			index := sort.Search(len(copies), func(index int) bool { return bytes.Compare(copies[index].state.Range.EndKey, write.Key) > 0 })
-			if err == nil && index < len(copies) && routing.ContainsKey(copies[index].state.Range, write.Key) {
-				err = cmp.Or(r.applyRemainingWrite(copies[index], command, write), context.Cause(ctx))
+			if c := findCopy(copies, write.Key); err == nil && c != nil {
+				err = cmp.Or(r.applyRemainingWrite(c, command, write), context.Cause(ctx))
 			}
 		}
+		r.followCommand(command)
 	}
 	for _, c := range copies {
 		c.skipVersions() // A restored cluster must start above the versions of the lost entries.
 	}
 	return err
+}
+
+// findCopy returns the one of copies, which are in key order, that has the object or garbage record with key, or nil.
+func findCopy(copies []*rangeCopy, key []byte) *rangeCopy {
+	if keys.IsGarbage(key) {
+		key = keys.DecodeGarbageKey(key)
+	}
+	index := sort.Search(len(copies), func(index int) bool { return bytes.Compare(copies[index].state.Range.EndKey, key) > 0 })
+	if index == len(copies) || !routing.ContainsKey(copies[index].state.Range, key) {
+		return nil
+	}
+	return copies[index]
 }
 
 // decideWrite returns write without its conditions, or nil unless it is known to have applied.
@@ -193,32 +210,68 @@ func (s *entrySequence) decideWrite(write *wire.Write) *wire.Write {
 	return nil
 }
 
-func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, write *wire.Write) error {
+// newLoggedWrite returns, without a value, the record that orders the write of key in command against another copy.
+// previous is the value that it replaces. If command is from another range than c, the end of c becomes unknown.
+func (r *replayer) newLoggedWrite(c *rangeCopy, command remainingCommand, key, previous []byte) *zephyrv1.LoggedWrite {
 	d, position := c.state.Range, proto.CloneOf(command.position)
-	if command.isStored && d.RangeId != 0 && position.RangeId != d.RangeId {
-		return nil // It precedes the descriptor of c.
-	}
 	if position.Generation = max(position.Generation, d.Generation); position.RangeId != d.RangeId {
 		c.markEndUnknown()
 		position.Generation = max(position.Generation, d.Generation+1)
 	}
-	position.LastVersion = c.getPosition().LastVersion
-	if r.estimate != nil {
-		value, isDamaged, err := readValue(r.engine, write.Key)
-		switch {
-		// A stored delete changes nothing, but another copy may lack it.
-		case err != nil, command.isStored && !isDamaged && (len(value) > 0 || !write.IsDelete):
-			return err
-		case command.isStored && isDamaged:
-			position.LastVersion, r.getLoggedKey(write.Key).isUnknown = 0, true
-		case command.isStored && d.RangeId == 0: // The key may have left the range before its counter was stored.
-			position.LastVersion = 0
-		case d.RangeId == 0:
-			position.LastVersion = max(r.estimate.Applied[position.RangeId].GetLastVersion(), r.getPrecedingVersion(write.Key, value))
+	logged := &zephyrv1.LoggedWrite{Key: key, Position: position, UnixNanoseconds: command.UnixNanoseconds}
+	if d.RangeId != 0 {
+		position.LastVersion = c.getPosition().LastVersion
+		return logged
+	}
+	applied := r.estimate.Applied[position.RangeId]
+	logged.HasUnknownOrder = command.position.Generation == 0 && applied == nil
+	logged.NextVersion, logged.IsNextVersionEstimated = r.estimate.lastVersion+1, true
+	if command.isStored {
+		return logged // The key may have left the range before its counter was stored.
+	}
+	position.LastVersion = max(applied.GetLastVersion(), r.getPrecedingVersion(key, previous))
+	if counter := r.counters[position.RangeId]; counter != nil {
+		if lowest, highest := counter.lastVersion.getBounds(); lowest == highest {
+			logged.NextVersion, logged.IsNextVersionEstimated = highest+1, false
 		}
 	}
-	write, err := r.decideRemainingWrite(command, write)
-	if write == nil {
+	return logged
+}
+
+func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, write *wire.Write) (err error) {
+	d := c.state.Range
+	if command.isStored && d.RangeId != 0 && command.position.RangeId != d.RangeId {
+		return nil // It precedes the descriptor of c.
+	}
+	var value []byte
+	var isDamaged bool
+	if r.estimate != nil {
+		value, isDamaged, err = readValue(r.engine, write.Key)
+	}
+	logged := r.newLoggedWrite(c, command, write.Key, value)
+	position := logged.Position
+	if write.IsDelete && logged.IsNextVersionEstimated { // It is safer to keep a deleted object than to delete a later one.
+		logged.NextVersion = max(r.estimate.logVersions[position.RangeId], position.LastVersion) + 1
+	}
+	switch {
+	// A stored delete changes nothing, but another copy may lack it.
+	case err != nil, command.isStored && !isDamaged && (len(value) > 0 || !write.IsDelete):
+		return err
+	case command.isStored && isDamaged:
+		position.LastVersion, r.getLoggedKey(write.Key).isUnknown = 0, true
+	case command.isStored && d.RangeId == 0 && !write.AcknowledgesGarbage:
+		// Whatever the condition was, the owner has deleted every version of the key up to its counter.
+		if owner := r.findStoredOwner(command, write.Key); owner != 0 {
+			if write = removeConditions(write, false); r.estimate.Applied[owner] != nil {
+				position.LastVersion = r.estimate.Applied[owner].LastVersion
+				logged.NextVersion, logged.IsNextVersionEstimated, logged.HasUnknownOrder = position.LastVersion+1, false, false
+			}
+		}
+		if counter := r.counters[position.RangeId]; counter != nil {
+			counter.recordDelete(write.Key)
+		}
+	}
+	if write, err = r.decideRemainingWrite(command, write); write == nil {
 		return err
 	}
 	if c.skipVersions(); d.FrozenFor != nil {
@@ -226,8 +279,9 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 		c.state.Range.FrozenFor = nil
 	}
 	err = r.commitWrites(c, routing.Position(c.state.AppliedPosition), []*wire.Write{write}, command.UnixNanoseconds, position)
-	if err == nil && d.RangeId == 0 && !write.AcknowledgesGarbage {
-		r.getLoggedKey(write.Key).lastWrite.HasUnknownOrder = command.position.Generation == 0 && r.estimate.Applied[position.RangeId] == nil
+	if err == nil && !write.AcknowledgesGarbage {
+		key := r.getLoggedKey(write.Key)
+		logged.Value, key.lastWrite = key.lastWrite.Value, logged
 	}
 	return err
 }

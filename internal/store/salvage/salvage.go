@@ -5,6 +5,7 @@
 package salvage
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -104,7 +105,10 @@ func (d *Disk) load(ctx context.Context) error {
 		// These include the ranges that only a lost split would have created. Their writes count as later than a
 		// descriptor, so it takes the tombstones to tell them from those of a destroyed replica.
 		if !lacksTombstones || r.copies[0] != nil {
-			r.addUnclaimedLogs(func(id raftlog.GroupID) bool { return id.ReplicaID > summary.Tombstones[id.RangeID] })
+			r.addUnclaimedLogs(func(id raftlog.GroupID) bool {
+				// Without descriptors, only the log of a merged range shows its deletes to another copy.
+				return id.ReplicaID > summary.Tombstones[id.RangeID] || r.copies[0] != nil && r.estimate.isMerged(id.RangeID)
+			})
 		}
 	}
 	if d.copies = r.listCopies(); len(d.copies) == 0 {
@@ -141,14 +145,24 @@ func visitIntactRecords(engine storage.Engine, span storage.Span, visit func(key
 		return nil, err
 	}
 	defer view.Close()
-	for !span.IsEmpty() {
-		err := storage.VisitSpan(view, span, visit)
-		damage, isDamage := errors.AsType[*storage.SpanError](err)
-		if !isDamage || !damage.Span.Overlaps(span) {
+	// pending has the spans that remain, the first one last.
+	for pending, isStopped := []storage.Span{span}, false; len(pending) > 0 && !isStopped; {
+		span, pending = pending[len(pending)-1], pending[:len(pending)-1]
+		nextKey := slices.Clone(span.Start)
+		err := storage.VisitSpan(view, span, func(key, value []byte) bool {
+			nextKey, isStopped = append(append(nextKey[:0], key...), 0), !visit(key, value)
+			return !isStopped
+		})
+		if damage, isDamage := errors.AsType[*storage.SpanError](err); isDamage && damage.Span.Overlaps(span) {
+			// The iterator may report a file before it has returned the lower keys of other files.
+			skipped := damage.Span.Intersect(span)
+			damaged = append(damaged, skipped)
+			pending = append(pending, storage.Span{Start: storage.GetMaxKey(nextKey, skipped.End), End: span.End}, storage.Span{Start: nextKey, End: skipped.Start})
+		} else if err != nil {
 			return damaged, err
 		}
-		damaged, span.Start = append(damaged, damage.Span.Intersect(span)), damage.Span.End
 	}
+	slices.SortFunc(damaged, func(a, b storage.Span) int { return bytes.Compare(a.Start, b.Start) })
 	return damaged, nil
 }
 

@@ -38,6 +38,13 @@ func (v version) resolveOffset(number uint64) {
 	}
 }
 
+// raiseLowerBound records that v is at least number, if that lies in its interval.
+func (v version) raiseLowerBound(number uint64) {
+	if v.offset != nil && v.mayEqual(number) {
+		v.offset.min = number - v.base
+	}
+}
+
 func getMaxVersion(a, b version) version {
 	lowestA, highestA := a.getBounds()
 	lowestB, highestB := b.getBounds()
