@@ -28,7 +28,7 @@ It also found a lost put. The second disk gave a logged write a generation just 
 **Open.** In two cases a deleted object returns, in a listed span, although the disks have enough evidence. Neither fix was attempted.
 
 - The log may show that the store had the key's range: by a change of its descriptor, or by writes on both sides of the key. Using that takes parts that have a span and a counter but no generation (`TestKnownBugSalvageInfersNoSpanFromTheLog`).
-- A disk has lost descriptors and positions, and the other disk has the key in another range, after a split or merge that the first does not have in its log. Their writes are ordered by [estimated versions and clocks](bug-salvage-orders-imports-by-time.md), and a doubt keeps the object. The other disk's position of the first range could decide, but an export sees only the part with the same keys (`TestKnownBugSalvageOrdersAPutBeforeASplitByItsTime`).
+- A disk has lost descriptors and positions, and the other disk has the key in another range, after a split or merge that the first does not have in its log. Their writes are ordered by [estimated versions and clocks](bug-salvage-orders-imports-by-time.md). So a deleted object can return, even in place of one that was imported later. The other disk's position of the first range could decide, but an export sees only the part with the same keys (`TestKnownBugSalvageOrdersAPutBeforeASplitByItsTime`).
 
 **Cost.** Four fields in backup format 3.
 

@@ -1,4 +1,4 @@
-# The old deletes of a damaged disk removed another disk's imported objects
+# The old deletes of a damaged disk removed another disk's imported objects (partly open)
 
 **Found by** an independent model-run test of the salvage fixes, and by a model-written fuzzer.
 
@@ -10,6 +10,6 @@
 
 **Rejected.** The replay's counter could also be the write's lower bound. But it counts uncommitted puts, and one of those would then replace an acknowledged object.
 
-**Cost.** Two fields in backup format 3. On a disk without descriptors and positions, [some deletes are no longer known to be later](bug-salvage-of-two-disks-without-range-records.md), so their objects return. Its unflushed put can still replace a later imported object with an earlier time, if another range of the disk has a higher version.
+**Cost.** Two fields in backup format 3. On a disk without descriptors and positions, [some deletes are no longer known to be later](bug-salvage-of-two-disks-without-range-records.md), so their objects return. Its unflushed put can still replace a later imported object with an earlier time, if another range of the disk has a higher version (`TestKnownBugSalvageOrdersAPutBeforeASplitByItsTime`).
 
 **Tests.** `TestEarlierDeleteRemovesNoImportedObject` and `TestWriteWithAnUnknownOrderReplacesNoLaterImportedObject`.

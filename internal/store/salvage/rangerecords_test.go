@@ -267,6 +267,14 @@ func TestKnownBugSalvageOrdersAPutBeforeASplitByItsTime(t *testing.T) {
 	h.splitRange("m")
 	h.addWrites(newDelete("x"))
 	require.Contains(t, h.salvageDisks(diskLayout{logEnd: h.getEnd()}, diskLayout{logEnd: 1, damagedKinds: "ad"}), "x")
+
+	// The versions of the range of "a" raise the estimate for the put above that of the imported object, which has size 7.
+	h = newHistory(t)
+	h.splitRange("c")
+	h.addWrites(newPut("a", 1), newPut("a", 2), newPut("x", 1), newDelete("x"))
+	h.splitRange("m")
+	h.importRecords(newImportRun(0), "x")
+	require.EqualValues(t, 1, h.salvageDisks(diskLayout{logEnd: h.getEnd()}, diskLayout{3, 3, 4, "ad"})["x"])
 }
 
 // An iterator reports a damaged file when it opens it, which can be before the lower keys of other files.
