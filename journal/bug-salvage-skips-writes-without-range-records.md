@@ -30,6 +30,8 @@ A throwaway, model-written fuzzer compared damaged disks with intact ones after 
 | Descriptors, positions and tombstones | Whether a log belongs to a destroyed replica, whose keys are gone. | Skips conditional writes, and imported records whose key a client may have put. |
 | A log frame | [Any key and version](bug-salvage-drops-decidable-writes.md). | Skips conditional writes and imported records. |
 
+A wrong assumption can shift the counter, and so change the outcome of later conditions. With lost descriptors, that left an outdated object in 8 of 3,000 random histories on six keys.
+
 The files of an import that the store had staged and not yet installed count as a missed import.
 
 **Tests.** `TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord`, `TestSalvageWithoutRangeRecordsHasLoggedImports`, and those in `internal/store/salvage/rangerecords_test.go`, which try every flush point of a history. `TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite` expected a successful `if_absent` put to be missing, and now requires it.
