@@ -1,0 +1,13 @@
+# A witness at the address of a dead cache called valid writes invalid
+
+**Found by** an independent model-run test of the clients and the gateway.
+
+**How it showed.** A cache died, and a witness started at its address within the 3 s for which other cells still listed it. Their calls got `invalid_argument`, also the retry of a Put that the dead cache had applied. That code promises that nothing has changed, so the S3 gateway removed the bytes of the live object.
+
+**Cause.** Caches have no IDs, so they dial each other as any node. A witness or store answered a message for another role with `INVALID_ARGUMENT`, and the forwarding cache passed that on.
+
+**Fix.** They answer `UNAVAILABLE`, because only the address is wrong. A witness still refuses a probe for good, so `zephyr init` with a wrong address fails at once.
+
+The forwarding cache cannot translate the code itself, because the other cell rightly uses it for a request ID that is reused with another payload.
+
+**Test.** `TestOtherRoleAtTheAddressOfACacheCallsNoWriteInvalid`.
