@@ -26,7 +26,10 @@ const maxWatchCheckInterval, slowWatchPeriod = 5 * time.Second, time.Minute
 // warningInterval is the least time between two failed discoveries in the log.
 const warningInterval = 10 * time.Second
 
-var errWatchTimeout = errors.New("no routing update or ping response in time")
+var (
+	errWatchTimeout    = errors.New("no routing update or ping response in time")
+	errOutdatedRouting = errors.New("the cache is isolated from its controller")
+)
 
 // routingWatcher keeps a router's cells current from one cache, and moves to another when that one
 // fails. All clients may have the same few seeds, so it asks a seed only for the cells, and then
@@ -153,6 +156,9 @@ func (w *routingWatcher) HandleMessage(conn event.Conn, message *wire.Message) {
 	update := message.GetRoutingUpdate()
 	w.router.applyUpdate(update)
 	switch {
+	case update != nil && !update.IsComplete && !w.isComplete:
+		conn.Close()
+		w.HandleClose(conn, errOutdatedRouting)
 	case !update.GetIsComplete():
 	case w.isAtSeed && len(w.router.cells.Cells()) > 1:
 		conn.Close()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -23,11 +24,14 @@ func TestClientLeavesTheRoutingOfAnIsolatedCache(t *testing.T) {
 	f.RunFor(45 * time.Second)
 	require.False(t, caches[0].IsReady())
 	require.NoError(t, client.PutAndWait("key"))
+	var failures []*wire.Error
 	for range 8 {
 		client = f.NewClient()
-		f.RunFor(5 * time.Second)
-		require.NoError(t, client.PutAndWait("key"), "a new client starts at either cache")
+		f.RunFor(500 * time.Millisecond)
+		client.Get("key", func(_ simulation.Value, failure *wire.Error) { failures = append(failures, failure) })
+		f.RunFor(2 * client.Timeout)
 	}
+	require.Equal(t, make([]*wire.Error, 8), failures, "a new client starts at either cache")
 }
 
 func TestClientsOfTheOnlyCacheContinueAfterItsIsolation(t *testing.T) {
