@@ -197,8 +197,8 @@ type commandResult struct {
 
 var progressLine = regexp.MustCompile(`(?m)^(\w+) (\d+) (?:of \d+ )?objects, `)
 
-// progressWatchdog collects a command's standard error. It restarts timer whenever a phase of the command
-// reports more objects than before, so a repeated upload is no progress.
+// progressWatchdog collects a command's standard error. Under the race detector, it restarts timer whenever a
+// phase of the command reports more objects than before, so a repeated upload is no progress.
 type progressWatchdog struct {
 	output    strings.Builder
 	timer     *time.Timer
@@ -207,7 +207,7 @@ type progressWatchdog struct {
 
 func (w *progressWatchdog) Write(data []byte) (int, error) {
 	for _, match := range progressLine.FindAllStringSubmatch(string(data), -1) {
-		if count, err := strconv.Atoi(match[2]); err == nil && count > w.maxCounts[match[1]] {
+		if count, err := strconv.Atoi(match[2]); err == nil && count > w.maxCounts[match[1]] && hasRaceDetector() {
 			w.maxCounts[match[1]] = count
 			w.timer.Reset(waitTimeout)
 		}
@@ -215,7 +215,7 @@ func (w *progressWatchdog) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-// runZephyr kills a command that has neither exited nor reported progress for waitTimeout.
+// runZephyr kills a command after waitTimeout, which under the race detector counts from its last progress.
 func runZephyr(t *testing.T, arguments ...string) commandResult {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())

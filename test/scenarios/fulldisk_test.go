@@ -110,8 +110,10 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	require.LessOrEqual(t, failureCount.Load(), int64(5*fullDuration/time.Second), "the store retries without a pause")
 
 	// The same process resumes, and what it acknowledges is durable.
+	neededRangeIDs := []uint64{s.getSystemRoute().Range.RangeId, s.getRangeID(leftKey)} // The read needs no root range.
 	absences := s.observeRaftMessages(func(m raftMessage) bool {
-		return m.isFrom(leader) && slices.ContainsFunc(m.Entries, func(entry *wire.RaftEntry) bool {
+		isNeeded := slices.Contains(neededRangeIDs, m.RangeId)
+		return isNeeded && m.isFrom(leader) && slices.ContainsFunc(m.Entries, func(entry *wire.RaftEntry) bool {
 			d := s.decodeCommand(entry).GetChange().GetRange()
 			return d != nil && routing.FindReplicaOnStore(d, other.GetID()).GetIsAbsent()
 		})
@@ -123,8 +125,8 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	leader.CutPower()
 	full.Start()
 	other.Start()
-	// On few seeds, the leader has just recorded the other store as absent, or announced an entry that no follower
-	// has. Only then must a range wait for it. After its removal, one disk alone has the write.
+	// On a quarter of the seeds, the leader has just recorded the other store as absent, or announced an entry that
+	// no follower has. Only then must a range wait for it. After its removal, one disk alone has the write.
 	s.RunFor(settleDelay)
 	if absences.hasMatched() || s.lacksEntry(full, announced) {
 		s.DeclareLost(leader.GetID())

@@ -68,6 +68,19 @@ func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
 	}
 }
 
+// maxLatency is a literal, because overdueAttempts and the other tests follow hedgePolicy.MinDelay.
+func TestNoGetIsHedgedWithinTheLatencyTarget(t *testing.T) {
+	const getCount, maxLatency = 300, 24 * time.Millisecond
+	f := newFixture(t, Config{})
+	f.runLoad(30, time.Millisecond, func(index int) { f.startGet("clips", index) })
+	f.waitForResults(30)
+	f.takeCounts()
+	f.world.SetLinkDelay("a", "client", maxLatency-2*oneWayLatency)
+	f.runLoad(getCount, time.Millisecond, func(index int) { f.startGet("clips", index) })
+	f.waitForResults(30 + getCount)
+	require.Equal(t, getCount, len(f.received), "attempts")
+}
+
 func TestRetryReachesPenalizedCache(t *testing.T) {
 	f := newFixture(t, Config{})
 	f.runLoad(30, time.Millisecond, func(index int) { f.startGet("clips", index) })
