@@ -131,6 +131,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Caches that could not reach the store of the controller went unnoticed](bug-caches-cut-off-from-controller.md)
 - [A cell without witnesses stopped at the loss of one store](bug-cell-without-witnesses.md)
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
+- [The backlog in Go clients outlasted a flood](bug-client-backlog-outlasts-flood.md)
 - [Errors outlasted a flood because two waits in the client added up](bug-client-waits-add-up.md)
 - [A Go client kept the routing of an isolated cache](bug-client-watches-isolated-cache.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
@@ -142,6 +143,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Two damaged stores could give up their data together](bug-damaged-stores-rebuild-together.md)
 - [Datagrams hid a dead TCP connection from the Go client](bug-datagrams-hide-dead-stream.md)
 - [Plain deletes used up the disk reserve](bug-deletes-outrun-compactions.md)
+- [A cache forwarded the requests of its own healthy range to a lost cell](bug-denied-route-is-never-retried.md)
 - [A deposed controller replaced healthy witnesses](bug-deposed-controller-replaces-witnesses.md)
 - [A destroyed voter returned, and its store gave up an intact disk](bug-destroyed-voter-returns.md)
 - [`Dial` failed before its deadline](bug-dial-fails-early.md)
@@ -207,6 +209,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Ranges waited for evidence that they did not need](bug-needless-evidence.md)
 - [A needless wait, and two wrong lines of `status`](bug-needless-waits-in-status.md)
 - [One failing link stopped ranges for the clients of a cache](bug-one-link-cuts-cache-off.md)
+- [A witness at the address of a dead cache called valid writes invalid](bug-other-role-at-cache-address.md)
 - [An outdated descriptor hid an unreachable range](bug-outdated-descriptor-hides-range.md)
 - [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
 - [One outdated witness verified a rolled-back cell](bug-outdated-witness.md)
@@ -221,6 +224,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
 - [Stale reads after the recovery of a range that was migrating](bug-recover-leaves-foreign-witnesses.md)
 - [`recover` ignored merges and migrations that the survivor had missed](bug-recover-misses-merges-and-migrations.md)
+- [A key's version fell after `recover` from a survivor that had missed a restore](bug-recover-misses-restore-version.md)
 - [`recover` was refused after the loss of a migration target](bug-recover-needs-migration-target.md)
 - [Lost stores that returned between two recoveries destroyed the second range](bug-recover-of-half-a-merge.md)
 - [`recover` refused a survivor that had missed a move](bug-recover-refuses-survivor-of-a-move.md)
@@ -247,9 +251,11 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage dropped writes whose outcome the log shows](bug-salvage-drops-decidable-writes.md)
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
-- [The salvage of two disks without range records regressed keys](bug-salvage-of-two-disks-without-range-records.md)
+- [The salvage of two disks without range records regressed keys (partly open)](bug-salvage-of-two-disks-without-range-records.md)
+- [The old deletes of a damaged disk removed another disk's imported objects (partly open)](bug-salvage-orders-imports-by-time.md)
 - [Salvage replaced an intact object with an older one across a split or a merge](bug-salvage-repeats-stored-write.md)
-- [Salvage skipped conditional writes and imports if range records were damaged (partly open)](bug-salvage-skips-writes-without-range-records.md)
+- [A scan of salvage skipped the intact records before a damaged file](bug-salvage-scan-skips-records-before-damage.md)
+- [Salvage skipped conditional writes and imports if range records were damaged](bug-salvage-skips-writes-without-range-records.md)
 - [Caches without enough CPU served almost nothing](bug-saturated-caches.md)
 - [One account's writes filled a Go client's window for all](bug-shared-client-window.md)
 - [A short rollback of all stores went unnoticed](bug-short-rollback-of-all-stores.md)
@@ -257,6 +263,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A silent voter was skipped without proof](bug-skip-without-proof.md)
 - [Repeated skips could use up a range's terms](bug-skips-use-up-terms.md)
 - [Messages between nodes took stores past their memory](bug-slow-follower-exceeds-memory.md)
+- [An import with a low rate loaded nothing beside other imports](bug-slow-import-starves.md)
 - [Small observations about the gateway and the clients](bug-small-observations-at-the-edge.md)
 - [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
 - [A replica on a full disk never caught up with a large range](bug-snapshot-exceeds-free-space.md)

@@ -31,9 +31,9 @@ Latency alone does not tell a standing queue from distance. The kernel's minimum
 ## Loosened and unsteady tests
 
 - `TestProvenLossIsRepairedBeyondTheBudget` computes its wait again, which is 69 ms instead of a flat 80.
-- `TestKeysLeaveSlowCacheAndReturn` has its lower bound of 10% back, and an upper one of 18% instead of 20%. On 20 seeds, 13.1% to 17.4% of the attempts move. The excess over the old 14% is the hedges, which are 2 to 3% of the attempts and did not exist then. The test has the old bounds again for first attempts, of which 12.0 to 13.5% move. On seven other seeds, three reached 14.3 to 14.7% in one period, and two failed another limit of the test.
+- `TestKeysLeaveSlowCacheAndReturn` has its lower bound of 10% back, and an upper one of 18% instead of 20%. On 20 seeds, 13.1% to 17.4% of the attempts move. The excess over the old 14% is the hedges, which are 2 to 3% of the attempts and did not exist then. The test then got the old bounds again for first attempts, of which 12.0 to 13.5% move. On seven other seeds, three reached 14.3 to 14.7% in one period, and two failed another limit of the test.
 - `TestRetryReachesPenalizedCache` checks again that the cache is avoided, and the cache's harness that no call to a store is left pending.
-- `TestKeysStayUnlessOneCacheIsSlowerThanAnother` allowed no moved attempt at 80% load, and failed on 4 of 20 seeds. On those, random arrivals delayed 13 to 73 attempts by the 25 ms after which a hedge is right, and 1 to 6 moved. The test now also requires that no more attempts move than were so delayed, which held on all 20. Its exact limit stays, so a change that acts like a new seed can still fail it.
+- `TestKeysStayUnlessOneCacheIsSlowerThanAnother` allowed no moved attempt at 80% load, and failed on 4 of 20 seeds. On those, random arrivals delayed 13 to 73 attempts by the 25 ms after which a hedge is right, and 1 to 6 moved. The test now also requires that no more attempts move than were so delayed, which held on all 20. Both tests' limits [changed again later](bug-flaky-tests.md#keys-that-leave-a-slow-cache). A second reader then found that a hedge after 20 ms passed, which `TestNoGetIsHedgedWithinTheLatencyTarget` now detects.
 
 ## Cost
 

@@ -12,3 +12,6 @@ Independent model-run tests saw these once, or found them by reading. This entry
 | With both caches of a cell paused, three S3 requests took 1.7 s together. | Not run again. They make about eight calls, and a client leaves a cell only once each of its caches has been silent for 300 ms. |
 | Lists that nobody canceled took a cache of 128 MiB to 140. | Fixed, and [measured again](bug-request-paths-exceed-memory.md). |
 | Sixty callers with highly compressed bodies slowed another client's puts. | [Fixed](bug-http-memory.md). In one run each, with bodies that expand to 200 MiB, its median went from 1 to 623 ms on 07d79ff, and now from 2 to 5 ms. |
+| A write with an ETag in `If-None-Match`, or with both conditions, gets 501. | No bug: nothing changes. The README misdescribed it, and now says so. |
+| The keys `../../x` and `a/../../../x` get 400. | No bug: they are refused like `/`, and the README now says so. |
+| On a busy machine, the abort of an upload with 10,000 parts took 27 s. | No bug, only slow: the upload ends with the first write, and its parts are then deleted one by one. The collector finishes that after a crash. |
