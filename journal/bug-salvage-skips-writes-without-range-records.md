@@ -18,6 +18,8 @@ A throwaway, model-written fuzzer compared damaged disks with intact ones after 
 | The writes before a repeated import | An equal object of an earlier round counted as proof that the state included the entry. |
 | A conditional put after a conditional delete | Any delete that the state might include made its key unknown. Only a put before it does now. |
 
+An independent model-run test of this fix found another. A client's put made the range refuse an upload, and salvage took it for a missed one, whose keys are unknown. So it skipped the 9,000 records that followed through the log. Such records now prove the refusal (`TestRefusedUploadHidesNoLoggedImport`).
+
 **Rejected.** A draft skipped each `if_version` in a range without a stored version. With damaged positions, 30 of 500 histories then ended with an outdated object, and 8 without that rule. A lock's `if_absent` applied, and its release did not.
 
 **What stays unknown.** The span is listed in each case.

@@ -1,10 +1,13 @@
 package salvage
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -118,6 +121,25 @@ func (r *replayer) addMissedImport(span storage.Span) {
 	r.missedImports = append(r.missedImports, span)
 	for key, logged := range r.keys {
 		logged.isUnknown = logged.isUnknown || !logged.isPresent && span.Contains([]byte(key))
+	}
+}
+
+// removeRefusedUploads leaves only the versions of each upload that the range is known to have refused. That is so
+// if the same import later sends records from within its span, because the importer skips the loaded keys.
+func removeRefusedUploads(commands []remainingCommand) {
+	var uploads []*wire.Import
+	for _, command := range commands {
+		load := command.Import
+		if load.GetFiles() != nil {
+			uploads = append(uploads, load)
+		}
+		firstKey, _ := protowire.ConsumeBytes(load.GetRecords())
+		for _, upload := range uploads {
+			if firstKey != nil && upload.Files != nil && getUploadSpan(upload).Contains(firstKey) &&
+				bytes.Equal(upload.Run.GetInputId(), load.Run.GetInputId()) && upload.Run.GetRound() == load.Run.GetRound() {
+				upload.Files, upload.Run = nil, nil
+			}
+		}
 	}
 }
 

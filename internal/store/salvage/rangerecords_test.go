@@ -69,6 +69,18 @@ func TestLoggedDeleteCountsForAnImportThatWasOpenedBeforeTheLog(t *testing.T) {
 	h.requireSalvagedAfterEachFlush(map[string]uint64{"created": 7}, 1, "a", "d", "ad")
 }
 
+func TestRefusedUploadHidesNoLoggedImport(t *testing.T) {
+	h, run := newHistory(t), newImportRun(0)
+	h.markImport(run, importhistory.Open, "a")
+	h.addWrites(newPut("m5", 1))
+	upload := newMissedImport()
+	upload.Import.Run = run
+	h.addEvent(encodeKey("m1"), upload)
+	h.importRecords(run, "m1")
+	h.importRecords(run, "m5", "m9")
+	h.requireSalvagedAfterEachFlush(map[string]uint64{"m1": 7, "m5": 1, "m9": 7}, 0, "", "a", "d", "ad")
+}
+
 func TestFencedImportCreatesNothing(t *testing.T) {
 	h := newHistory(t)
 	h.addWrites(newPut("a", 1))

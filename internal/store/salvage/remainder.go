@@ -158,6 +158,7 @@ func (r *replayer) followChange(rangeID uint64, change *wire.Change) {
 func (r *replayer) applyRemainders(ctx context.Context) error {
 	commands, err := r.listRemainingCommands()
 	if sortCommands(commands, len(r.remainders)); err == nil && r.estimate != nil {
+		removeRefusedUploads(commands)
 		if err = r.markStoredCommands(commands); err == nil {
 			r.counters, err = r.newVersionCounters(commands)
 		}
