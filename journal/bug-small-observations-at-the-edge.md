@@ -15,3 +15,4 @@ Independent model-run tests saw these once, or found them by reading. This entry
 | A write with an ETag in `If-None-Match`, or with both conditions, gets 501. | No bug: nothing changes. The README misdescribed it, and now says so. |
 | The keys `../../x` and `a/../../../x` get 400. | No bug: they are refused like `/`, and the README now says so. |
 | On a busy machine, the abort of an upload with 10,000 parts took 27 s. | No bug, only slow: the upload ends with the first write, and its parts are then deleted one by one. The collector finishes that after a crash. |
+| A comma inside a quoted ETag split it, so its middle could match. | Fixed, and shown by `TestConditionsMatchEachETagOfAList`. |

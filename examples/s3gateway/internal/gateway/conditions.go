@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/xml"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/zephyrline/zephyr/client"
 )
 
+// etagListElement matches a quoted ETag, which may contain commas, or an unquoted one.
+var etagListElement = regexp.MustCompile(`(?:W/)?"[^"]*"|[^,\s]+`)
+
 // resolveETagList returns the ETag of record if header lists it, and otherwise header, which versitygw
 // compares as a whole. If-None-Match also matches a weak ETag. record is nil for a missing key.
 func resolveETagList(header *string, record *client.Object, matchesWeak bool) *string {
@@ -18,8 +22,8 @@ func resolveETagList(header *string, record *client.Object, matchesWeak bool) *s
 		return header
 	}
 	etag := strings.Trim(string(record.Checksum), `"`)
-	for element := range strings.SplitSeq(*header, ",") {
-		if element = strings.TrimSpace(element); matchesWeak {
+	for _, element := range etagListElement.FindAllString(*header, -1) {
+		if matchesWeak {
 			element = strings.TrimPrefix(element, "W/")
 		}
 		if strings.Trim(element, `"`) == etag {

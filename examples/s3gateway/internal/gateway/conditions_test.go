@@ -18,7 +18,7 @@ func TestConditionsMatchEachETagOfAList(t *testing.T) {
 	matching, weak, other := new(`"a", `+etag+`,"b"`), new(`"a", W/`+etag), new(`"a", "b"`)
 	for expectedCode, inputs := range map[string][]s3.GetObjectInput{
 		"":                   {{IfMatch: matching}, {IfNoneMatch: other}},
-		"PreconditionFailed": {{IfMatch: other}, {IfMatch: weak}},
+		"PreconditionFailed": {{IfMatch: other}, {IfMatch: weak}, {IfMatch: new(`"a,` + etag[1:len(etag)-1] + `,b"`)}},
 		"NotModified":        {{IfNoneMatch: matching}, {IfNoneMatch: weak}},
 	} {
 		for _, input := range inputs {
