@@ -19,6 +19,11 @@ to stop waiting for the two witnesses, as `zephyr remove` does, and is otherwise
 down. Waiting for every witness would narrow that to all witnesses, and no rule can close it. It would also make one lost witness
 stop a cell after each restart of all stores, so it was not chosen.
 
+A store also asks only the witnesses that its disk lists, as an independent model-run test showed. Suppose that they were down from before the images
+until after the rollback, and were replaced meanwhile. They then verify the cell, although their replacements know of the lost writes.
+`TestKnownBugReplacedWitnessesVerifyARolledBackCell` shows it. The stores and every witness that they know have the same disks as after a power loss at
+the time of the images, after which the cell must serve. So a report from a replacement could shorten the time of wrong answers, but not prevent them. It was not built.
+
 **Cost.** After a restart of all stores, a cell waits for a majority of its witnesses or for `zephyr remove`, which `status` names.
 
 **Tests.** `TestOutdatedWitnessVerifiesNoRolledBackCell` and `TestRestartedCellNeedsOnlyAMajorityOfItsWitnesses`.

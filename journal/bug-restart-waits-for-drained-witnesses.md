@@ -8,11 +8,15 @@ served nothing until `zephyr remove`.
 **Cause.** After a restart of all stores, a cell [waits for a majority of its witnesses](bug-outdated-witness.md). The stores' list had every
 witness with an ID, and a drained one keeps its ID until it has been silent for 15 s.
 
-**Fix.** The list omits a witness from its drain order on. A drain needs three other witnesses, so the list stays complete.
+**Fix.** A store also saves which witnesses are draining, provided that three others remain. It still sends them its durable positions, and asks them
+at boot. If they fail to answer, an answer from every other witness is enough.
 
-**Limit.** A store gets the new list with its next heartbeat, and `drain` does not wait for that. A cell that loses power and half of
-its witnesses before that heartbeat still waits.
+**A wrong guess that lost writes.** The first fix omitted draining witnesses from the list. They then got no further positions, but still answered a store
+whose old disk listed them. An independent model-run test of that fix rolled all stores back, and the cell served an overwritten object with all six witnesses running.
 
-**Cost.** A draining witness learns no further durable positions, so it no longer helps to reveal a rollback.
+**Limit.** A store learns of the drain with its next heartbeat, and `drain` does not wait for that. And until a stopped witness has lost its ID, it counts
+as silent if another witness is silent too.
 
-**Test.** `TestRestartedCellNeedsNoDrainedWitness`.
+**Cost.** The identity file and the heartbeat's response have one more field. A rollback that only draining witnesses know of goes unnoticed while they are down.
+
+**Tests.** `TestRestartedCellNeedsNoDrainedWitness` and `TestDrainingWitnessesRevealARollback`.

@@ -337,9 +337,7 @@ func TestRestartedCellNeedsNoDrainedWitness(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	s.controller.stop()
 	drained := s.GetNodes(1, simulation.RoleWitness)[:3]
-	for _, witness := range drained {
-		require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(witness, true, done) }).GetError())
-	}
+	s.drainWitnesses(drained)
 	s.waitUntil("the range has other witnesses", func() bool {
 		return !slices.ContainsFunc(drained, func(witness *node) bool {
 			return routing.ContainsMember(s.getRoute(leftKey).Range.Witnesses, witness.GetID())
@@ -349,4 +347,54 @@ func TestRestartedCellNeedsNoDrainedWitness(t *testing.T) {
 	killNodes(drained...)
 	restartNodes(s.GetNodes(1, simulation.RoleStore)...)
 	s.requireWriteWithin(leftKey, maxSkipDuration)
+}
+
+func (s *scenario) drainWitnesses(witnesses []*node) {
+	for _, witness := range witnesses {
+		require.Nil(s.t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(witness, true, done) }).GetError())
+	}
+}
+
+// rollBackWitnessReplacement boots all stores from images that list only three witnesses, which were down from
+// before the images until after their drain. It reports whether any store keeps its ID, and undoes the rollback.
+func rollBackWitnessReplacement(t *testing.T, returnsBeforeWrite bool) (isUnnoticed bool) {
+	s := newScenario(t, simulation.Options{WitnessCount: 6})
+	s.controller.stop()
+	stores, witnesses := s.GetNodes(1, simulation.RoleStore), s.GetNodes(1, simulation.RoleWitness)
+	drained, added := witnesses[:3], witnesses[3:]
+	killNodes(added...)
+	s.RunFor(2 * member.DefaultDeadTimeout)
+	killNodes(drained...)
+	older := saveDisks(stores)
+	startNodes(added...)
+	s.RunFor(maxSkipDuration)
+	s.drainWitnesses(drained)
+	s.RunFor(settleDelay)
+	if returnsBeforeWrite {
+		startNodes(drained...)
+		s.RunFor(maxSkipDuration)
+	}
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+
+	nodes := slices.Concat(stores, witnesses)
+	current := saveDisks(nodes)
+	messages := s.holdRaftMessages(func(raftMessage) bool { return true }) // No cache may learn of the older ranges.
+	restoreDisks(stores, older)
+	s.StartAll()
+	s.RunFor(maxSkipDuration)
+	isUnnoticed = slices.ContainsFunc(stores, func(store *node) bool { return store.GetID() != 0 })
+	restoreDisks(nodes, current)
+	messages.stop()
+	s.StartAll()
+	return isUnnoticed
+}
+
+func TestDrainingWitnessesRevealARollback(t *testing.T) {
+	require.False(t, rollBackWitnessReplacement(t, true))
+}
+
+// The stores ask only the witnesses that their old disks list. See journal/bug-outdated-witness.md.
+func TestKnownBugReplacedWitnessesVerifyARolledBackCell(t *testing.T) {
+	require.True(t, rollBackWitnessReplacement(t, false))
 }
