@@ -7,8 +7,8 @@ on an unchanged commit, and 17 of 86 seeds failed a scenario. Each test below as
 | --- | --- | --- |
 | `TestCertificateRoles` | The poll for new certificates does not fire between two lines. | The signal must cause a reload of unchanged files, which the poll never does. |
 | `TestRangesSplitBySizeAndAbsentStoreCatchesUp` | 24,000 puts take under 90 s. | Each put has that timeout. |
-| `TestBackupRestoresIntoAClusterOfAnotherShape` | An import of 64 MB takes under 90 s beside all other clusters. | A command is killed after 90 s without a new highest count of objects. Running it alone was [found weaker](bug-import-tests-assumed-speed.md). |
-| `TestRestartedCacheReportsACellWithoutAController` | The controller has stepped down 1 s after it lost its majority. On 6 of 19 seeds it still answered. | Unchanged. It no longer fails on 121 seeds, and the change that ended the failures was not identified. |
+| `TestBackupRestoresIntoAClusterOfAnotherShape` | An import of 64 MB takes under 90 s beside all other clusters. | Under the race detector, a command is killed after 90 s without a new highest count of objects. A second reader found that weaker, so other runs keep the fixed 90 s. Running it alone was [found weaker](bug-import-tests-assumed-speed.md). |
+| `TestRestartedCacheReportsACellWithoutAController` | The controller has stepped down 1 s after it lost its majority. On 6 of 19 seeds it still answered. | Unchanged. It failed exactly when the surviving store ran the controller. Since `4aae8ef` a status waits for pending commits, here the new cache's registration, so that controller no longer answers. Without that wait, the same 5 of 20 seeds fail that put it on the survivor. |
 | `TestEachDefectIsDetected` | Some key has no write in flight during a listing. On a starved machine all requests overlap, and an omitted prefix was not provable. | One more tenant lists keys that nobody writes. With 400 ms added to every hop, the detections rose from 18 to 560. A second reader found that tenant weaker, so `checker.TestOmittedPrefixIsFoundAmongWrites` covers written keys deterministically. |
 | `TestDamagedFileRebuildsOnlyItsRange` | Two ranges' keys are in different files. | It writes both until they are. One separate flush was not enough in 4 of 100 seeds, because of compactions. |
 | `TestLossOfFileIsFoundAtBoot` | A power loss leaves one manifest. | It loses all files of the pattern. |
@@ -26,7 +26,10 @@ of the other range again. The total time of the 24,000 puts is not bounded again
 Three older loosenings were traced too. `TestPowerLossOfAllReplicasAfterTruncation` and `TestAbsorbedRangeServesNoReadWhereMergeIsUnapplied`
 wait only for the state in which their fault means something, and assert as much as before. The first also assumed that its last write is not
 flushed at once, and now writes until that holds. The bound on the write outage that `TestScriptSuspendedControllerGrantsNoOutdatedLease` had lost is
-back in `TestScriptSuspendedControllerDelaysNoRevocation`.
+back in `TestScriptSuspendedControllerDelaysNoRevocation`. `TestScriptDeposedLeaderCannotInitializeWitnesses` keeps its 4 s of reads. It also passes with the
+earlier 1 s, but every read is checked, and only the longer period lasts until the deposed leader has stepped down.
+
+The race run still leaves out `storage/page` and `test/fleet`, whose own code starts no goroutine apart from parallel tests. The first passes under the detector, in 82 s.
 
 ## The planner and the split policy
 

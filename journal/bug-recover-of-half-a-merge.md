@@ -26,8 +26,10 @@ The returned stores stay fenced, and so lead no range, until the right range has
 
 A model-run test of the fix let the lost stores also split the merged range, inside the former right range. Their new range overlaps no recovery, so the controller accepted it. `recover` then refused the survivor's frozen replica, which has some of its keys. No key was deleted. But the keys of both stayed unavailable, because the returned stores stayed fenced. An earlier version of this entry wrongly said that the new range served.
 
-A recovery of a frozen range now ends where newer ranges begin, and the survivor deletes its later keys in the same batch. That requires a working majority for each of those ranges, because the survivor could otherwise have the last copy. Without one the command still refuses, and a new controller recovers the whole replica. On real processes all keys served a second after the command, including a write that only the new range had.
+A recovery now ends where newer ranges begin, and the survivor deletes its later keys in the same batch. That requires a working majority for each of those ranges, because the survivor could otherwise have the last copy. Without one the command still refuses, and a new controller recovers the whole replica. On real processes all keys served a second after the command, including a write that only the new range had.
 
-Giving up the new range was rejected, because it loses writes that running stores have. Ranges that are not frozen are refused as before. The cost is one field in the `Recover` message.
+Giving up the new range was rejected, because it loses writes that running stores have. The cost is one field in the `Recover` message.
 
 `TestRecoveryOfAFrozenRangeEndsAtANewerRange` and `TestRecoveryOfAFrozenRangeKeepsTheKeysOfALostNewerRange` show both outcomes.
+
+The first version applied only to frozen ranges. An independent model-run test of the operator's tools then met a survivor that had missed a plain split, whose right half worked. `recover` refused it for good. The same rule now recovers the left half, as it did in three runs on real processes. `TestRecoveryFromBeforeASplitKeepsTheOtherHalf` replaces the test that required the refusal, and still requires the right half's later write.

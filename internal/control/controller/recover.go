@@ -173,7 +173,7 @@ func mayBeAbsorbed(c *cellController, d *wire.Descriptor) bool {
 	return left != nil && left.route.Range.Generation == d.FrozenFor.LeftGeneration && c.members.isReported(left.id)
 }
 
-// isFromBeforeSplit reports whether d is from before a split. The table has such a descriptor if only an
+// isFromBeforeSplit reports whether d, up to findNewerSuffix, is from before a split. The table has such a descriptor if only an
 // outdated replica has reported the range. Its recovery would outrank, and so destroy, the ranges
 // that were split off.
 func isFromBeforeSplit(c *cellController, d *wire.Descriptor) bool {
@@ -186,13 +186,13 @@ func isFromBeforeSplit(c *cellController, d *wire.Descriptor) bool {
 		slices.ContainsFunc(c.recoveries.attempts, func(a *recoveryAttempt) bool { return a.Range.RangeId != d.RangeId && a.supersedes(d) })
 }
 
-// findNewerSuffix returns the first of the newer ranges that have all keys of the frozen range d from some key on, or
-// nil. The lost stores have then merged d, and split the result. A recovery deletes the survivor's copy of those keys,
+// findNewerSuffix returns the first of the newer ranges that have all keys of d from some key on, or nil. The lost
+// stores have then split d, or a range that had absorbed it. A recovery deletes the survivor's copy of those keys,
 // so each of these ranges must have a working majority.
 func findNewerSuffix(c *cellController, d *wire.Descriptor) *wire.Descriptor {
 	_, _, boundary := c.ranges.routes.FindInterval(d.StartKey)
 	suffix := &wire.Span{StartKey: boundary, EndKey: d.EndKey, Generation: d.Generation + 1}
-	if d.FrozenFor == nil || !routing.ContainsKey(d, boundary) || !c.ranges.routes.Covers(suffix) {
+	if !routing.ContainsKey(d, boundary) || !c.ranges.routes.Covers(suffix) {
 		return nil
 	}
 	for key := boundary; routing.ContainsKey(d, key); {

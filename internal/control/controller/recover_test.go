@@ -75,10 +75,12 @@ func TestRecoverWaitsWhileTwoWitnessesAreUnreachable(t *testing.T) {
 	f.requireService("key")
 }
 
-func TestRecoverRefusesAReplicaFromBeforeASplit(t *testing.T) {
+func TestRecoveryFromBeforeASplitKeepsTheOtherHalf(t *testing.T) {
 	f := newFixture(t, simulation.Options{StoreCount: 6})
 	stores := f.GetNodes(1, simulation.RoleStore)
 	f.moveRange("left", stores[3:]...)
+	f.requireService("left")
+	f.requireService("right")
 	require.NoError(t, f.WaitUntilConsistent())
 	parent, survivor := f.listUserRanges()[0], stores[5]
 	survivor.Kill()
@@ -98,13 +100,16 @@ func TestRecoverRefusesAReplicaFromBeforeASplit(t *testing.T) {
 	survivor.Start()
 	f.RunFor(10 * time.Second)
 	f.waitUntil("the dead timeout", func() bool { return f.getNodeState(stores[3]) == "dead" && f.getNodeState(stores[4]) == "dead" })
+	f.removeNodes(stores[3], stores[4])
 
 	request := &zephyrv1.RecoverRequest{RangeId: parent.Range.RangeId, Confirm: true}
 	failure := f.call(&wire.Control{Cell: 1, Body: &wire.Control_Recover{Recover: request}}).GetError()
 	f.RunFor(10 * time.Second)
 	f.waitUntil("a read of the right range", func() bool { return f.client.GetAndWait("right") == nil })
 	require.NoError(t, f.History.Check())
-	require.Contains(t, failure.GetMessage(), "current bounds")
+	require.Nil(t, failure)
+	f.requireReads("left")
+	f.requireService("left")
 }
 
 func (f *fixture) sendRecover(request *zephyrv1.RecoverRequest) *wire.Message {
