@@ -12,8 +12,8 @@ import (
 	"github.com/zephyrline/zephyr/client"
 )
 
-// etagListElement matches a quoted ETag, which may contain commas, or an unquoted one.
-var etagListElement = regexp.MustCompile(`(?:W/)?"[^"]*"|[^,\s]+`)
+// etagSeparator starts at a closing quote, because an ETag may contain commas. versitygw has removed a header's outer quotes.
+var etagSeparator = regexp.MustCompile(`"\s*,[\s,]*`)
 
 // resolveETagList returns the ETag of record if header lists it, and otherwise header, which versitygw
 // compares as a whole. If-None-Match also matches a weak ETag. record is nil for a missing key.
@@ -22,7 +22,7 @@ func resolveETagList(header *string, record *client.Object, matchesWeak bool) *s
 		return header
 	}
 	etag := strings.Trim(string(record.Checksum), `"`)
-	for _, element := range etagListElement.FindAllString(*header, -1) {
+	for _, element := range etagSeparator.Split(*header, -1) {
 		if matchesWeak {
 			element = strings.TrimPrefix(element, "W/")
 		}
