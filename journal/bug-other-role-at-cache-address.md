@@ -6,8 +6,10 @@
 
 **Cause.** Caches have no IDs, so they dial each other as any node. A witness or store answered a message for another role with `INVALID_ARGUMENT`, and the forwarding cache passed that on.
 
-**Fix.** They answer `UNAVAILABLE`, because only the address is wrong. A witness still refuses a probe for good, so `zephyr init` with a wrong address fails at once.
+**Fix.** They answer `UNAVAILABLE`, because only the address is wrong. A probe is still refused for good, so `zephyr init` with a wrong address fails at once.
 
 The forwarding cache cannot translate the code itself, because the other cell rightly uses it for a request ID that is reused with another payload.
 
-**Test.** `TestOtherRoleAtTheAddressOfACacheCallsNoWriteInvalid`.
+The first fix left caches out. A model-run test of it started one at the address of the store that had run the controller, and `status` and `split` then failed for good, because their caller kept the address that had answered last.
+
+**Tests.** `TestOtherRoleAtTheAddressOfACacheCallsNoWriteInvalid` and `TestCallerLeavesACacheAtTheAddressOfTheLastController`.

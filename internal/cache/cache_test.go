@@ -31,14 +31,15 @@ func (h *harness) assignSpan(target *Cache, d *wire.Descriptor, cell uint32) {
 func TestInvalidRequestsReachNoStore(t *testing.T) {
 	h := newHarness(t, Config{})
 	for field, c := range map[string]*call{
-		"key":         h.startGet(strings.Repeat("a", keys.MaxKeyBytes+1)),
-		"if_version":  h.submitTo(h.cache, newPut(&zephyrv1.PutRequest{Key: "a", IfVersion: new(uint64)})),
-		"bucket":      h.submitTo(h.cache, &wire.Message{Body: &wire.Message_Delete{}}),
-		"page_token":  h.startList(&zephyrv1.ListRequest{PageToken: "forged"}),
-		"InitRequest": h.submitTo(h.cache, &wire.Message{Body: &wire.Message_InitRequest{}}),
+		"key":        h.startGet(strings.Repeat("a", keys.MaxKeyBytes+1)),
+		"if_version": h.submitTo(h.cache, newPut(&zephyrv1.PutRequest{Key: "a", IfVersion: new(uint64)})),
+		"bucket":     h.submitTo(h.cache, &wire.Message{Body: &wire.Message_Delete{}}),
+		"page_token": h.startList(&zephyrv1.ListRequest{PageToken: "forged"}),
 	} {
 		require.Contains(t, h.requireCode(c, wire.Code_CODE_INVALID_ARGUMENT).reply.GetError().Message, field)
 	}
+	forStore := h.submitTo(h.cache, &wire.Message{Body: &wire.Message_InitRequest{}})
+	require.Contains(t, h.requireCode(forStore, wire.Code_CODE_UNAVAILABLE).reply.GetError().Message, "InitRequest")
 	require.Zero(t, h.countReads()+len(h.stores[0].writes))
 }
 

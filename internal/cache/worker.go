@@ -132,7 +132,7 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 		r.kind = ackGarbageKind
 		w.startAckGarbage(r, body.AckGarbage)
 	default:
-		reply := rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "a cache does not handle %T", message.Body)
+		reply := rpc.NewWrongRoleError("cache", message)
 		reply.CallId = message.CallId
 		client.SendWithin(reply, 0)
 	}

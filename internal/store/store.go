@@ -171,9 +171,8 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 		s.handleEvidenceRequest(s.newCall(conn, message), body.EvidenceRequest)
 	case *wire.Message_Control:
 		s.controllers.handleMessage(conn, message)
-	default: // The request may be valid, and meant for a cache that had this address.
-		rpc.Reply(conn, message, rpc.NewError(wire.Code_CODE_UNAVAILABLE,
-			"%s is a store and does not serve %T", s.self.Address, message.Body))
+	default:
+		rpc.Reply(conn, message, rpc.NewWrongRoleError("store", message))
 	}
 }
 

@@ -112,12 +112,7 @@ func (s *server) HandleMessage(conn event.Conn, message *wire.Message) {
 		}
 		s.initializer.handleResponse(body.InitResponse)
 	default:
-		// The request may be valid, and meant for a cache that had this address. Only a probe asks about the address itself.
-		code := wire.Code_CODE_UNAVAILABLE
-		if message.GetStoreRequest().GetProbe() != nil {
-			code = wire.Code_CODE_INVALID_ARGUMENT
-		}
-		rpc.Reply(conn, message, rpc.NewError(code, "a witness does not serve %T", body))
+		rpc.Reply(conn, message, rpc.NewWrongRoleError("witness", message))
 	}
 }
 

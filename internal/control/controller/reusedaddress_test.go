@@ -11,6 +11,21 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
+// changeRole replaces node by a new one of role at the same address.
+func changeRole(node *simulation.Node, role wire.NodeRole) {
+	node.Kill()
+	node.Node = &wire.Node{Role: role, Cell: node.Cell, Name: "successor", Address: node.Address, Machine: node.Machine}
+	node.Start()
+}
+
+func TestCallerLeavesACacheAtTheAddressOfTheLastController(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	f.getStatus(1)
+	changeRole(f.findController(1), simulation.RoleCache)
+	f.RunFor(10 * time.Second)
+	require.NotEmpty(t, f.getStatus(1).GetNodes())
+}
+
 func TestOtherRoleAtTheAddressOfACacheCallsNoWriteInvalid(t *testing.T) {
 	for _, role := range []wire.NodeRole{simulation.RoleWitness, simulation.RoleStore} {
 		t.Run(role.String(), func(t *testing.T) {
@@ -20,9 +35,7 @@ func TestOtherRoleAtTheAddressOfACacheCallsNoWriteInvalid(t *testing.T) {
 			require.NoError(t, client.PutAndWait("key"))
 
 			node := f.GetNodes(1, simulation.RoleCache)[0]
-			node.Wipe()
-			node.Node = &wire.Node{Role: role, Cell: 1, Name: "successor", Address: node.Address, Machine: node.Machine}
-			node.Start()
+			changeRole(node, role)
 			forwardCount := 0
 			f.Filter = func(packet *simloop.Packet) bool {
 				if packet.To == node.Address && packet.Message.GetPut() != nil {

@@ -62,6 +62,16 @@ func NewError(code wire.Code, format string, arguments ...any) *wire.Message {
 	return WrapError(&wire.Error{Code: code, Message: fmt.Sprintf(format, arguments...)})
 }
 
+// NewWrongRoleError answers a request that a node of role does not serve. The request may be valid, and meant
+// for a node that had the address before. Only a probe asks about the address itself, so it is refused for good.
+func NewWrongRoleError(role string, request *wire.Message) *wire.Message {
+	code := wire.Code_CODE_UNAVAILABLE
+	if request.Body == nil || request.GetStoreRequest().GetProbe() != nil {
+		code = wire.Code_CODE_INVALID_ARGUMENT
+	}
+	return NewError(code, "a %s does not serve %T", role, request.Body)
+}
+
 // WrapError returns a message that holds failure.
 func WrapError(failure *wire.Error) *wire.Message {
 	return &wire.Message{Body: &wire.Message_Error{Error: failure}}
