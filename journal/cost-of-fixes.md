@@ -15,4 +15,41 @@ zephyr bench --local --workload workloads/main.json --import --server-cpus 0-11 
 | `e8585b4` | 25.8, 26.2, 25.8 | 9.7, 9.8, 9.7 | 3.5, 4.0, 3.6 | 11.9, 12.7, 11.9 |
 
 No run had an error or a wrong answer. The median CPU per operation rose by 1%, which is inside the range of the old build.
-The fixes were timed together and not one by one. Backups, imports, the HTTP port and the gateway were not timed.
+The fixes were timed together and not one by one. The HTTP port was not timed, and the gateway has [its own entry](bug-gateway-stale-copy.md).
+
+## Later fixes
+
+Those include a message to each witness per sync, and the limits in the Go client. Each row alternated with `07d79ff` three times in the same way, with the commands of the performance page. No answer was wrong.
+
+| Workload | Build | Server µs per operation of `07d79ff` | Of that build |
+| --- | --- | --- | --- |
+| Main | `a4f0767` | 25.0, 24.5, 24.2 | 23.7, 24.4, 23.7 |
+| Main, on a busy host | `4246fe2` | 25.6, 24.6, 26.2 | 21.7, 26.7, 26.8 |
+| `hot-prefix-random.json` | `a4f0767` | 41.3, 43.1, 42.4 | 44.7, 43.4, 42.6 |
+| `warm-failover.json` | `b9bf654` | 42.1, 41.7, 39.3 | 43.4, 42.2, 40.9 |
+| `fall-through.json` | `b9bf654` | 14.6, 13.4, 13.7 | 15.4, 14.3, 15.9 |
+
+The failovers had no error in either build, and the slowest write took 426 ms against 422.
+
+When all witnesses restarted, `07d79ff` shed nothing and its slowest get took 46 to 80 ms. The new build shed 2,023, 0 and 24 requests, and took 152 to 240 ms. That looked like a regression, so the fault ran alone, 16 s after the start, where writes wait 3.3 s and the burst after it is larger. In four pairs, `07d79ff` then shed 20,637 to 32,323 requests and the new build 207 to 31,727, both within one second. So the burst after the return sheds in both. Why the whole workload differs was not found.
+
+## Backups
+
+Both builds ran the commands of the performance page alternately three times. The table has seconds. A backup takes twice as long, and which fix causes that was not examined.
+
+| Build | Import | First backup | Unchanged | After 8 puts | Restore | Salvage |
+| --- | --- | --- | --- | --- | --- | --- |
+| `07d79ff` | 10.5, 9.9, 7.5 | 4.4, 5.5, 4.4 | 0.05, 0.04, 0.05 | 3.5, 4.4, 3.9 | 5.7, 3.7, 5.0 | 3.1, 3.2, 3.2 |
+| `1d64671` | 10.7, 9.4, 8.3 | 9.7, 9.2, 9.8 | 0.17, 0.17, 0.17 | 6.9, 8.3, 7.4 | 7.2, 6.4, 6.2 | 4.4, 4.6, 4.7 |
+
+The second release's own figures follow. It imported 5 million lines at 756,000 to 960,000 keys per second.
+
+These runs had 20 million keys in 2.3 GiB, no other load, and 12 cores for the nodes and the command. The directory and the S3 server, versitygw on loopback, kept their files in memory.
+
+| Command | Directory, s | S3, s | Written |
+| --- | --- | --- | --- |
+| `zephyr backup`, the first | 6.5 | 8.0 | 2.3 GiB |
+| The next, without a change | 0.1 | | No data |
+| The next, after 160,000 writes | 5.9 | 4.5 | 6.4 MiB |
+| `zephyr restore` | 14.4 | 14.4 | |
+| `zephyr salvage` | 10.8 | | 2.3 GiB |
