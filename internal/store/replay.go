@@ -69,7 +69,7 @@ func (s *replicaSet) listUnclaimedLogs() []raftlog.GroupID {
 
 // mayClaimRecoveredLog reports whether a replay may still give a recovered log its replica.
 func (s *replicaSet) mayClaimRecoveredLog() bool {
-	return len(s.listUnreplayed()) > 0 && len(s.recoveredLogs) > 0
+	return s.isReplaying() && len(s.recoveredLogs) > 0
 }
 
 // dropDeadLogs releases the recovered logs that no replica can claim.

@@ -167,6 +167,30 @@ func (s *scenario) requireLogOfSkippedSplitIsKept() {
 	require.Equal(t, latest, s.getValue(rightKey))
 }
 
+func TestCheckpointNeedsNoSnapshotOfAnUnreplayedReplica(t *testing.T) {
+	t.Run("in memory", func(t *testing.T) { newScenario(t, simulation.Options{}).requireCheckpointBeforeSnapshot() })
+	t.Run("unloaded", func(t *testing.T) { newScenarioWithoutLogMemory(t).requireCheckpointBeforeSnapshot() })
+}
+
+// The last write is only in the logs of a child whose split neither store can replay.
+func (s *scenario) requireCheckpointBeforeSnapshot() {
+	_, damaged, latest := s.damageBeforeUnflushedSplit()
+	listSegments := func(store *node) []string {
+		return s.listFiles(store.SaveDisk(), s.getDirectory(store.SaveDisk(), "log"), ".v1")
+	}
+	segments := [][]string{listSegments(damaged[0]), listSegments(damaged[1])}
+	offers := s.holdMessages(func(p *simloop.Packet) bool { return p.Message.GetStoreRequest().GetOfferSnapshot() != nil })
+	s.StartAll()
+	s.waitForCheckpoint()
+	s.RunFor(10 * time.Second) // The interval starts with the first write.
+	for index, store := range damaged {
+		require.NotSubset(s.t, listSegments(store), segments[index], "%s has released no segment", store.Name)
+	}
+	restartNodes(damaged...)
+	offers.stop()
+	require.Equal(s.t, latest, s.getValue(rightKey))
+}
+
 // The store flushed its state between the removal of a replica and its deletion, which is slow after the boot.
 func TestStoreBootsWithAReplicaThatHasAppliedItsRemoval(t *testing.T) {
 	var slow *node

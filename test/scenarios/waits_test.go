@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -36,6 +37,26 @@ func TestSplitOfAnAbsorbedRangeNeedsNoEvidence(t *testing.T) {
 	dead.Kill()
 	s.finishChange(s.startSplit(rightKey))
 	s.requireWriteWithin(rightKey, time.Second)
+}
+
+func TestSplitOfARecoveredRangeNeedsNoEvidence(t *testing.T) {
+	s := newScenarioBesideSystemRanges(t)
+	survivor, first, second := s.getReplicas(leftKey)
+	old, added := s.getRoute(leftKey).Range, s.getSpareStores(leftKey)
+	first.Destroy()
+	second.Destroy()
+	s.RunFor(5 * time.Second)
+	recovery := &wire.Recover{Stores: getMembers([]*node{survivor, added[0], added[1]}), Witnesses: old.Witnesses}
+	s.requireSuccess(s.startStoreRequest(survivor, &wire.StoreRequest{RangeId: old.RangeId, Operation: &wire.StoreRequest_Recover{Recover: recovery}}, callTimeout))
+	s.putValue(leftKey)
+	for _, store := range added[:2] {
+		s.RunFor(settleDelay)
+		require.NotNil(t, s.inspectReplica(store, s.getRangeID(leftKey)))
+	}
+	s.transferLeadership(s.getRoute(leftKey), added[0])
+	added[1].Kill()
+	s.finishChange(s.startSplit(rightKey))
+	s.requireWriteWithin(rightKey, maxRecoveryDuration)
 }
 
 func TestRestartNeedsNoLogOfARemovedVoter(t *testing.T) {

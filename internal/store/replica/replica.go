@@ -77,7 +77,8 @@ func (r *Replica) Start(env *Environment, storeID uint32, state *wire.RangeState
 	r.outbox.pool = &env.actionQueues
 	r.setState(state)
 	r.index.update(state.Range)
-	if r.isRemoved() { // It applied its own removal before the last shutdown.
+	r.fence.ExtendTo(state.Range) // state may come from a snapshot or a recovery.
+	if r.isRemoved() {            // It applied its own removal before the last shutdown.
 		r.log, _ = newMemoryLog(nil, r.applied) // The store reads the log until the deletion has ended.
 		return r.Destroy(state.Range.NextReplicaId - 1)
 	}
