@@ -16,8 +16,7 @@
 
 | The disk without descriptors had | Why the object returned | Now |
 | --- | --- | --- |
-| A flushed delete in its log | It had no version, so it could not be ordered against another range. | It gets the counter of the range that has the key after the logged splits and merges. |
-| A flushed conditional delete | Its outcome counted as unknown. | The key is absent, so it is deleted, unless it has left the store. |
+| A flushed conditional delete | Its outcome counted as unknown. | It removes the very version that it names. |
 | A delete in the log of a merged range | That log was ignored. | It counts as flushed. |
 | A garbage record | Only live objects showed that a state was later. | So does the garbage record of the other copy's object, or of a later version of its key. |
 
@@ -25,10 +24,11 @@ It also found a lost put. The second disk gave a logged write a generation just 
 
 **What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. `TestTwoHistoriesLeaveTheSameDiskWithoutDescriptors` shows that both leave the same readable records and entries, once the deduplication records have expired. Dropping the other disk's object could lose its last copy, so salvage keeps it, and lists the span.
 
-**Open.** In two cases a deleted object returns, in a listed span, although the disks have enough evidence. Neither fix was attempted.
+**Open.** A delete on a disk without descriptors removes another copy's object only by a position in the same range, a logged generation or a version. So the object returns, in a listed span, if the delete is unconditional and flushed, and a split or merge that the log no longer has lies between the two copies. It also returns if the delete precedes the log, although the log shows that the store had the key's range (`TestKnownBugSalvageWithoutDescriptorsKeepsADeletedObject`). And if both disks are damaged, a logged delete may fail to prove that it follows an object in the other state. In 300 random histories, an object returned despite a logged delete in 9 with one disk without descriptors, and in about 25 with two. None lost an object.
 
-- The log may show that the store had the key's range: by a change of its descriptor, or by writes on both sides of the key. Using that takes parts that have a span and a counter but no generation (`TestKnownBugSalvageInfersNoSpanFromTheLog`).
-- A disk has lost descriptors and positions, and the other disk has the key in another range, after a split or merge that the first does not have in its log. Their writes are ordered by [estimated versions and clocks](bug-salvage-orders-imports-by-time.md). So a deleted object can return, even in place of one that was imported later. The other disk's position of the first range could decide, but an export sees only the part with the same keys (`TestKnownBugSalvageOrdersAPutBeforeASplitByItsTime`).
+**Failed attempts.** The first gave a flushed delete the counter of the range that had its key after the logged splits and merges. It passed the fuzzer. But an independent model-run test then removed all 100 objects of an intact disk with it. A table of objects was damaged too, a key's first replayed write hid that damage, and the key then looked absent. That cause is fixed, since it also kept the first of two logged puts (`TestKeyOfADamagedFileStaysDamagedDuringTheReplay`). The inference was removed all the same: a log that has lost its end can hide a split, and each such mistake deletes data.
+
+The second inferred a range's span from the keys in its log, and took each absent key there for deleted. It removed the returning objects of three fuzzed histories. But it rests on the same complete log, and needed an exception for the objects that a restore had yet to load. It was never committed. `TestOlderDamagedDisksChangeNoObjectOfAnIntactOne` now checks random histories for this kind of loss.
 
 **Cost.** Four fields in backup format 3.
 

@@ -1,4 +1,4 @@
-# The old deletes of a damaged disk removed another disk's imported objects (partly open)
+# The old deletes of a damaged disk removed another disk's imported objects
 
 **Found by** an independent model-run test of the salvage fixes, and by a model-written fuzzer.
 
@@ -6,10 +6,14 @@
 
 **Cause.** Where no position ordered a logged write and an object, salvage compared the time of the entry with `modified_at`. An import can set that to any time. Likewise, the garbage record of a deleted object removed an equal one that was imported later.
 
-**Fix.** Each logged write of a disk without descriptors records the next version of its range. An object with at least that version is later, whatever its time is. With an applied record the number is exact. Without one it is estimated from the stored versions and the number of later puts: for a put from the whole disk, and for a delete from the keys of its own log, which favours the object. Time alone no longer makes a delete later than a copy with a position. A garbage record removes an imported object only by its version.
+**The first fix** gave each logged write the next version of its range, estimated if need be, and used the clocks only for objects below it. An independent model-run test broke that twice. The old writes of a disk with descriptors and without positions had no such version, and replaced or removed 100 of 100 imported objects. And the estimate for a range that had moved away was too high.
+
+**Fix.** Time no longer decides a delete, or any write against an object of a copy with a position. That takes a later position in the same range, a logged generation, or a version that is known to precede the write. A garbage record removes an imported object only by its version. A part without a position records the applied positions of its disk, and a write at or below one of them replaces an object only with such a proof.
+
+**What stays unknown.** If both copies are damaged and neither has such evidence, one of two puts must still be chosen. An object with at least the next version of the logged put wins, and otherwise the later time. Without an applied record, that version is estimated from the stored ones and the number of logged puts. So an imported object can lose if both disks have lost their descriptors and positions.
 
 **Rejected.** The replay's counter could also be the write's lower bound. But it counts uncommitted puts, and one of those would then replace an acknowledged object.
 
-**Cost.** Two fields in backup format 3. On a disk without descriptors and positions, [some deletes are no longer known to be later](bug-salvage-of-two-disks-without-range-records.md), so their objects return. Its unflushed put can still replace a later imported object with an earlier time, if another range of the disk has a higher version (`TestKnownBugSalvageOrdersAPutBeforeASplitByItsTime`).
+**Cost.** Three fields in backup format 3. [Some deleted objects return](bug-salvage-of-two-disks-without-range-records.md) that the clocks used to remove. A disk without descriptors and positions may also fail to prove that its logged put follows another copy's object, which then stays.
 
-**Tests.** `TestEarlierDeleteRemovesNoImportedObject` and `TestWriteWithAnUnknownOrderReplacesNoLaterImportedObject`.
+**Tests.** `TestEarlierDeleteRemovesNoImportedObject`, `TestWriteWithAnUnknownOrderReplacesNoLaterImportedObject`, `TestPositionOfAnotherDiskOrdersALoggedWrite` and `TestOlderDamagedDisksChangeNoObjectOfAnIntactOne`.

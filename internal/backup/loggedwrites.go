@@ -10,10 +10,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 )
 
-// WriteLoggedWrites stores writes as a file of part, unless there are none.
-func WriteLoggedWrites(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart, writes []*zephyrv1.LoggedWrite) error {
-	content, err := proto.Marshal(&zephyrv1.LoggedWrites{Writes: writes})
-	if err != nil || len(writes) == 0 {
+// WriteLoggedWrites stores logged as a file of part, unless it is empty.
+func WriteLoggedWrites(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart, logged *zephyrv1.LoggedWrites) error {
+	content, err := proto.Marshal(logged)
+	if err != nil || len(content) == 0 {
 		return err
 	}
 	part.LoggedWrites = &zephyrv1.BackupFile{BackupNumber: part.BackupNumber, Checksum: computeChecksum(content), Size: uint64(len(content))}
@@ -21,9 +21,9 @@ func WriteLoggedWrites(ctx context.Context, files repository.Repository, part *z
 }
 
 // ReadLoggedWrites returns the logged writes of part, which may be nil. Some may lie outside its bounds.
-func ReadLoggedWrites(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) ([]*zephyrv1.LoggedWrite, error) {
+func ReadLoggedWrites(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) (*zephyrv1.LoggedWrites, error) {
 	if part.GetLoggedWrites() == nil {
-		return nil, nil
+		return &zephyrv1.LoggedWrites{}, nil
 	}
 	name, logged := getFileName(part.LoggedWrites), &zephyrv1.LoggedWrites{}
 	content, err := readFile(ctx, files, name, nil)
@@ -33,5 +33,5 @@ func ReadLoggedWrites(ctx context.Context, files repository.Repository, part *ze
 	if err := proto.Unmarshal(content, logged); err != nil {
 		return nil, fmt.Errorf("decode backup file %s: %w", name, err)
 	}
-	return logged.Writes, nil
+	return logged, nil
 }

@@ -28,6 +28,8 @@ type loggedKey struct {
 	lastWrite *zephyrv1.LoggedWrite
 	// Unless isUnknown is set, isPresent is the key's true state, and its version is the last of versions.
 	isUnknown, isPresent bool
+	// isDamaged is set once the replay repeats a stored write of the key, which hides the damage from later reads.
+	isDamaged bool
 	// versions has those that the key may have had, and that later ones can be mistaken for.
 	versions []version
 }

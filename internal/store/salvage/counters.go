@@ -118,7 +118,7 @@ func (r *replayer) decideRemainingWrite(command remainingCommand, write *wire.Wr
 		return applied, nil
 	}
 	delete(command.sequence.isPresent, string(write.Key))
-	if r.estimate.Applied[command.position.RangeId] == nil && !write.AcknowledgesGarbage {
+	if c := r.copies[command.position.RangeId]; r.estimate.Applied[command.position.RangeId] == nil && !write.AcknowledgesGarbage {
 		switch logged, err := r.readKey(write.Key); {
 		case err != nil:
 			return nil, err
@@ -126,7 +126,8 @@ func (r *replayer) decideRemainingWrite(command remainingCommand, write *wire.Wr
 		case logged.isPresent:
 			lowest, _ := logged.versions[len(logged.versions)-1].getBounds()
 			counter.lastVersion.raiseLowerBound(lowest)
-		case write.IsDelete && isConditional(write): // The state may include this delete, and another copy may lack it.
+		// The state may include this delete, and another copy may lack it. An empty replica may have discarded the key.
+		case write.IsDelete && isConditional(write) && c != nil && c.lastExact.Generation > 0:
 			return removeConditions(write, false), nil
 		}
 	}

@@ -3,7 +3,6 @@ package salvage
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -23,14 +22,8 @@ import (
 type stateEstimate struct {
 	apply.IntactRecords
 	hasLostFrames bool
-	// storedChanges has the stored commands with a change, the last one first.
-	storedChanges []remainingCommand
-	// logBases has the highest base of the logs of each range.
-	logBases map[uint64]uint64
-	// lastVersion is the highest stored version, plus those that the entries after the state can have issued. For each
-	// log, logVersions counts only its own keys and entries. Both ignore objects that have left no trace.
+	// lastVersion is the highest stored version, plus those that the entries after the state can have issued.
 	lastVersion uint64
-	logVersions map[uint64]uint64
 }
 
 // isMerged reports whether the state includes the merge that has absorbed a range, and so all of its log.
@@ -50,28 +43,6 @@ func (r *replayer) hasReplica(rangeID uint64) bool {
 	return r.copies[rangeID] != nil || r.copies[0] != nil && r.estimate.LacksPositions && !r.estimate.LacksTombstones && r.estimate.Tombstones[rangeID] == 0
 }
 
-// findStoredOwner returns the range of the state that has key, which the stored command has written. It returns 0
-// if the key has left the store, or if the logs may lack one of its splits.
-func (r *replayer) findStoredOwner(command remainingCommand, key []byte) uint64 {
-	rangeID, position := command.position.RangeId, command.position.Position
-	hasKey := func(d *wire.Descriptor) bool { return routing.ContainsKey(d, key) }
-	for _, later := range r.estimate.storedChanges {
-		if later.sortTime < command.sortTime {
-			break
-		} else if hasKey(later.Change.Range) {
-			rangeID, position = later.position.RangeId, later.position.Position
-			break
-		} else if index := slices.IndexFunc(later.Change.Children, hasKey); index >= 0 {
-			rangeID, position = later.Change.Children[index].RangeId, uint64(routing.InitialPosition)
-			break
-		}
-	}
-	if r.estimate.hasLostFrames || r.estimate.logBases[rangeID] > position || !r.hasReplica(rangeID) {
-		return 0
-	}
-	return rangeID
-}
-
 // addEstimatedCopies adds a copy for each descriptor. Without descriptors, or without both the position and the
 // log of a range, it adds one copy of all keys, which has the range ID 0 and no position.
 func (r *replayer) addEstimatedCopies(hasLostFrames bool) error {
@@ -83,7 +54,7 @@ func (r *replayer) addEstimatedCopies(hasLostFrames bool) error {
 	if err != nil {
 		return err
 	}
-	r.estimate = &stateEstimate{IntactRecords: records, hasLostFrames: hasLostFrames, logBases: map[uint64]uint64{}}
+	r.estimate = &stateEstimate{IntactRecords: records, hasLostFrames: hasLostFrames}
 	descriptors := slices.DeleteFunc(records.Descriptors, func(d *wire.Descriptor) bool { return routing.IsSystem(d) || records.Applied[d.RangeId].GetLacksKeys() })
 	lacksPosition := func(d *wire.Descriptor) bool {
 		_, log := r.findLog(d.RangeId, 0)
@@ -117,12 +88,11 @@ func (r *replayer) addEstimatedCopies(hasLostFrames bool) error {
 // A state that includes a command also includes the earlier ones of its log, and in any log those with one of its keys.
 func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
 	storedPositions, storedKeys := map[uint64]uint64{}, map[string]bool{}
-	for _, log := range r.remainders {
-		r.estimate.logBases[log.rangeID] = max(r.estimate.logBases[log.rangeID], uint64(log.base))
-	}
 	// A log restarts only at a position that the state has, unless the whole state is lost.
 	if slices.ContainsFunc(r.listCopies(), func(c *rangeCopy) bool { return c.state.LastVersion > 0 }) {
-		maps.Copy(storedPositions, r.estimate.logBases)
+		for _, log := range r.remainders {
+			storedPositions[log.rangeID] = max(storedPositions[log.rangeID], uint64(log.base))
+		}
 	}
 	hasStoredEntry := func(d *wire.Descriptor) bool { return storedPositions[d.RangeId] > uint64(routing.InitialPosition) }
 	for index, command := range slices.Backward(commands) {
@@ -143,9 +113,6 @@ func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
 		for _, write := range command.Writes {
 			storedKeys[string(write.Key)] = true
 		}
-		if command.Change != nil {
-			r.estimate.storedChanges = append(r.estimate.storedChanges, command)
-		}
 		if absorbed := command.Change.GetAbsorbed(); absorbed != nil {
 			storedPositions[absorbed.RangeId] = math.MaxUint64
 		}
@@ -162,30 +129,19 @@ func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
 	return nil
 }
 
-// estimateVersions sets lastVersion and logVersions for a disk without descriptors, before the replay changes its state.
-func (r *replayer) estimateVersions(commands []remainingCommand) error {
-	storedVersions, issuedCounts := map[uint64]uint64{}, map[uint64]uint64{}
+// countIssuedVersions returns the most versions that those of commands which the state lacks can have issued.
+func countIssuedVersions(commands []remainingCommand) (count uint64) {
 	for _, command := range commands {
-		rangeID := command.position.RangeId
 		if !command.isStored && command.Import.GetRecords() != nil {
-			issuedCounts[rangeID]++
+			count++
 		}
 		for _, write := range command.Writes {
-			value, _, err := readValue(r.engine, write.Key)
-			if err != nil {
-				return err
-			}
-			if storedVersions[rangeID] = max(storedVersions[rangeID], keys.GetVersion(value)); !command.isStored && !write.IsDelete {
-				issuedCounts[rangeID]++
+			if !command.isStored && !write.IsDelete {
+				count++
 			}
 		}
 	}
-	r.estimate.lastVersion, r.estimate.logVersions = r.copies[0].state.LastVersion, storedVersions
-	for rangeID, count := range issuedCounts {
-		r.estimate.lastVersion += count
-		r.estimate.logVersions[rangeID] += count
-	}
-	return nil
+	return count
 }
 
 // hasEffectOfCommand reports whether a record of the state shows that command has been applied.

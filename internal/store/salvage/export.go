@@ -31,6 +31,7 @@ type partExport struct {
 	span storage.Span
 	// previousWrites and ownWrites are the logged writes in span of the previous part and of the disk.
 	previousWrites, ownWrites []*zephyrv1.LoggedWrite
+	previousPositions         []*zephyrv1.RangePosition
 	// lacksPosition is set if either copy has none, so that the generations of its writes are mostly unknown.
 	lacksPosition bool
 	// maxTrueVersion is below every version that the replay of the disk has chosen.
@@ -49,10 +50,15 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 	}
 	source := d.copies[slices.IndexFunc(d.copies, func(c *rangeCopy) bool { return c.state.Range.RangeId == listed.Id })]
 	e := &partExport{Disk: d, files: files, request: proto.CloneOf(request), source: source, ownWrites: d.writes, maxTrueVersion: source.getLastExact().LastVersion}
-	if e.previousWrites, err = backup.ReadLoggedWrites(ctx, files, request.Previous); err != nil {
+	logged, err := backup.ReadLoggedWrites(ctx, files, request.Previous)
+	if err != nil {
 		return nil, err
 	}
+	e.previousWrites, e.previousPositions = logged.Writes, logged.StoredPositions
 	e.limitRequest(backup.EncodeBound(source.state.Range.EndKey))
+	if err := e.applyStoredPositions(ctx); err != nil {
+		return nil, err
+	}
 	part, err := e.exportKeys(ctx)
 	if err != nil {
 		return nil, err
@@ -183,7 +189,7 @@ func (e *partExport) writeIncompletePart(
 	outdated := map[*zephyrv1.LoggedWrite]bool{}
 	for _, write := range missing {
 		if exact.RangeId == 0 || write.HasUnknownOrder && write.Position.RangeId != exact.RangeId {
-			if isLater, err := isLaterThanState(engine, included, write, exact.LastVersion); err != nil {
+			if isLater, err := isLaterThanState(engine, included, write, exact); err != nil {
 				return nil, err
 			} else if !isLater {
 				outdated[write] = true
@@ -203,7 +209,11 @@ func (e *partExport) writeIncompletePart(
 	part.SkippedVersionCount = part.LastVersion - min(part.LastVersion, exact.LastVersion)
 	all = slices.DeleteFunc(all, func(write *zephyrv1.LoggedWrite) bool { return outdated[write] })
 	e.limitRequest(part.EndBound)
-	return part, backup.WriteLoggedWrites(ctx, e.files, part, selectWrites(all, e.span))
+	logged := &zephyrv1.LoggedWrites{Writes: selectWrites(all, e.span)}
+	if exact.RangeId == 0 && engine == e.engine {
+		logged.StoredPositions = slices.Concat(e.storedPositions, e.previousPositions)
+	}
+	return part, backup.WriteLoggedWrites(ctx, e.files, part, logged)
 }
 
 func (e *partExport) writePart(ctx context.Context, engine storage.Engine, state *wire.RangeState) (*zephyrv1.BackupPart, error) {

@@ -45,13 +45,18 @@ func isReplaced(engine storage.Engine, put *zephyrv1.LoggedWrite, maxTrueVersion
 // isSameOrLaterObject compares a value with put, which has the same key. A replay may have raised the version
 // of a logged put, and that of replaced if it is above maxTrueVersion.
 func isSameOrLaterObject(replaced []byte, put *zephyrv1.LoggedWrite, maxTrueVersion uint64) bool {
-	replacedVersion, putVersion := keys.GetVersion(replaced), keys.GetVersion(put.Value)
-	if put.NextVersion != 0 && !put.IsNextVersionEstimated {
-		putVersion = min(putVersion, put.NextVersion)
-	}
+	replacedVersion, putVersion := keys.GetVersion(replaced), getMaxPutVersion(put)
 	// An import can create an equal object again. Only a put gives its object the time of its entry.
 	isLoggedPut := put.Position != nil && put.UnixNanoseconds == getModifiedTime(put.Value)
 	return putVersion <= replacedVersion && replacedVersion <= maxTrueVersion || (isLoggedPut || replacedVersion == putVersion) && isSameObject(replaced, put.Value)
+}
+
+// getMaxPutVersion returns an upper bound of the true version of the object of put.
+func getMaxPutVersion(put *zephyrv1.LoggedWrite) uint64 {
+	if put.NextVersion == 0 || put.IsNextVersionEstimated {
+		return keys.GetVersion(put.Value)
+	}
+	return min(keys.GetVersion(put.Value), put.NextVersion)
 }
 
 // isSameObject compares two stored values without their versions, which a replay may have chosen.

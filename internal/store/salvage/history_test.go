@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"log/slog"
@@ -166,7 +167,7 @@ func (h *history) removeReplica(name string) { h.addEvent(encodeKey(name), nil) 
 type diskLayout struct {
 	// The log has the events from logStart to logEnd, and the state those before stateEnd.
 	logStart, stateEnd, logEnd int
-	// damagedKinds has "a" for applied positions, "d" for descriptors and "t" for tombstones.
+	// damagedKinds has "a" for applied positions, "d" for descriptors, "t" for tombstones and "o" for objects.
 	damagedKinds string
 }
 
@@ -201,19 +202,19 @@ func (h *history) buildDisk(layout diskLayout) *vfs.MemFS {
 	require.NoError(t, err)
 	_, err = log.Write(&batch, true)
 	require.NoError(t, errors.Join(err, log.Close()))
-	damageRangeRecords(t, fs, layout.damagedKinds)
+	damageTables(t, fs, layout.damagedKinds)
 	return fs
 }
 
-// damageRangeRecords truncates the table files with the local records of kinds.
-func damageRangeRecords(t *testing.T, fs vfs.FS, kinds string) {
+// damageTables truncates the table files with the records of kinds.
+func damageTables(t *testing.T, fs vfs.FS, kinds string) {
 	names, err := fs.List("/state")
 	require.NoError(t, err)
 	for _, name := range names {
 		filePath, isSelected := path.Join("/state", name), false
 		if path.Ext(name) == ".table" {
 			require.NoError(t, table.Dump(io.Discard, fs, filePath, func(key, _ []byte, _ bool) error {
-				isSelected = key[0] == keys.LocalPrefix && strings.Contains(kinds, string(key[1:2]))
+				isSelected = key[0] == keys.LocalPrefix && strings.Contains(kinds, string(key[1:2])) || bytes.HasPrefix(key, encodeKey("")) && strings.Contains(kinds, "o")
 				return nil
 			}))
 		}

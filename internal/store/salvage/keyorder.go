@@ -43,10 +43,9 @@ func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPreviou
 		e.ownWrites, _ = e.mergeWrites(e.ownWrites, nil, exact) // The others belong to the state.
 	}
 	var own, other stateBounds
-	needsOwnTime := slices.ContainsFunc(e.previousWrites, (*zephyrv1.LoggedWrite).GetHasUnknownOrder)
 	_, ownErr := visitIntactRecords(e.engine, e.span, func(key, value []byte) bool {
 		own.addRecord(e.ownWrites, key, value)
-		return needsOwnTime || !hasOwnPosition && own.lastVersion <= exact.LastVersion // The span may hold many parts.
+		return !hasOwnPosition && own.lastVersion <= exact.LastVersion // The span may hold many parts.
 	})
 	var hasLaterGarbage bool
 	err := errors.Join(ownErr, e.visitPrevious(ctx, func(key, value []byte) (err error) {
@@ -59,12 +58,16 @@ func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPreviou
 		}
 		return err
 	}))
+	// writeIncompletePart compares a write with an unknown order with the object of its key.
+	mayBeLater := func(write *zephyrv1.LoggedWrite) bool {
+		return write.Position.LastVersion >= exact.LastVersion || write.HasUnknownOrder
+	}
 	if !hasOwnPosition {
-		e.ownWrites = raiseGenerations(e.ownWrites, exact, newOrderCheck(exact, other.lastTime))
+		e.ownWrites = raiseGenerations(e.ownWrites, exact, mayBeLater)
 		if err != nil || own.lastVersion <= exact.LastVersion && !hasLaterGarbage {
 			return false, err
 		}
-	} else if e.previousWrites = raiseGenerations(e.previousWrites, exact, newOrderCheck(exact, own.lastTime)); err != nil || other.lastVersion <= exact.LastVersion && !hasLaterGarbage {
+	} else if e.previousWrites = raiseGenerations(e.previousWrites, exact, mayBeLater); err != nil || other.lastVersion <= exact.LastVersion && !hasLaterGarbage {
 		return true, err
 	}
 	combined := *e.source
@@ -72,16 +75,15 @@ func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPreviou
 	return true, e.addPreviousState(ctx)
 }
 
-// stateBounds has the highest version and time of the objects that a copy has from its state.
+// stateBounds has the highest version of the objects that a copy has from its state.
 type stateBounds struct {
 	lastVersion uint64
-	lastTime    int64
 }
 
 // addRecord includes a record of the copy, unless it is garbage or comes from one of logged.
 func (b *stateBounds) addRecord(logged []*zephyrv1.LoggedWrite, key, value []byte) {
 	if !keys.IsGarbage(key) && findWrite(logged, key) == nil {
-		b.lastVersion, b.lastTime = max(b.lastVersion, keys.GetVersion(value)), max(b.lastTime, getModifiedTime(value))
+		b.lastVersion = max(b.lastVersion, keys.GetVersion(value))
 	}
 }
 
@@ -91,13 +93,6 @@ func findWrite(writes []*zephyrv1.LoggedWrite, key []byte) *zephyrv1.LoggedWrite
 		return writes[index]
 	}
 	return nil
-}
-
-// newOrderCheck accepts each write that follows all versions of exact. A put with an unknown order may follow lastTime instead.
-func newOrderCheck(exact *zephyrv1.RangePosition, lastTime int64) func(*zephyrv1.LoggedWrite) bool {
-	return func(write *zephyrv1.LoggedWrite) bool {
-		return write.Position.LastVersion >= exact.LastVersion || write.HasUnknownOrder && len(write.Value) > 0 && write.UnixNanoseconds > lastTime
-	}
 }
 
 // raiseGenerations returns writes, with a generation above that of exact for each later one from another range.
@@ -125,27 +120,36 @@ func findPut(logged []*zephyrv1.LoggedWrite, key, value []byte) *zephyrv1.Logged
 	return newStoredWrite(key, value)
 }
 
-// isLaterWrite compares two writes of one key by versions or by positions, and only failing that by the
-// leaders' clocks. An object of a state counts as later than its own logged write, which may lack the true version.
+// isProvenLater reports whether a version or a position shows that the logged write a follows b, which has the same key.
+func isProvenLater(a, b *zephyrv1.LoggedWrite) bool {
+	switch {
+	case a.Position.RangeId == 0:
+		return len(b.Value) > 0 && getMaxPutVersion(b) == a.Position.LastVersion
+	case b.Position.GetRangeId() == a.Position.RangeId:
+		return a.Position.Position > b.Position.Position
+	}
+	return len(b.Value) > 0 && getMaxPutVersion(b) <= a.Position.LastVersion
+}
+
+// isLaterWrite compares two writes of one key. Without a proof, a put counts as later than a delete, and the leaders'
+// clocks choose between two puts. An object of a state counts as later than its own logged write, which may lack the true version.
 func isLaterWrite(a, b *zephyrv1.LoggedWrite) bool {
 	switch {
 	case a.Position == nil && b.Position == nil:
 		return keys.GetVersion(a.Value) > keys.GetVersion(b.Value)
 	case a.Position == nil:
 		return !isLaterWrite(b, a)
-	case b.Position == nil && keys.GetVersion(b.Value) <= a.Position.LastVersion:
+	case isProvenLater(a, b):
 		return true
-	case b.Position == nil && a.NextVersion != 0 && keys.GetVersion(b.Value) >= a.NextVersion:
+	case len(a.Value) == 0, b.Position != nil && isProvenLater(b, a), b.Position == nil && a.NextVersion != 0 && keys.GetVersion(b.Value) >= a.NextVersion:
 		return false
-	case b.Position != nil && a.Position.RangeId == b.Position.RangeId:
-		return a.Position.Position > b.Position.Position
 	}
-	return a.UnixNanoseconds > b.UnixNanoseconds
+	return len(b.Value) == 0 || a.UnixNanoseconds > b.UnixNanoseconds
 }
 
-// isLaterThanState reports whether write, which is from another copy, must be added to engine, which has a state
-// without a position and the writes of included.
-func isLaterThanState(engine storage.Engine, included []*zephyrv1.LoggedWrite, write *zephyrv1.LoggedWrite, maxTrueVersion uint64) (bool, error) {
+// isLaterThanState reports whether write, which is from another copy, must be added to engine, which has the state
+// at exact and the writes of included. Only a proof replaces an object of a state with a position.
+func isLaterThanState(engine storage.Engine, included []*zephyrv1.LoggedWrite, write *zephyrv1.LoggedWrite, exact *zephyrv1.RangePosition) (bool, error) {
 	current := findWrite(included, write.Key)
 	if current == nil {
 		value, _, err := readValue(engine, write.Key)
@@ -156,13 +160,13 @@ func isLaterThanState(engine storage.Engine, included []*zephyrv1.LoggedWrite, w
 			current = newStoredWrite(write.Key, value)
 		}
 	}
-	if current != nil && !isLaterWrite(write, current) {
+	if current != nil && (!isLaterWrite(write, current) || exact.RangeId != 0 && current.Position == nil && !isProvenLater(write, current)) {
 		return false, nil
 	}
 	if len(write.Value) == 0 {
 		return true, nil
 	}
-	isOutdated, err := isReplaced(engine, write, maxTrueVersion)
+	isOutdated, err := isReplaced(engine, write, exact.LastVersion)
 	return !isOutdated, err
 }
 
@@ -189,7 +193,7 @@ func (e *partExport) addPreviousState(ctx context.Context) error {
 			if findWrite(e.previousWrites, key) != nil {
 				return nil
 			}
-			if isLater, err := isLaterThanState(e.engine, e.ownWrites, newStoredWrite(key, value), e.maxTrueVersion); err != nil || !isLater {
+			if isLater, err := isLaterThanState(e.engine, e.ownWrites, newStoredWrite(key, value), e.source.lastExact); err != nil || !isLater {
 				return err
 			}
 			return replaceValue(key, value)

@@ -138,16 +138,16 @@ func TestVersionBelowTheStoredOneIsRefused(t *testing.T) {
 }
 
 func TestReadableDeleteRemovesTheObjectOfALaggingDisk(t *testing.T) {
+	deleteVersion := func(h *history) { h.addWrites(withIfVersion(newDelete("x"), h.getVersion("x"))) }
 	for name, test := range map[string]struct {
 		deleteKey func(h *history)
 		isLogged  bool
 	}{
-		"a delete in another range": {func(h *history) { h.addWrites(newDelete("x")) }, true},
-		"a conditional delete":      {func(h *history) { h.addWrites(withIfVersion(newDelete("x"), h.getVersion("x"))) }, true},
-		"a delete before a split":   {func(h *history) { h.addWrites(newDelete("x")); h.splitRange("w") }, true},
-		"a delete before a merge":   {func(h *history) { h.addWrites(newDelete("x")); h.mergeRanges("a") }, true},
-		"its garbage record":        {func(h *history) { h.addWrites(withEnqueuePrevious(newDelete("x"))) }, false},
-		"a later garbage record":    {func(h *history) { h.addWrites(newPut("x", 2), withEnqueuePrevious(newDelete("x"))) }, false},
+		"a conditional delete":    {deleteVersion, true},
+		"a delete before a split": {func(h *history) { deleteVersion(h); h.splitRange("w") }, true},
+		"a delete before a merge": {func(h *history) { deleteVersion(h); h.mergeRanges("a") }, true},
+		"its garbage record":      {func(h *history) { h.addWrites(withEnqueuePrevious(newDelete("x"))) }, false},
+		"a later garbage record":  {func(h *history) { h.addWrites(newPut("x", 2), withEnqueuePrevious(newDelete("x"))) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHistory(t)
@@ -265,28 +265,44 @@ func TestTwoHistoriesLeaveTheSameDiskWithoutDescriptors(t *testing.T) {
 	}
 }
 
-// The logged puts show that the range has the keys between them. See journal/bug-salvage-of-two-disks-without-range-records.md.
-func TestKnownBugSalvageInfersNoSpanFromTheLog(t *testing.T) {
+// The disks have evidence of each delete. See journal/bug-salvage-of-two-disks-without-range-records.md.
+func TestKnownBugSalvageWithoutDescriptorsKeepsADeletedObject(t *testing.T) {
 	h := newHistory(t)
-	h.addWrites(newPut("deleted", 1), newDelete("deleted"), newPut("a", 1), newPut("z", 1))
-	require.Contains(t, h.salvageDisks(diskLayout{logEnd: 1}, diskLayout{2, 2, 4, "d"}), "deleted")
+	h.addWrites(newPut("logged", 1), newPut("unlogged", 1))
+	h.splitRange("c")
+	h.addWrites(newDelete("unlogged"), newDelete("logged"), newPut("z", 1))
+	require.Equal(t, map[string]uint64{"logged": 1, "unlogged": 1, "z": 1}, h.salvageDisks(diskLayout{logEnd: 2}, diskLayout{4, 6, 6, "d"}))
 }
 
-// The intact disk has a later position of the put's range. See journal/bug-salvage-of-two-disks-without-range-records.md.
-func TestKnownBugSalvageOrdersAPutBeforeASplitByItsTime(t *testing.T) {
+func TestKeyOfADamagedFileStaysDamagedDuringTheReplay(t *testing.T) {
 	h := newHistory(t)
-	h.addWrites(newPut("x", 1))
+	h.addWrites(newDelete("x"), newPut("x", 1), newDelete("x"), newPut("x", 2))
 	h.splitRange("m")
-	h.addWrites(newDelete("x"))
-	require.Contains(t, h.salvageDisks(diskLayout{logEnd: h.getEnd()}, diskLayout{logEnd: 1, damagedKinds: "ad"}), "x")
+	intact, damaged := diskLayout{0, h.getEnd(), h.getEnd(), ""}, diskLayout{0, h.getEnd(), h.getEnd(), "do"}
+	for _, layouts := range [][]diskLayout{{intact, damaged}, {damaged, intact}, {damaged}} {
+		require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(layouts...), "%+v", layouts)
+	}
+}
 
-	// The versions of the range of "a" raise the estimate for the put above that of the imported object, which has size 7.
-	h = newHistory(t)
+func TestPositionOfAnotherDiskOrdersALoggedWrite(t *testing.T) {
+	h := newHistory(t)
 	h.splitRange("c")
-	h.addWrites(newPut("a", 1), newPut("a", 2), newPut("x", 1), newDelete("x"))
+	// The versions of the range of "a" raise the estimate for the later writes above that of the imported object.
+	h.addWrites(newPut("a", 1), newPut("a", 2), newPut("x", 1), newPut("y", 1), newDelete("x"))
 	h.splitRange("m")
+	h.addWrites(newDelete("y"))
 	h.importRecords(newImportRun(0), "x")
-	require.EqualValues(t, 1, h.salvageDisks(diskLayout{logEnd: h.getEnd()}, diskLayout{3, 3, 4, "ad"})["x"])
+	for _, kinds := range [][2]string{{"ad", ""}, {"ad", "d"}, {"a", "d"}} {
+		for _, logEnd := range []int{5, 6} {
+			lagging, current := diskLayout{3, 3, logEnd, kinds[0]}, diskLayout{7, h.getEnd(), h.getEnd(), kinds[1]}
+			for _, layouts := range [][]diskLayout{{lagging, current}, {current, lagging}} {
+				sizes := h.salvageDisks(layouts...)
+				if require.Subset(t, sizes, map[string]uint64{"a": 2, "x": 7}, "%+v", layouts); current.damagedKinds == "" {
+					require.NotContains(t, sizes, "y", "%+v", layouts)
+				}
+			}
+		}
+	}
 }
 
 // An iterator reports a damaged file when it opens it, which can be before the lower keys of other files.

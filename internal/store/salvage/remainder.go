@@ -162,8 +162,8 @@ func (r *replayer) applyRemainders(ctx context.Context) error {
 		if err = r.markStoredCommands(commands); err == nil {
 			r.counters, err = r.newVersionCounters(commands)
 		}
-		if err == nil && r.copies[0] != nil {
-			err = r.estimateVersions(commands)
+		if r.copies[0] != nil {
+			r.estimate.lastVersion = r.copies[0].state.LastVersion + countIssuedVersions(commands)
 		}
 	}
 	copies := slices.DeleteFunc(r.listCopies(), func(c *rangeCopy) bool { return c.lastExact == nil })
@@ -246,30 +246,32 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 	}
 	var value []byte
 	var isDamaged bool
-	if r.estimate != nil {
+	if key := r.keys[string(write.Key)]; key != nil && key.isDamaged {
+		isDamaged = true
+	} else if r.estimate != nil {
 		value, isDamaged, err = readValue(r.engine, write.Key)
 	}
 	logged := r.newLoggedWrite(c, command, write.Key, value)
 	position := logged.Position
-	if write.IsDelete && logged.IsNextVersionEstimated { // It is safer to keep a deleted object than to delete a later one.
-		logged.NextVersion = max(r.estimate.logVersions[position.RangeId], position.LastVersion) + 1
+	if isDamaged && r.estimate.Applied[position.RangeId] == nil {
+		position.LastVersion = 0 // The damage may hide that the state includes the write.
 	}
 	switch {
 	// A stored delete changes nothing, but another copy may lack it.
 	case err != nil, command.isStored && !isDamaged && (len(value) > 0 || !write.IsDelete):
 		return err
 	case command.isStored && isDamaged:
-		position.LastVersion, r.getLoggedKey(write.Key).isUnknown = 0, true
+		key := r.getLoggedKey(write.Key)
+		position.LastVersion, key.isUnknown, key.isDamaged = 0, true, true
 	case command.isStored && d.RangeId == 0 && !write.AcknowledgesGarbage:
-		// Whatever the condition was, the owner has deleted every version of the key up to its counter.
-		if owner := r.findStoredOwner(command, write.Key); owner != 0 {
-			if write = removeConditions(write, false); r.estimate.Applied[owner] != nil {
-				position.LastVersion = r.estimate.Applied[owner].LastVersion
-				logged.NextVersion, logged.IsNextVersionEstimated, logged.HasUnknownOrder = position.LastVersion+1, false, false
-			}
-		}
 		if counter := r.counters[position.RangeId]; counter != nil {
 			counter.recordDelete(write.Key)
+		}
+		// The condition may have failed, and the key have left the store. The version that it names is gone either way.
+		if key := r.keys[string(write.Key)]; write.IfVersion != 0 && (key == nil || key.lastWrite.GetPosition().GetRangeId() == 0) {
+			position.RangeId, position.LastVersion, logged.HasUnknownOrder = 0, write.IfVersion, true
+			r.getLoggedKey(write.Key).lastWrite = logged
+			return nil
 		}
 	}
 	if write, err = r.decideRemainingWrite(command, write); write == nil {
@@ -289,7 +291,7 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 
 // getPrecedingVersion returns the highest true version that is known to precede the next write of key, which has value.
 func (r *replayer) getPrecedingVersion(key, value []byte) uint64 {
-	if logged := r.keys[string(key)]; logged != nil && logged.lastWrite != nil {
+	if logged := r.keys[string(key)]; logged != nil && logged.lastWrite.GetPosition().GetRangeId() != 0 {
 		return logged.lastWrite.Position.LastVersion
 	}
 	return keys.GetVersion(value)
