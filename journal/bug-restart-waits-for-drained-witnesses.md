@@ -8,15 +8,16 @@ served nothing until `zephyr remove`.
 **Cause.** After a restart of all stores, a cell [waits for a majority of its witnesses](bug-outdated-witness.md). The stores' list had every
 witness with an ID, and a drained one keeps its ID until it has been silent for 15 s.
 
-**Fix.** A store also saves which witnesses are draining, provided that three others remain. It still sends them its durable positions, and asks them
-at boot. If they fail to answer, an answer from every other witness is enough.
+**Two fixes were built and undone.** An independent model-run test of each rolled all stores back on real processes, and read an overwritten object.
 
-**A wrong guess that lost writes.** The first fix omitted draining witnesses from the list. They then got no further positions, but still answered a store
-whose old disk listed them. An independent model-run test of that fix rolled all stores back, and the cell served an overwritten object with all six witnesses running.
+| Fix | How it lost writes | Test |
+| --- | --- | --- |
+| The list omits draining witnesses. | They got no further durable positions, but still verified a store whose old disk listed them. | `TestDrainingWitnessesRevealARollback` |
+| A store saves which witnesses are draining, and skips those that do not answer. | That record is rolled back with the disk, and the drain may have been cancelled since. | `TestCancelledDrainHidesNoRollback` |
 
-**Limit.** A store learns of the drain with its next heartbeat, and `drain` does not wait for that. And until a stopped witness has lost its ID, it counts
-as silent if another witness is silent too.
+**Why the wait stays.** In the second history, the running nodes have the same disks as after the restart above, and half of the witnesses know of the lost
+writes. So while a drain can be cancelled, no rule of the stores can end the wait and keep that guarantee.
 
-**Cost.** The identity file and the heartbeat's response have one more field. A rollback that only draining witnesses know of goes unnoticed while they are down.
+**Cost.** If half of a cell's witnesses are stopped less than about 20 s before all its stores, the cell waits until one of them starts or they are removed. `status` names them.
 
-**Tests.** `TestRestartedCellNeedsNoDrainedWitness` and `TestDrainingWitnessesRevealARollback`.
+**Test.** `TestKnownBugRestartedCellWaitsForDrainedWitnesses` shows the wait and its end.

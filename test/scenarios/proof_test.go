@@ -333,7 +333,8 @@ func TestPendingSkipAcknowledgesNothingInASkippedTerm(t *testing.T) {
 	}
 }
 
-func TestRestartedCellNeedsNoDrainedWitness(t *testing.T) {
+// See journal/bug-restart-waits-for-drained-witnesses.md.
+func TestKnownBugRestartedCellWaitsForDrainedWitnesses(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	s.controller.stop()
 	drained := s.GetNodes(1, simulation.RoleWitness)[:3]
@@ -345,8 +346,43 @@ func TestRestartedCellNeedsNoDrainedWitness(t *testing.T) {
 	})
 	s.RunFor(settleDelay)
 	killNodes(drained...)
-	restartNodes(s.GetNodes(1, simulation.RoleStore)...)
+	stores := s.GetNodes(1, simulation.RoleStore)
+	restartNodes(stores...)
+	s.requireNoWrite(leftKey, 2*member.DefaultDeadTimeout)
+	for _, store := range stores {
+		require.NotEmpty(t, s.getWait(store, drained[0]).GetVeto())
+	}
+	for _, witness := range drained {
+		for _, store := range stores {
+			request := &wire.StoreRequest{Operation: &wire.StoreRequest_DeclareLost{DeclareLost: &wire.DeclareLost{WitnessAddress: witness.Address}}}
+			s.requireSuccess(s.startStoreRequest(store, request, time.Second))
+		}
+	}
 	s.requireWriteWithin(leftKey, maxSkipDuration)
+}
+
+// The running nodes have the same disks as in TestKnownBugRestartedCellWaitsForDrainedWitnesses.
+func TestCancelledDrainHidesNoRollback(t *testing.T) {
+	s := newScenario(t, simulation.Options{WitnessCount: 6})
+	witnesses := s.GetNodes(1, simulation.RoleWitness)
+	drained, restored := witnesses[:3], slices.Concat(s.GetNodes(1, simulation.RoleStore), witnesses[3:])
+	s.drainWitnesses(drained)
+	s.RunFor(settleDelay)
+	older := saveDisks(restored)
+	for _, witness := range drained {
+		require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(witness, false, done) }).GetError())
+	}
+	latest := s.putValue(leftKey)
+	s.RunFor(settleDelay)
+
+	killNodes(drained...)
+	current := saveDisks(restored)
+	restoreDisks(restored, older)
+	startNodes(restored...)
+	s.requireNoElection(s.getRangeID(leftKey))
+	restoreDisks(restored, current)
+	s.StartAll()
+	require.Equal(t, latest, s.getValue(leftKey))
 }
 
 func (s *scenario) drainWitnesses(witnesses []*node) {

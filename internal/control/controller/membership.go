@@ -245,8 +245,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
 		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),
-		WitnessAddresses: m.listWitnessAddresses(), DrainingWitnessAddresses: m.listDrainingWitnessAddresses(),
-		RecoveryWitnesses: m.chooseRecoveryWitnesses(),
+		WitnessAddresses: m.listWitnessAddresses(), RecoveryWitnesses: m.chooseRecoveryWitnesses(),
 	}
 	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
 		// The retirement ends the full replication, so a second damaged store has to wait for the repair.
@@ -281,17 +280,6 @@ func (m *membership) listWitnessAddresses() (addresses []string) {
 	}
 	slices.Sort(addresses)
 	if addresses = slices.Compact(addresses); len(addresses) < routing.WitnessCount {
-		return nil
-	}
-	return addresses
-}
-
-// listDrainingWitnessAddresses returns nil unless the other witnesses are a complete set.
-func (m *membership) listDrainingWitnessAddresses() []string {
-	addresses := m.listWitnessAddresses()
-	witnessCount := len(addresses)
-	addresses = slices.DeleteFunc(addresses, func(address string) bool { return !m.findDrainOrder(address).GetIsDraining() })
-	if witnessCount-len(addresses) < routing.WitnessCount {
 		return nil
 	}
 	return addresses

@@ -275,16 +275,15 @@ func (l *Link) handleFailure(failure *wire.Error) {
 func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse, done func()) {
 	// The stored addresses are sorted, so that a change of leader causes no write.
 	addresses := slices.Sorted(slices.Values(response.ControllerAddresses))
-	witnessAddresses, drainingAddresses := response.WitnessAddresses, response.DrainingWitnessAddresses
+	witnessAddresses := response.WitnessAddresses
 	if len(witnessAddresses) == 0 {
-		witnessAddresses, drainingAddresses = l.getIdentity().WitnessAddresses, l.getIdentity().DrainingWitnessAddresses
+		witnessAddresses = l.getIdentity().WitnessAddresses
 	}
 	drainRosterVersion := getDrainRosterVersion(l.getIdentity(), response)
 	modify := func(identity *wire.Identity) *wire.Identity {
 		if identity.Incarnation == incarnation {
 			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
 			identity.WitnessAddresses, identity.DrainRosterVersion = witnessAddresses, drainRosterVersion
-			identity.DrainingWitnessAddresses = drainingAddresses
 			if response.RecoveryFence.GetVersion() > identity.RecoveryFence.GetVersion() {
 				identity.RecoveryFence = response.RecoveryFence
 			}
@@ -296,8 +295,7 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	}
 	identity := l.getIdentity()
 	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) &&
-		slices.Equal(identity.WitnessAddresses, witnessAddresses) && slices.Equal(identity.DrainingWitnessAddresses, drainingAddresses) &&
-		response.RecoveryFence == nil && identity.DrainRosterVersion == drainRosterVersion {
+		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil && identity.DrainRosterVersion == drainRosterVersion {
 		done()
 		return
 	}

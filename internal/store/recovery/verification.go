@@ -35,7 +35,7 @@ func (c *Collector) recordDurablePositions(s *source, response *wire.EvidenceRes
 
 // updateVerification lets the inquiries conclude once a majority of the witnesses has shown a durable
 // position. Fewer may all have been down, or have been rolled back, together with the stores. Without that
-// majority it takes a verified store of the cell, or an answer from every witness that is awaited.
+// majority it takes a verified store of the cell, or an answer from every witness.
 func (c *Collector) updateVerification() {
 	if c.isDiskVerified {
 		return
@@ -46,7 +46,7 @@ func (c *Collector) updateVerification() {
 		switch s := c.useSource(&wire.Member{Address: address}); {
 		case s.hasVerifiedDisk:
 			verifierCount++
-		case !c.awaitsWitness(s):
+		case s.hasAnswered || s.isEmptyWitness:
 		case s.isFailing:
 			failingCount++
 		default:
@@ -63,13 +63,6 @@ func (c *Collector) updateVerification() {
 	}
 }
 
-// awaitsWitness reports whether the answer of witness s is still expected. A draining witness is asked like any
-// other, but its operator may have stopped it for good.
-func (c *Collector) awaitsWitness(s *source) bool {
-	mayBeStopped := s.isFailing && slices.Contains(c.config.GetIdentity().DrainingWitnessAddresses, s.peer.Address())
-	return !s.hasAnswered && !s.isEmptyWitness && !mayBeStopped
-}
-
 // listWitnessWaits returns the silent witnesses for which the verification waits.
 func (c *Collector) listWitnessWaits() (waits []Wait) {
 	if c.isDiskVerified || c.tickCount <= 2*pollTicks {
@@ -77,7 +70,7 @@ func (c *Collector) listWitnessWaits() (waits []Wait) {
 	}
 	for _, address := range c.config.GetIdentity().WitnessAddresses {
 		witness := &wire.Member{Address: address}
-		if s := c.findSource(witness); s != nil && c.awaitsWitness(s) {
+		if s := c.findSource(witness); s != nil && !s.hasAnswered && !s.isEmptyWitness {
 			waits = append(waits, Wait{Store: witness, Veto: "all stores have restarted, and only a majority of the witnesses can rule out that their disks are old copies"})
 		}
 	}

@@ -851,10 +851,8 @@ type Identity struct {
 	RecoveryFence *RecoveryFence `protobuf:"bytes,40,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// On a store: the newest version of the roster that it has received while it is draining, or else 0.
 	DrainRosterVersion uint64 `protobuf:"varint,41,opt,name=drain_roster_version,json=drainRosterVersion,proto3" json:"drain_roster_version,omitempty"`
-	// On a store: those of witness_addresses that an operator may have stopped for good.
-	DrainingWitnessAddresses []string `protobuf:"bytes,42,rep,name=draining_witness_addresses,json=drainingWitnessAddresses,proto3" json:"draining_witness_addresses,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -983,13 +981,6 @@ func (x *Identity) GetDrainRosterVersion() uint64 {
 		return x.DrainRosterVersion
 	}
 	return 0
-}
-
-func (x *Identity) GetDrainingWitnessAddresses() []string {
-	if x != nil {
-		return x.DrainingWitnessAddresses
-	}
-	return nil
 }
 
 // Heartbeat registers a node, keeps it alive and, for a witness or cache, renews its lease.
@@ -1187,8 +1178,6 @@ type HeartbeatResponse struct {
 	RecoveryFence *RecoveryFence `protobuf:"bytes,43,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// For a store: the addresses of the cell's witnesses, sorted. Empty while there are too few.
 	WitnessAddresses []string `protobuf:"bytes,12,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
-	// For a store: those of witness_addresses that are draining. Empty while there are too few others.
-	DrainingWitnessAddresses []string `protobuf:"bytes,61,rep,name=draining_witness_addresses,json=drainingWitnessAddresses,proto3" json:"draining_witness_addresses,omitempty"`
 	// For a store: the Descriptor.recovery_witnesses of the system ranges. Empty while there are too few.
 	RecoveryWitnesses []*Member `protobuf:"bytes,60,rep,name=recovery_witnesses,json=recoveryWitnesses,proto3" json:"recovery_witnesses,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1347,13 +1336,6 @@ func (x *HeartbeatResponse) GetRecoveryFence() *RecoveryFence {
 func (x *HeartbeatResponse) GetWitnessAddresses() []string {
 	if x != nil {
 		return x.WitnessAddresses
-	}
-	return nil
-}
-
-func (x *HeartbeatResponse) GetDrainingWitnessAddresses() []string {
-	if x != nil {
-		return x.DrainingWitnessAddresses
 	}
 	return nil
 }
@@ -3572,7 +3554,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x18\n" +
-	"\amachine\x18\a \x01(\tR\amachine\"\xba\x05\n" +
+	"\amachine\x18\a \x01(\tR\amachine\"\xfc\x04\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -3589,8 +3571,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0elost_store_ids\x18\v \x03(\rR\flostStoreIds\x12\\\n" +
 	"\x17store_durable_positions\x18\f \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x15storeDurablePositions\x12D\n" +
 	"\x0erecovery_fence\x18( \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x120\n" +
-	"\x14drain_roster_version\x18) \x01(\x04R\x12drainRosterVersion\x12<\n" +
-	"\x1adraining_witness_addresses\x18* \x03(\tR\x18drainingWitnessAddresses\"\xca\x03\n" +
+	"\x14drain_roster_version\x18) \x01(\x04R\x12drainRosterVersion\"\xca\x03\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -3603,7 +3584,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\"\x0e\n" +
-	"\fRosterChange\"\xd4\a\n" +
+	"\fRosterChange\"\x96\a\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3626,8 +3607,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\x12.\n" +
 	"\amembers\x18, \x03(\v2\x14.zephyr.wire.v1.NodeR\amembers\x12D\n" +
 	"\x0erecovery_fence\x18+ \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12+\n" +
-	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\x12<\n" +
-	"\x1adraining_witness_addresses\x18= \x03(\tR\x18drainingWitnessAddresses\x12E\n" +
+	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\x12E\n" +
 	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\"+\n" +
 	"\x0eListRecoveries\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\":\n" +
