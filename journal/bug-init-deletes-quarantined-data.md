@@ -17,6 +17,8 @@ the record and form the cell, which the third could join later.
 
 **Limit.** A store without an identity still joins the cluster at its `--join` addresses, and deletes its quarantined data there. That takes
 a new cell on three other stores at the old addresses. The guarantees assume the right addresses for such a node, and `--cluster-id` prevents it.
+An independent model-run test of the fix showed it on real processes, and `TestKnownBugStoreThatJoinsANewClusterDeletesItsEarlierData` does in the simulation.
+A fix left to try is a copy of the cluster ID in each incarnation's directory. It would not cover the directories of earlier releases before their next boot.
 
 **Cost.** To reuse such a disk for a new cell, the operator empties it first. The wire format has one more field.
 

@@ -2,9 +2,11 @@ package scenarios
 
 import (
 	"errors"
+	"path"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -226,4 +228,22 @@ func TestStoreBootsWithAReplicaThatHasAppliedItsRemoval(t *testing.T) {
 	removed.Process.SetWorkDelay(simloop.DefaultWorkDelay)
 	s.RunFor(2 * settleDelay)
 	require.NotZero(t, s.queryEvidence(removed, moved.RangeId)[0].Tombstone)
+}
+
+// The store has lost its identity file, and is no founder. See journal/bug-init-deletes-quarantined-data.md.
+func TestKnownBugStoreThatJoinsANewClusterDeletesItsEarlierData(t *testing.T) {
+	s := newScenarioWithoutBootstrap(t, simulation.Options{StoreCount: 4})
+	joining := s.GetNodes(1, simulation.RoleStore)[3]
+	image, directory := vfs.NewCrashableMem(), path.Join(dataDirectory, "data-0000000000000001")
+	require.NoError(t, image.MkdirAll(directory, 0o700))
+	s.syncDirectory(image, directory)
+	s.syncDirectory(image, dataDirectory)
+	s.restartWithDisk(joining, image)
+	hasQuarantinedData := func() bool {
+		_, err := joining.SaveDisk().Stat(directory + ".quarantined")
+		return err == nil
+	}
+	require.True(t, hasQuarantinedData())
+	require.NoError(t, s.Bootstrap())
+	s.pollUntil("the store has deleted the data", func() bool { return !hasQuarantinedData() })
 }
