@@ -122,6 +122,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A store that was added to a full cell stayed empty](bug-added-store-stays-empty.md)
 - [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bug-alarm-is-cleared-by-merge.md)
+- [One replica that awaited a snapshot blocked all checkpoints](bug-awaited-snapshot-blocks-checkpoints.md)
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
 - [An unreadable sector in the log or the manifest was a crash loop](bug-bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
@@ -252,7 +253,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
 - [The salvage of two disks without range records regressed keys (partly open)](bug-salvage-of-two-disks-without-range-records.md)
-- [The old deletes of a damaged disk removed another disk's imported objects (partly open)](bug-salvage-orders-imports-by-time.md)
+- [The old deletes of a damaged disk removed another disk's imported objects](bug-salvage-orders-imports-by-time.md)
 - [Salvage replaced an intact object with an older one across a split or a merge](bug-salvage-repeats-stored-write.md)
 - [A scan of salvage skipped the intact records before a damaged file](bug-salvage-scan-skips-records-before-damage.md)
 - [Salvage skipped conditional writes and imports if range records were damaged](bug-salvage-skips-writes-without-range-records.md)
