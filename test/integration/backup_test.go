@@ -176,7 +176,7 @@ func TestBackupToS3AndAnInterruptedRestore(t *testing.T) {
 	proxyAddress := proxy.Listener.Addr().String()
 	source.putObject("lost")
 	maxRequestCount.Store(5)
-	requireOutput(source.newS3Command(proxyAddress, s3Secret, "backup", "--to", url, "--full", "--keep", "1"), 4, "write backup file data/00000003/")
+	requireOutput(source.newS3Command(proxyAddress, s3Secret, "backup", "--to", url, "--full", "--keep", "1"), 1, "write backup file data/00000003/")
 	for _, node := range source.Nodes() {
 		log, err := os.ReadFile(source.GetLogPath(node.Name))
 		require.NoError(t, err)
@@ -254,4 +254,13 @@ func TestSalvagedDiskCompletesTheBackupOfTheOtherCell(t *testing.T) {
 	require.Equal(t, hashes, hashFiles(t, survivor))
 	target.runClientCommand("restore", "--from", url).requireSuccess(t)
 	require.Equal(t, expected, target.readContent())
+}
+
+func TestBackupThatAStoreCannotWriteExitsWithOne(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	cluster.putObject("key")
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "data"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "data", "00000001"), nil, 0o600))
+	cluster.runClientCommand("backup", "--to", "file://"+directory).requireFailure(t, 1, "not a directory")
 }

@@ -98,6 +98,8 @@ func convertError(failure *wire.Error) error {
 		code = connect.CodeFailedPrecondition
 	case wire.Code_CODE_INVALID_ARGUMENT:
 		code = connect.CodeInvalidArgument
+	case wire.Code_CODE_REPOSITORY_FAILED:
+		code = connect.CodeAborted
 	default:
 	}
 	return connect.NewError(code, errors.New(failure.Message))

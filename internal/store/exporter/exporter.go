@@ -114,7 +114,7 @@ func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source
 			case err != nil && ctx.Err() != nil: // The store is closing or the call has expired, so a retry may succeed.
 				done(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "%v", err))
 			case err != nil:
-				done(rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION, "%v", err))
+				done(rpc.NewError(wire.Code_CODE_REPOSITORY_FAILED, "%v", err))
 			default:
 				done(&wire.Message{Body: &wire.Message_ExportPartResponse{ExportPartResponse: response}})
 			}

@@ -41,21 +41,24 @@ const (
 	// The receiver has no replica with this tag and these keys, or the range is frozen.
 	// This attempt changed nothing.
 	Code_CODE_RANGE_MISMATCH Code = 9
+	// A store could not write a file of a backup.
+	Code_CODE_REPOSITORY_FAILED Code = 10
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0: "CODE_UNSPECIFIED",
-		1: "CODE_NOT_FOUND",
-		2: "CODE_FAILED_PRECONDITION",
-		3: "CODE_INVALID_ARGUMENT",
-		4: "CODE_RESOURCE_EXHAUSTED",
-		5: "CODE_UNAVAILABLE",
-		6: "CODE_DEADLINE_EXCEEDED",
-		7: "CODE_PERMISSION_DENIED",
-		8: "CODE_NOT_LEADER",
-		9: "CODE_RANGE_MISMATCH",
+		0:  "CODE_UNSPECIFIED",
+		1:  "CODE_NOT_FOUND",
+		2:  "CODE_FAILED_PRECONDITION",
+		3:  "CODE_INVALID_ARGUMENT",
+		4:  "CODE_RESOURCE_EXHAUSTED",
+		5:  "CODE_UNAVAILABLE",
+		6:  "CODE_DEADLINE_EXCEEDED",
+		7:  "CODE_PERMISSION_DENIED",
+		8:  "CODE_NOT_LEADER",
+		9:  "CODE_RANGE_MISMATCH",
+		10: "CODE_REPOSITORY_FAILED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":         0,
@@ -68,6 +71,7 @@ var (
 		"CODE_PERMISSION_DENIED":   7,
 		"CODE_NOT_LEADER":          8,
 		"CODE_RANGE_MISMATCH":      9,
+		"CODE_REPOSITORY_FAILED":   10,
 	}
 )
 
@@ -207,7 +211,7 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x06routes\x18\x04 \x03(\v2\x15.zephyr.wire.v1.RouteR\x06routes\x12-\n" +
 	"\x12redirect_addresses\x18\x05 \x03(\tR\x11redirectAddresses\x12,\n" +
 	"\x12is_cache_saturated\x18\x06 \x01(\bR\x10isCacheSaturated\x12)\n" +
-	"\x11is_local_to_cache\x18\a \x01(\bR\x0eisLocalToCache*\x82\x02\n" +
+	"\x11is_local_to_cache\x18\a \x01(\bR\x0eisLocalToCache*\x9e\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -218,7 +222,9 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x16CODE_DEADLINE_EXCEEDED\x10\x06\x12\x1a\n" +
 	"\x16CODE_PERMISSION_DENIED\x10\a\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\b\x12\x17\n" +
-	"\x13CODE_RANGE_MISMATCH\x10\tB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x13CODE_RANGE_MISMATCH\x10\t\x12\x1a\n" +
+	"\x16CODE_REPOSITORY_FAILED\x10\n" +
+	"B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_error_proto_rawDescOnce sync.Once
