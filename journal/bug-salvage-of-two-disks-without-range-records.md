@@ -20,11 +20,11 @@
 | A delete in the log of a merged range | That log was ignored. | It counts as flushed. |
 | A garbage record | Only live objects showed that a state was later. | So does the garbage record of the other copy's object, or of a later version of its key. |
 
-It also found a lost put. The second disk gave a logged write a generation just above its own, and a third disk with that generation then dropped it. Each disk now compares the versions again.
+It also found a lost put. The second disk gave a logged write a generation just above its own, and a third disk with that generation then dropped it. Each disk now compares the versions again. An independent model-run test found that such a generation also let a conditional delete outrank the later put of a third disk (`TestFlushedConditionalDeleteDropsNoLaterPutOfAThirdDisk`).
 
 **What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. `TestTwoHistoriesLeaveTheSameDiskWithoutDescriptors` shows that both leave the same readable records and entries, once the deduplication records have expired. Dropping the other disk's object could lose its last copy, so salvage keeps it, and lists the span.
 
-**Open.** A delete on a disk without descriptors removes another copy's object only by a position in the same range, a logged generation or a version. So the object returns, in a listed span, if the delete is unconditional and flushed, and a split or merge that the log no longer has lies between the two copies. It also returns if the delete precedes the log, although the log shows that the store had the key's range (`TestKnownBugSalvageWithoutDescriptorsKeepsADeletedObject`). And if both disks are damaged, a logged delete may fail to prove that it follows an object in the other state. In 300 random histories, an object returned despite a logged delete in 9 with one disk without descriptors, and in about 25 with two. None lost an object.
+**Open.** A delete on a disk without descriptors removes another copy's object only by a position in the same range, a logged generation or a version. So the object returns, in a listed span, if the delete is unconditional and flushed, and a split or merge that the log no longer has lies between the two copies. It also returns if the delete precedes the log, although the log shows that the store had the key's range (`TestKnownBugSalvageWithoutDescriptorsKeepsADeletedObject`). And if both disks are damaged, a logged delete may fail to prove that it follows an object in the other state. In 300 random histories, an object returned despite a logged delete in 9 with one disk without descriptors, and in about 25 with two. None lost an object. Finally, an old disk without descriptors and positions adds its logged puts to a copy that lacks their keys, even an intact one, if their range has since been merged or moved away. The clocks used to prevent most of that.
 
 **Failed attempts.** The first gave a flushed delete the counter of the range that had its key after the logged splits and merges. It passed the fuzzer. But an independent model-run test then removed all 100 objects of an intact disk with it. A table of objects was damaged too, a key's first replayed write hid that damage, and the key then looked absent. That cause is fixed, since it also kept the first of two logged puts (`TestKeyOfADamagedFileStaysDamagedDuringTheReplay`). The inference was removed all the same: a log that has lost its end can hide a split, and each such mistake deletes data.
 

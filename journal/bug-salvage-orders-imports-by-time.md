@@ -8,7 +8,7 @@
 
 **The first fix** gave each logged write the next version of its range, estimated if need be, and used the clocks only for objects below it. An independent model-run test broke that twice. The old writes of a disk with descriptors and without positions had no such version, and replaced or removed 100 of 100 imported objects. And the estimate for a range that had moved away was too high.
 
-**Fix.** Time no longer decides a delete, or any write against an object of a copy with a position. That takes a later position in the same range, a logged generation, or a version that is known to precede the write. A garbage record removes an imported object only by its version. A part without a position records the applied positions of its disk, and a write at or below one of them replaces an object only with such a proof.
+**Fix.** Time no longer decides a delete, or any write against an object of a copy with a position. That takes a later position in the same range, a logged generation, or a version that is known to precede the write. A garbage record removes an imported object only by its version. A part without a position records the applied positions of its disk, and a write at or below one of them replaces an object only with such a proof. Merged ranges were missing there at first, which an independent model-run test found (`TestTombstoneOrdersTheLoggedWriteOfAMergedRange`).
 
 **What stays unknown.** If both copies are damaged and neither has such evidence, one of two puts must still be chosen. An object with at least the next version of the logged put wins, and otherwise the later time. Without an applied record, that version is estimated from the stored ones and the number of logged puts. So an imported object can lose if both disks have lost their descriptors and positions.
 

@@ -137,7 +137,8 @@ func (e *partExport) mergeWrites(included, added []*zephyrv1.LoggedWrite, exact 
 			old = nil
 		}
 		isNextLater := next != nil && comparePositions(next.Position, cmp.Or(old.GetPosition(), exact)) > 0
-		if next != nil && old != nil && e.lacksPosition {
+		// A write with a next version may have got its generation from raiseGenerations.
+		if next != nil && old != nil && (e.lacksPosition || next.NextVersion != 0 || old.NextVersion != 0) {
 			isNextLater = comparePositions(next.Position, exact) > 0 && isLaterWrite(next, old)
 		}
 		if isNextLater {

@@ -272,6 +272,30 @@ func TestKnownBugSalvageWithoutDescriptorsKeepsADeletedObject(t *testing.T) {
 	h.splitRange("c")
 	h.addWrites(newDelete("unlogged"), newDelete("logged"), newPut("z", 1))
 	require.Equal(t, map[string]uint64{"logged": 1, "unlogged": 1, "z": 1}, h.salvageDisks(diskLayout{logEnd: 2}, diskLayout{4, 6, 6, "d"}))
+
+	h = newHistory(t)
+	h.splitRange("m")
+	h.addWrites(newPut("x", 1), newDelete("x"))
+	h.mergeRanges("a")
+	require.Contains(t, h.salvageDisks(diskLayout{logEnd: h.getEnd()}, diskLayout{1, 1, 2, "ad"}), "x")
+}
+
+func TestFlushedConditionalDeleteDropsNoLaterPutOfAThirdDisk(t *testing.T) {
+	h := newHistory(t)
+	h.addWrites(newPut("x", 1), withIfVersion(newDelete("x"), 1), newPut("x", 2))
+	require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(diskLayout{0, 1, 1, ""}, diskLayout{0, 2, 2, "d"}, diskLayout{0, 1, 3, "o"}))
+}
+
+func TestTombstoneOrdersTheLoggedWriteOfAMergedRange(t *testing.T) {
+	h := newHistory(t)
+	h.splitRange("m")
+	h.addWrites(newPut("z", 1), newPut("x", 1), newDelete("x"))
+	h.importRecords(newImportRun(0), "x")
+	h.mergeRanges("a")
+	lagging, current := diskLayout{2, 2, 3, "a"}, diskLayout{h.getEnd(), h.getEnd(), h.getEnd(), "d"}
+	for _, layouts := range [][]diskLayout{{lagging, current}, {current, lagging}} {
+		require.Equal(t, map[string]uint64{"x": 7, "z": 1}, h.salvageDisks(layouts...), "%+v", layouts)
+	}
 }
 
 func TestKeyOfADamagedFileStaysDamagedDuringTheReplay(t *testing.T) {

@@ -3,6 +3,7 @@ package salvage
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,11 @@ func (r *replayer) listStoredPositions() (positions []*zephyrv1.RangePosition) {
 	for _, rangeID := range slices.Sorted(maps.Keys(r.estimate.Applied)) {
 		if applied := r.estimate.Applied[rangeID]; !applied.LacksKeys {
 			positions = append(positions, &zephyrv1.RangePosition{RangeId: rangeID, Position: applied.AppliedPosition})
+		}
+	}
+	for _, rangeID := range slices.Sorted(maps.Keys(r.estimate.Tombstones)) {
+		if r.estimate.isMerged(rangeID) {
+			positions = append(positions, &zephyrv1.RangePosition{RangeId: rangeID, Position: math.MaxUint64})
 		}
 	}
 	return positions
