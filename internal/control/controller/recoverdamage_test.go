@@ -100,3 +100,21 @@ func TestSecondSurvivorStaysUntilTheRecoveredRangeHasAMajority(t *testing.T) {
 	f.requireReads(rightKey)
 	f.waitUntil("the removal of the old replica", func() bool { return !hasOldReplica() })
 }
+
+// The filter stands in for a chosen survivor that meets damage after its offer.
+func TestSecondSurvivorOnAStoreOfTheRecoveredRangeStaysUntilItsSnapshot(t *testing.T) {
+	f, survivors, rangeID := loseThreeOfFiveVoters(t)
+	f.killUntilDead(f.GetNodes(1, simulation.RoleStore)[8:]...)
+	f.Filter = func(packet *simloop.Packet) bool {
+		return !packet.Message.GetStoreRequest().GetSnapshotChunk().GetIsLast()
+	}
+	require.Nil(t, f.recoverRange(rangeID))
+	f.RunFor(30 * time.Second)
+	require.True(t, f.hasReplica(survivors[0], rangeID) || f.hasReplica(survivors[1], rangeID))
+
+	f.Filter = nil
+	f.requireReads(rightKey)
+	f.waitUntil("the removal of the old replica", func() bool {
+		return !f.hasReplica(survivors[0], rangeID) && !f.hasReplica(survivors[1], rangeID)
+	})
+}

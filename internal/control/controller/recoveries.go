@@ -197,10 +197,13 @@ func (s *recoverySet) mayBeLastCopy(d *wire.Descriptor) bool {
 }
 
 // isSpareSurvivor reports whether held has survived the loss that the recovery of newest repairs, while newest may
-// have only one copy. A snapshot replaces it on a store of newest, and a fenced store leads no range until it is gone.
+// have only one copy. It must be in nobody's way: on a store of newest the snapshot must be able to replace it, and
+// a fenced store leads no range until it is gone.
 func (s *recoverySet) isSpareSurvivor(held *wire.Descriptor, storeID uint32, newest *wire.Descriptor) bool {
 	c := s.cell
-	return s.supersedes(held) && routing.FindReplicaOnStore(newest, storeID) == nil && !c.members.isFenced(storeID) &&
+	blocksSnapshot := routing.FindReplicaOnStore(newest, storeID) != nil &&
+		(bytes.Compare(held.EndKey, newest.EndKey) > 0 || c.members.find(storeID).replicas[held.RangeId].isStopped)
+	return s.supersedes(held) && !blocksSnapshot && !c.members.isFenced(storeID) &&
 		c.ranges.find(newest.RangeId) != nil && !c.members.isHeldByQuorum(newest)
 }
 
