@@ -123,6 +123,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bug-alarm-is-cleared-by-merge.md)
 - [One replica that awaited a snapshot blocked all checkpoints](bug-awaited-snapshot-blocks-checkpoints.md)
+- [A backup to a full destination exited with 4](bug-backup-exit-code.md)
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
 - [An unreadable sector in the log or the manifest was a crash loop](bug-bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
