@@ -4,18 +4,40 @@ Independent model-run tests of storage and overload listed these without a scrip
 
 ## Four times the capacity
 
-`go run ./benchmarks/callers --overload --interface native --server-cpus 12-13 --duration 2s`, one run. The quiet tenant had no failure.
+`go run ./benchmarks/callers --overload --interface native --server-cpus 24-25 --duration 2s`, three runs. The quiet tenant had no failure.
 
 | Operation | Metadata | Capacity per second | Served | Errors end after |
 | --- | --- | --- | --- | --- |
-| Put | 64 bytes | 140,573 | 84% | 2.0 s |
-| List | 64 bytes | 16,911 | 80% | 0.4 s |
-| Put | 8 KiB | 6,581 | 92% | 0.2 s |
-| List | 8 KiB | 1,302 | 90% | 0.8 s |
+| Put | 64 bytes | 118,110; 157,868; 123,880 | 104%; 100%; 80% | 2.3; 2.1; 2.4 s |
+| List | 64 bytes | 16,146; 13,954; 22,903 | 105%; 97%; 92% | 2.6; 1.9; 2.1 s |
+| Put | 8 KiB | 7,841; 7,772; 9,160 | 88%; 105%; 78% | 2.7; 2.4; 2.8 s |
+| List | 8 KiB | 1,293; 1,580; 1,883 | 114%; 114%; 92% | 0.3; 0.0; 0.0 s |
+
+Each was followed by a run without [the fix of the clients' backlog](bug-client-backlog-outlasts-flood.md). The host's speed varied, and the capacity for puts was lower with the fix in each pair. Six further runs without `--overload` did not confirm that: 65,000 to 69,000 small puts per second with the fix and 44,000 to 50,000 without, and 2,400 to 3,400 large ones against 1,800 to 5,900.
+
+| Operation | Metadata | Capacity per second | Served | Errors end after |
+| --- | --- | --- | --- | --- |
+| Put | 64 bytes | 123,004; 203,581; 182,392 | 104%; 97%; 76% | 3.7; 4.5; 4.2 s |
+| List | 64 bytes | 17,812; 21,234; 14,681 | 79%; 88%; 93% | 6.0; 2.8; 2.9 s |
+| Put | 8 KiB | 8,750; 11,880; 9,641 | 109%; 80%; 82% | 4.1; 4.6; 4.6 s |
+| List | 8 KiB | 1,869; 2,341; 1,399 | 86%; 93%; 101% | 0.1; 0.0; 0.0 s |
 
 Two earlier runs served 69% and 59% of the large puts. They had measured the capacity for 2 s, which the memtables absorb, and the flood for 10 s. Both now last equally long. The scenarios `TestFloodOf...` test the same rule in the simulation. On a faster host the large puts [missed the limit of 5 s](bug-client-waits-add-up.md).
 
 The independent test of a burst beside a steady load of writes once failed in one of five runs, and had no verdict in another. Their logs were not kept, and six later runs passed, so **the cause is not established.** That test derives its steady rate from the CPU time of a preload, which gave 3,400 to 6,800 per second on one host, and 4,900 already keep the stores' CPU 98% busy. At a fixed 6,000 per second beside another test suite, the code before and after the suspected changes behaved alike, with 121,890 and 119,441 failed puts, and both kept serving. The later failures of the newer one came with commits that waited for a flush. A loss of CPU or disk speed after the preload is therefore the likely cause.
+
+## Loads near the capacity
+
+Two independent tests do not pass reliably on a busy host. Its load average was 30 to 190 on 32 CPUs, and the servers' CPUs were saturated wherever that was measured.
+
+| Test | Runs | Result |
+| --- | --- | --- |
+| A burst beside 3,565 to 5,483 puts of 4 KB per second, with three stores on one CPU | 9 | Two passed. In five, 2.5 to 13% failed before the burst, so they have no verdict. In two, 15 and 32% failed long after it, and at most 1% before. |
+| The same at a fixed 2,800 per second | 6 | At most 0.7% failed long after the burst, against 95% in one run of 07d79ff. Two have no verdict, because 1.0 and 1.4% failed before it. |
+| [A cold start of 4,000 clients](bug-handshake-storm.md) at 50,000 calls per second | 11 | Three passed. In the others, 11 to 62% of the calls still failed after 22 s. |
+| The same with a ramp | 3 | Two passed. In one, 14% failed. |
+
+Both loads are at about this host's capacity. Without a burst, 4,000 puts per second keep the stores' CPU 98% busy, also on 07d79ff. But errors were more frequent after the burst or the cold start than without them, and **it is not established that the lack of CPU is the only cause.** After a burst, they came in waves about 4 s apart. Untested suspects are the compactions that the burst has deferred, and the expiry of the clients' limit for a saturated cache after 3 s.
 
 ## Unexplained failures
 
@@ -61,6 +83,7 @@ So this is the documented exception for a silent cache, and no further one. A ne
 | There were elections without a fault during the collapse under writes. | Rare now, and not explained: in six floods of 15 s with three stores on one CPU, one had one or two elections. Its goodput was 95% of the applied writes, and the quiet tenant had no error. |
 | Canceled puts without a leader took a cache of 128 MiB to 119 to 133 MiB. | Not reproduced: 183,000 canceled puts with two of three stores down peaked at 112 MiB, and the same load at 107 MiB on the code of that report. |
 | SIGTERM on a completely full disk takes 10 s and exits with 1. | No bug. The final flush cannot finish, the exit code says so, and the log has every acknowledged write. |
+| At its first start after an upgrade, a store or witness without one free block exits with 1 instead of waiting. | No bug. It cannot raise the format version in `IDENTITY`, says so, and has changed nothing: the earlier release opened both directories again. The check before a conversion refuses in the same way. Neither exited at a plain restart on a full disk. |
 | A tenant with many buckets can fill a fair limiter. | No bug. Shares are by `account`, which defaults to the bucket. |
 | With 4,000 TLS clients, errors outlasted a cache's restart by 8 s. | Not run again. It is [the cold start](bug-handshake-storm.md) of that cache's connections. |
 | A run with torn writes had few successes at its end. | Not reproduced or run again. Another test had saturated the same disk. |
