@@ -22,6 +22,8 @@
 
 It also found a lost put. The second disk gave a logged write a generation just above its own, and a third disk with that generation then dropped it. Each disk now compares the versions again. An independent model-run test found that such a generation also let a conditional delete outrank the later put of a third disk (`TestFlushedConditionalDeleteDropsNoLaterPutOfAThirdDisk`).
 
+The same test found an older loss. After a part without a position, a disk's logged writes were dropped as part of its state, before a damaged table file showed that state to be unreadable. They are now added in that span (`TestLoggedPutsOfADamagedFileFollowADiskWithoutDescriptors`).
+
 **What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. `TestTwoHistoriesLeaveTheSameDiskWithoutDescriptors` shows that both leave the same readable records and entries, once the deduplication records have expired. Dropping the other disk's object could lose its last copy, so salvage keeps it, and lists the span.
 
 **Open.** A delete on a disk without descriptors removes another copy's object only by a position in the same range, a logged generation or a version. So the object returns, in a listed span, if the delete is unconditional and flushed, and a split or merge that the log no longer has lies between the two copies. It also returns if the delete precedes the log, although the log shows that the store had the key's range (`TestKnownBugSalvageWithoutDescriptorsKeepsADeletedObject`). And if both disks are damaged, a logged delete may fail to prove that it follows an object in the other state. In 300 random histories, an object returned despite a logged delete in 9 with one disk without descriptors, and in about 25 with two. None lost an object. Finally, an old disk without descriptors and positions adds its logged puts to a copy that lacks their keys, even an intact one, if their range has since been merged or moved away. The clocks used to prevent most of that.

@@ -106,6 +106,10 @@ func (e *partExport) exportKeys(ctx context.Context) (*zephyrv1.BackupPart, erro
 		return e.exportKeys(ctx)
 	}
 	e.config.Logger.Warn("skipping the keys of a damaged file", "error", damage)
+	if e.source.state.Range.RangeId != 0 {
+		// compareWithoutPosition has dropped the writes that belong to the state, which cannot be read here.
+		e.ownWrites = markIncludedWrites(selectWrites(e.writes, e.span), e.previousPositions)
+	}
 	e.limitRequest(damaged.End)
 	withoutState := *e.source
 	withoutState.lastExact = &zephyrv1.RangePosition{}

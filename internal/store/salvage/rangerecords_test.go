@@ -298,6 +298,14 @@ func TestTombstoneOrdersTheLoggedWriteOfAMergedRange(t *testing.T) {
 	}
 }
 
+func TestLoggedPutsOfADamagedFileFollowADiskWithoutDescriptors(t *testing.T) {
+	h := newHistory(t)
+	h.addWrites(newPut("x", 1), newPut("x", 2))
+	lagging, current := diskLayout{0, 1, 1, "d"}, diskLayout{0, 1, 2, "o"}
+	require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(lagging, current))
+	require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(current, lagging))
+}
+
 func TestKeyOfADamagedFileStaysDamagedDuringTheReplay(t *testing.T) {
 	h := newHistory(t)
 	h.addWrites(newDelete("x"), newPut("x", 1), newDelete("x"), newPut("x", 2))
