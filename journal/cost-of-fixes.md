@@ -28,6 +28,10 @@ Those include a message to each witness per sync, and the limits in the Go clien
 | `hot-prefix-random.json` | `a4f0767` | 41.3, 43.1, 42.4 | 44.7, 43.4, 42.6 |
 | `warm-failover.json` | `b9bf654` | 42.1, 41.7, 39.3 | 43.4, 42.2, 40.9 |
 | `fall-through.json` | `b9bf654` | 14.6, 13.4, 13.7 | 15.4, 14.3, 15.9 |
+| Main | `23d0c73` | 28.0, 24.4, 24.9 | 27.4, 27.2, 27.7 |
+| `hot-prefix-random.json` | `23d0c73` | 46.0, 44.7, 45.3 | 49.2, 47.7, 49.2 |
+
+In the last two rows the median rose by 10% and 9%, without an error. The main workload's get p99 was 4.6, 6.1 and 6.0 ms, against 21, 3.5 and 3.4, so two runs missed the limit of 5 ms. The host kept the guest's CPUs waiting for 3 to 8 s in the new build's runs, and for 56, 1 and 1 s in the old one's. How much of the rise is due to that is unknown.
 
 The failovers had no error in either build, and the slowest write took 426 ms against 422.
 

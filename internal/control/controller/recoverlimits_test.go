@@ -247,6 +247,37 @@ func TestRecoverAcceptsARangeWhoseTargetIsLostInTheLastStep(t *testing.T) {
 	f.requireService(rightKey)
 }
 
+func TestKnownBugRecoverFindsNoRangeWhoseNewStoresAreLostInTheLastStep(t *testing.T) {
+	options := simulation.Options{CellCount: 2, StoreCount: 6}
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f := newFixture(t, options)
+	systemMove := &wire.Reconfigure{} // The migration picks the first three stores, and the controller must survive them.
+	for _, store := range f.GetNodes(2, simulation.RoleStore)[3:] {
+		systemMove.Stores = append(systemMove.Stores, store.GetMember())
+	}
+	f.waitUntil("the move of the system range of cell 2", func() bool {
+		return f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(f.Ranges.FindByID(3), systemMove, done) }).GetError() == nil
+	})
+	f.split(1, 1)
+	f.requireService(rightKey)
+	f.RunFor(5 * time.Second)
+	f.startMigration(2)
+	require.True(t, f.RunUntil(func() bool { return f.findRoute(rightKey).Range.Cell == 2 }, time.Minute))
+	d := f.findRoute(rightKey).Range
+	targets := slices.DeleteFunc(f.GetNodes(2, simulation.RoleStore), func(n *simulation.Node) bool { return routing.FindReplicaOnStore(d, n.GetID()) == nil })
+	require.Len(t, targets, 3)
+	f.killUntilDead(targets...)
+	f.removeNodes(targets...)
+	f.restartController(2)
+	f.RunFor(time.Minute)
+
+	for _, cell := range []uint32{1, 2} {
+		reply := f.sendRecover(&zephyrv1.RecoverRequest{Cell: cell, RangeId: d.RangeId, Confirm: true})
+		require.Equal(t, wire.Code_CODE_NOT_FOUND, reply.GetError().GetCode(), "cell %d: %v", cell, reply)
+	}
+	require.Error(t, f.client.PutAndWait(rightKey))
+}
+
 // newFixtureWithUnrecordedMigration migrates the range of rightKey to cell 2 while the root is down, and runs
 // afterMigration. The next controller of cell 1 then knows the range only from an outdated replica.
 func newFixtureWithUnrecordedMigration(t *testing.T, afterMigration func(f *fixture)) (f *fixture, rangeID uint64) {
