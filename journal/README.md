@@ -223,6 +223,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Listings collapsed, and reads were shed from the wrong tenant](bug-read-overload.md)
 - [`recover` ran beside a majority that no fence could reach](bug-recover-beside-running-majority.md)
 - [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
+- [`recover` finds no range whose new stores were lost at the end of a migration (open)](bug-recover-finds-no-migrating-range.md)
 - [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
 - [Stale reads after the recovery of a range that was migrating](bug-recover-leaves-foreign-witnesses.md)
 - [`recover` ignored merges and migrations that the survivor had missed](bug-recover-misses-merges-and-migrations.md)
