@@ -11,6 +11,7 @@ on an unchanged commit, and 17 of 86 seeds failed a scenario. Each test below as
 | `TestRestartedCacheReportsACellWithoutAController` | The controller has stepped down 1 s after it lost its majority. On 6 of 19 seeds it still answered. | Unchanged. It failed exactly when the surviving store ran the controller. Since `4aae8ef` a status waits for pending commits, here the new cache's registration, so that controller no longer answers. Without that wait, the same 5 of 20 seeds fail that put it on the survivor. |
 | `TestEachDefectIsDetected` | Some key has no write in flight during a listing. On a starved machine all requests overlap, and an omitted prefix was not provable. | One more tenant lists keys that nobody writes. With 400 ms added to every hop, the detections rose from 18 to 560. A second reader found that tenant weaker, so `checker.TestOmittedPrefixIsFoundAmongWrites` covers written keys deterministically. |
 | `TestDamagedFileRebuildsOnlyItsRange` | Two ranges' keys are in different files. | It writes both until they are. One separate flush was not enough in 4 of 100 seeds, because of compactions. |
+| `TestBenchChecksEveryInterface` | The monitor's handshakes take less than the run's 0.5 s. It once saw no cache hit under `-race`, and this cause comes from reading. | The benchmark opens those connections before its clock starts, even with a short warm-up. The test is unchanged. |
 | `TestLossOfFileIsFoundAtBoot` | A power loss leaves one manifest. | It loses all files of the pattern. |
 | `TestMergeAbortsAndOnlyThenUnfreezes` | Two timeouts of 1 s end before one of 2 s. | The two overlap. |
 | `TestWatchMovesToAnotherCache`, `TestRemovedCacheIsDisconnected` | The client watches the first cache. | They ask which one it watches. |

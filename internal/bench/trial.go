@@ -26,6 +26,9 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 			return nil, fmt.Errorf("prepare faults: %w", err)
 		}
 	}
+	if b.cluster.monitor != nil {
+		b.cluster.monitor.OpenConnections(ctx)
+	}
 	now, startAt := time.Now(), b.StartAt
 	if startAt.IsZero() {
 		startAt = now

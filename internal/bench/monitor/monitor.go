@@ -53,14 +53,14 @@ func New(admin *Admin, nodes []Node, certificateDirectory string) (*Monitor, err
 	}, nil
 }
 
+// OpenConnections keeps handshakes from delaying the first sample of Observe.
+func (m *Monitor) OpenConnections(ctx context.Context) { m.takeSample(ctx) }
+
 // Observe samples the measured interval of load, which starts at origin. What a node does while
 // it cannot be reached is counted in the second in which it answers again.
 func (m *Monitor) Observe(ctx context.Context, load *workload.Workload, origin time.Time) (*report.Server, error) {
 	server := &report.Server{CPUSecondsByRole: map[string]float64{}, ResidentBytesByRole: map[string]float64{}}
 	m.activeRangeStarts = map[string]bool{}
-	if time.Until(origin) > sampleTimeout {
-		m.takeSample(ctx) // Opens the connections.
-	}
 	for second := range load.CountSeconds() + 1 {
 		if err := driver.SleepUntil(ctx, origin.Add(min(workload.Seconds(second), load.Duration).ToDuration())); err != nil {
 			return nil, err

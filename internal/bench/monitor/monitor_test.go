@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +44,25 @@ func TestSecondCountsEachDeviceOnceAndOnlyBytesIntoCaches(t *testing.T) {
 	require.Equal(t, 111.0, server.DiskReadCount)
 	require.Equal(t, 1000.0, server.CacheReceivedBytes)
 	require.Equal(t, []string{"v1.2.3"}, server.Cluster.Versions)
+}
+
+// The first request fails, like one whose handshake outlasts sampleTimeout.
+func TestRunWithoutAWarmupHasItsFirstSample(t *testing.T) {
+	var requestCount atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet || requestCount.Add(1) == 1 {
+			writer.WriteHeader(http.StatusBadRequest)
+		}
+		fmt.Fprintln(writer, metricCacheHits, requestCount.Load())
+	}))
+	defer node.Close()
+	address := node.Listener.Addr().String()
+	admin, err := NewAdmin([]string{address}, "")
+	require.NoError(t, err)
+	m, err := New(admin, []Node{{Role: "cache", HTTPAddress: address}}, "")
+	require.NoError(t, err)
+	m.OpenConnections(t.Context())
+	server, err := m.Observe(t.Context(), &workload.Workload{Duration: 0.01}, time.Now())
+	require.NoError(t, err)
+	require.Equal(t, 1.0, server.Seconds[0].CacheHitCount)
 }
