@@ -17,3 +17,5 @@ Reading the clients with queued input last, and 4,096 of their messages per iter
 ## A fix that was undone
 
 Under the race detector the healthy client got the timeout that detects a hang. A second reader judged that weaker, so the test has its 5 s again, with and without the detector. With the detector, on a loaded host, the slowest put and get together took 2.2 s in two runs. Without it they took 0.34 s. A machine that is over twice as slow can still fail the test.
+
+It failed once more, in a full run beside other jobs. Side by side on four busy CPUs each, the slowest put and get then took 2.5 to 5.0 s, and 2.4 to 4.1 s on `ef00e46`. The cache used 6 to 8 s of CPU in both. So the margin is thin, and the cause is still there: one read admits over a thousand gets of a connection that has no room for their replies. Admitting fewer from such a connection has not been tried.
