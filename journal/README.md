@@ -220,6 +220,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [One invalid import call kept every store from flushing](bug-oversized-imported-key.md)
 - [Partial partitions and a full disk stopped writes while `status` was healthy](bug-partial-partitions-count-as-health.md)
 - [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
+- [Quarantined data still blocks a rebuild just above the reserve (open)](bug-quarantine-blocks-rebuild.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bug-read-overload.md)
 - [`recover` ran beside a majority that no fence could reach](bug-recover-beside-running-majority.md)
 - [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)

@@ -245,11 +245,12 @@ func TestReplicaWithoutKeysVotesAndServesNoData(t *testing.T) {
 	leader.Start()
 }
 
-func TestQuarantinedDataYieldsItsSpaceToTheRebuild(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
+// newScenarioWithLostManifest returns a stopped store that will quarantine its data, and another follower.
+func newScenarioWithLostManifest(t *testing.T) (s *scenario, damaged, other *simulation.Node, hasQuarantinedData func() bool) {
+	s = newScenario(t, simulation.Options{})
 	s.putValue(leftKey)
-	_, damaged, other := s.getReplicas(leftKey)
-	hasQuarantinedData := func() bool {
+	_, damaged, other = s.getReplicas(leftKey)
+	hasQuarantinedData = func() bool {
 		names, err := damaged.SaveDisk().List(dataDirectory)
 		require.NoError(t, err)
 		return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".quarantined") })
@@ -260,6 +261,23 @@ func TestQuarantinedDataYieldsItsSpaceToTheRebuild(t *testing.T) {
 			damaged.DamageFile(path, simulation.LoseFile)
 		}
 	}
+	return s, damaged, other, hasQuarantinedData
+}
+
+func TestKnownBugQuarantinedDataBlocksTheRebuildJustAboveTheReserve(t *testing.T) {
+	s, damaged, _, hasQuarantinedData := newScenarioWithLostManifest(t)
+	s.controller.stop()
+	s.setFreeSpace(damaged, reserveBytes*9/8)
+	damaged.Start()
+	s.RunFor(2 * time.Minute)
+	require.True(t, hasQuarantinedData())
+
+	s.setFreeSpace(damaged, diskBytes)
+	s.pollUntil("the rebuild has ended", func() bool { return !hasQuarantinedData() })
+}
+
+func TestQuarantinedDataYieldsItsSpaceToTheRebuild(t *testing.T) {
+	s, damaged, other, hasQuarantinedData := newScenarioWithLostManifest(t)
 	s.setFreeSpace(damaged, reserveBytes*3/4)
 	other.Process.Pause()
 	s.RunFor(settleDelay)
