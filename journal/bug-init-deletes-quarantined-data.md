@@ -15,11 +15,19 @@ an existing cell is not affected.
 Refusing the bootstrap record on that store would have needed no new field, and was rejected on paper. The other two founders would accept
 the record and form the cell, which the third could join later.
 
-**Limit.** A store without an identity still joins the cluster at its `--join` addresses, and deletes its quarantined data there. That takes
-a new cell on three other stores at the old addresses. The guarantees assume the right addresses for such a node, and `--cluster-id` prevents it.
-An independent model-run test of the fix showed it on real processes, and `TestKnownBugStoreThatJoinsANewClusterDeletesItsEarlierData` does in the simulation.
-A fix left to try is a copy of the cluster ID in each incarnation's directory. It would not cover the directories of earlier releases before their next boot.
+## A store that joins the new cluster
 
-**Cost.** To reuse such a disk for a new cell, the operator empties it first. The wire format has one more field.
+An independent model-run test of that fix founded the new cell on three other stores at the old addresses. The store without an identity joined
+it, and deleted the last copy there. The first fix had removed one way into a new cell, and not the cause. The same happened to such a store that was started
+with another `--cell`.
 
-**Test.** `TestInitRefusesAStoreWithQuarantinedData`.
+**Fix.** The directory of each incarnation has an empty file whose name gives the cluster ID and the cell. The store creates it when it joins, and at
+any boot at which it is missing, before it opens the data. It deletes only quarantined directories with the marker of its own cell. A name
+needs no checksum and no data block. The marker is deleted last, so that a crash does not turn the rest into data of unknown origin.
+
+Taking the cluster ID of a new identity from the marker was rejected on paper. It would protect no directory without one.
+
+**Cost.** To found a cell on such a disk, the operator empties it first. The wire format has one more field. Quarantined data without a marker stays until the operator
+deletes it, and a warning names it after each boot. That includes what an earlier release had quarantined, and a directory that never joined a cluster.
+
+**Tests.** `TestInitRefusesAStoreWithQuarantinedData`, `TestStoreThatJoinsANewClusterKeepsItsEarlierData`, and `quarantine_test.go` in `internal/store/datadir`.

@@ -231,19 +231,21 @@ func TestStoreBootsWithAReplicaThatHasAppliedItsRemoval(t *testing.T) {
 }
 
 // The store has lost its identity file, and is no founder. See journal/bug-init-deletes-quarantined-data.md.
-func TestKnownBugStoreThatJoinsANewClusterDeletesItsEarlierData(t *testing.T) {
+func TestStoreThatJoinsANewClusterKeepsItsEarlierData(t *testing.T) {
 	s := newScenarioWithoutBootstrap(t, simulation.Options{StoreCount: 4})
 	joining := s.GetNodes(1, simulation.RoleStore)[3]
 	image, directory := vfs.NewCrashableMem(), path.Join(dataDirectory, "data-0000000000000001")
-	require.NoError(t, image.MkdirAll(directory, 0o700))
+	require.NoError(t, image.MkdirAll(path.Join(directory, "log"), 0o700))
 	s.syncDirectory(image, directory)
 	s.syncDirectory(image, dataDirectory)
 	s.restartWithDisk(joining, image)
 	hasQuarantinedData := func() bool {
-		_, err := joining.SaveDisk().Stat(directory + ".quarantined")
+		_, err := joining.SaveDisk().Stat(directory + ".quarantined/log")
 		return err == nil
 	}
 	require.True(t, hasQuarantinedData())
 	require.NoError(t, s.Bootstrap())
-	s.pollUntil("the store has deleted the data", func() bool { return !hasQuarantinedData() })
+	s.RunFor(time.Minute)
+	require.NotZero(t, joining.GetID())
+	require.True(t, hasQuarantinedData())
 }

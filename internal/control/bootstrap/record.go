@@ -65,8 +65,8 @@ func createRecord(probes []*wire.ProbeResponse, joined *wire.ProbeResponse, join
 		if probe.ClusterId != 0 {
 			return nil, fmt.Errorf("store %s already belongs to cluster %016x", probe.Address, probe.ClusterId)
 		}
-		if probe.HasQuarantinedData { // The store deletes it once its cell is fully replicated.
-			return nil, fmt.Errorf(`store %s has quarantined data of an earlier cell, which a new cell would delete; `+
+		if probe.HasQuarantinedData { // An empty cell would hide the loss of the earlier one.
+			return nil, fmt.Errorf(`store %s has quarantined data of an earlier cell; `+
 				`stop all stores of that cell, run "zephyr salvage" on each if the data is needed, and empty their data directories`, probe.Address)
 		}
 		record.Stores = append(record.Stores, &wire.Member{Id: routing.NewNodeID(record.Cell, uint32(index+1)), Address: probe.Address})

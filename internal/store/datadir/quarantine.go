@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/zephyrline/zephyr/internal/control/member"
 )
 
@@ -51,16 +53,18 @@ func prepareDataDirectory(config Config) (path string, hasQuarantinedData bool, 
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return "", false, err
 	}
-	return path, hasQuarantinedData, syncDataDirectories(config)
+	return path, hasQuarantinedData, errors.Join(MarkCell(config), syncDataDirectories(config))
 }
 
 // syncDataDirectories makes the names of the data directories, and the identity file, durable.
-func syncDataDirectories(config Config) error {
-	parent, err := config.FS.OpenDir(config.Directory)
+func syncDataDirectories(config Config) error { return syncDirectory(config.FS, config.Directory) }
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // quarantineDirectory renames a directory to a name that is not among existingNames. The first
@@ -74,14 +78,39 @@ func quarantineDirectory(config Config, name string, existingNames []string) err
 	return config.FS.Rename(config.FS.PathJoin(config.Directory, name), config.FS.PathJoin(config.Directory, newName))
 }
 
-// RemoveQuarantined deletes the data directories of earlier incarnations.
+// RemoveQuarantined deletes the data directories of earlier incarnations in the store's cell, which must no
+// longer need them. That proves nothing about the data of another cell or an unknown one, which stays.
 func RemoveQuarantined(config Config) error {
 	names, err := listDataDirectories(config)
 	for _, name := range names {
 		if strings.HasSuffix(name, quarantineSuffix) {
-			config.Logger.Info("removing quarantined data, whose replicas have been replaced", "directory", name)
-			err = errors.Join(err, config.FS.RemoveAll(config.FS.PathJoin(config.Directory, name)))
+			err = errors.Join(err, removeIfReplaced(config, name))
 		}
 	}
 	return errors.Join(err, syncDataDirectories(config))
+}
+
+func removeIfReplaced(config Config, directoryName string) error {
+	fs, cellMarker := config.FS, getCellMarkerName(config)
+	directory := fs.PathJoin(config.Directory, directoryName)
+	names, err := fs.List(directory)
+	if err != nil {
+		return err
+	}
+	if len(names) > 0 && !slices.Contains(names, cellMarker) {
+		config.Logger.Warn("keeping quarantined data that may belong to another cell or cluster; salvage it if it is needed, and delete it", "directory", directory)
+		return nil
+	}
+	config.Logger.Info("removing quarantined data, whose replicas have been replaced", "directory", directoryName)
+	// The marker goes last, so that an interrupted removal continues after the next boot.
+	slices.Sort(names)
+	for _, name := range names {
+		if name != cellMarker {
+			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(directory, name)))
+		}
+	}
+	if err := errors.Join(err, syncDirectory(fs, directory)); err != nil {
+		return err
+	}
+	return fs.RemoveAll(directory)
 }

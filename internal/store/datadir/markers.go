@@ -1,0 +1,53 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A marker is an empty file in the directory of an incarnation. Its name says something about the data that
+// must still be known after the loss of the identity file, the log or the state.
+
+// cellMarkerPrefix is followed by the cluster ID and the cell that the data belongs to.
+const cellMarkerPrefix = "CELL-"
+
+func getCellMarkerName(config Config) string {
+	identity := config.Identity.Get()
+	return fmt.Sprintf("%s%016x-%d", cellMarkerPrefix, identity.ClusterId, identity.Cell)
+}
+
+// MarkCell records the identity's cluster and cell in the directory of the current incarnation. It does
+// nothing while the store has no cluster.
+func MarkCell(config Config) error {
+	if config.Identity.Get().ClusterId == 0 {
+		return nil
+	}
+	return createMarker(config, getCellMarkerName(config))
+}
+
+// ReadClusterID returns the cluster of the data in the directory of an incarnation, or 0 if it is unknown.
+func ReadClusterID(fs vfs.FS, directory string) (clusterID uint64) {
+	names, _ := fs.List(directory)
+	for _, name := range names {
+		if _, err := fmt.Sscanf(name, cellMarkerPrefix+"%16x-", &clusterID); err == nil {
+			return clusterID
+		}
+	}
+	return 0
+}
+
+func createMarker(config Config, name string) error {
+	fs := config.FS
+	directory := fs.PathJoin(config.Directory, getDataDirectoryName(config))
+	if _, err := fs.Stat(fs.PathJoin(directory, name)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	file, err := fs.Create(fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), syncDirectory(fs, directory))
+}
