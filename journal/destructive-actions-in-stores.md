@@ -6,7 +6,6 @@ Each place was checked by reading, against a replay, a new controller and outdat
 | --- | --- | --- | --- | --- |
 | `replica/applied.go`, `replica/replica.go` | Destroys a replica. | It has applied its own removal. | Repeats what the log says. | Not involved. |
 | `replica/removal.go`, `removal.go` | Destroys a replica. | A later committed descriptor that excludes it. The replica first applies [a split that it may hold alone](bug-split-last-copy.md), no merge needs it, and it has not diverged. | Waits. | The store checks the descriptor itself. An old one proves less, never more. |
-| `peers.go` | Destroys a replica. | A Raft message for a later replica of the range on this store, unless the log has a split that may be committed. | Waits. | Not involved. |
 | `install.go` | Replaces replicas by a snapshot. | A later position of the same replica, or else as for a removal. | Replaces only the same replica, and only if that is idle. | Not involved. |
 | `outdatedkeys.go` | Deletes the keys of replicas, and keeps their votes and logs. | A snapshot that could replace them and does not fit the disk, at a position that a majority of other voters report as applied. | Waits. | Not involved. |
 | `applied.go` | Drops an absorbed replica, and keeps its keys. | The committed merge. | Waits for the right replica, or takes a snapshot. | Not involved. |
@@ -30,7 +29,7 @@ Each place was checked by reading, against a replay, a new controller and outdat
 | `datadir/quarantine.go` | Quarantines a data directory. | The identity file names another one, or is missing or corrupt. | Precedes it. | Not involved. |
 | `heartbeat.go` | Quarantines a damaged store. | The controller has committed a grant, while all ranges are replicated. | Not requested. | The grant ends the full replication, so a second store waits. |
 | `heartbeat.go` | Quarantines a retired store. | The controller has seen all its replicas and needs none. None has diverged. | Ignored. | Rests on the controller's confirmed coverage. |
-| `heartbeat.go` | Deletes quarantined data. | The controller reports full replication, in a response after the first. On a full disk it is enough that every range has a majority. | Waits. | Rests on the controller's coverage, in a membership that has the store's new ID. A new cell would prove nothing, so [`init` refuses the store](bug-init-deletes-quarantined-data.md). |
+| `heartbeat.go` | Deletes quarantined data. | The controller reports full replication, in a response after the first. On a full disk it is enough that every range has a majority. The directory is marked as [this cell's](bug-init-deletes-quarantined-data.md), and not as [diverged](bug-diverged-replica-deleted.md). | Waits. | Rests on the controller's coverage, in a membership that has the store's new ID. |
 
 A blocked merge, and damage that a replay meets, cost only the replica's keys, which a snapshot replaces (`applied.go`).
 
@@ -39,8 +38,7 @@ eight rows, corrected two statements, and turned its last suspicion into [a bug]
 own deletions follow its manifest. [The controllers](destructive-actions-in-controllers.md) have a list of their own.
 
 A third check added five rows and the witnesses, and found that [a new cell deleted the data of an earlier one](bug-init-deletes-quarantined-data.md).
-By reading, two places do not protect [a diverged replica](bug-last-copy-deleted-silently.md), whose writes the range has already lost. A store that is
-quarantined for damage takes that replica along, and the Raft message in `peers.go` has no descriptor that could reveal a divergence.
+It also found [two places that deleted a diverged replica](bug-diverged-replica-deleted.md).
 
 ## Witnesses
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/datadir"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
@@ -107,6 +108,10 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 		s.logger.Error("a replica has committed entries that its range has lost; it is stopped and keeps its data",
 			"range", r.GetRangeID(), "commit_index", r.GetLog().Commit, "leader_term", action.LeaderTerm)
 		s.metrics.divergedReplicas.Inc()
+		// On the loop, so that no reset of the identity comes first.
+		if err := datadir.MarkDivergence(s.config.getDataConfig(), r.GetRangeID()); err != nil {
+			s.logger.Error("recording the diverged replica in the data directory failed", "range", r.GetRangeID(), "error", err)
+		}
 	case replica.RetireStore:
 		s.retire(action.Reason)
 	default:

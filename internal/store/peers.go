@@ -46,10 +46,8 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 			s.peers.SendNotice(fromStoreID, notice)
 		}
 	case r.GetID() < message.To: // The store was removed from the range and added again.
-		if !r.HasUncommittedSplit() {
-			s.destroyWhenIdle(r, r.GetID())
-		} else if notice := replica.NewNoReplicaNotice(message, false); notice != nil {
-			s.peers.SendNotice(fromStoreID, notice) // The descriptor of the snapshot shows whether the split counts.
+		if notice := replica.NewNoReplicaNotice(message, false); notice != nil {
+			s.peers.SendNotice(fromStoreID, notice) // Only the descriptor of the snapshot shows whether r is a last copy.
 		}
 	default:
 		if !r.CanCampaign() {

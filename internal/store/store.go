@@ -81,6 +81,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 		engine: data.Engine, machine: data.Machine, replicas: newReplicaSet(loop, data.Tombstones, data.Groups),
 	}, hasQuarantinedData: data.HasQuarantinedData}
 	s.workers = worker.NewRunner(loop, s.logger, s.handleWorkFailure)
+	s.metrics.divergedReplicas.Set(float64(datadir.CountQuarantinedDivergences(config.getDataConfig())))
 	s.adoptIdentity()
 	s.createComponents(data)
 	s.openReplicas(data.Ranges)

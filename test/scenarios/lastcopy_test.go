@@ -75,28 +75,34 @@ func TestReplicaWithoutImportedFilesAcknowledgesNoSplit(t *testing.T) {
 	s.putValue(rightKey)
 }
 
-// The operator removes the only store that has an acknowledged write, and the range is repaired without it.
+// loseWriteOfRemovedStore has the operator remove the only store that has an acknowledged write, and repairs
+// the range without it. The store is down.
+func (s *scenario) loseWriteOfRemovedStore(absence time.Duration) (removed *node, applied uint64) {
+	removed, restored, lagging := s.getReplicas(leftKey)
+	s.dropDurablePositions()
+	lagging.Kill()
+	image := restored.SaveDisk()
+	s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey("lost")}})
+	s.RunFor(settleDelay)
+	id, applied := removed.GetID(), s.getAppliedPosition(removed, leftKey)
+
+	removed.Kill()
+	s.restartWithDisk(restored, image)
+	lagging.Start()
+	s.RunFor(time.Second)
+	s.DeclareLost(id)
+	s.controller.stop()
+	s.RunFor(absence)
+	require.False(s.t, s.isMember(leftKey, removed))
+	return removed, applied
+}
+
 func TestReplacedStoreKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
 	for name, absence := range map[string]time.Duration{"replaced": time.Minute, "retired": 6 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, simulation.Options{StoreCount: 4})
-			current, restored, lagging := s.getReplicas(leftKey)
+			current, applied := s.loseWriteOfRemovedStore(absence)
 			id, rangeID := current.GetID(), s.getRangeID(leftKey)
-			s.dropDurablePositions()
-			lagging.Kill()
-			image := restored.SaveDisk()
-			s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey("lost")}})
-			s.RunFor(settleDelay)
-			applied := s.getAppliedPosition(current, leftKey)
-
-			current.Kill()
-			s.restartWithDisk(restored, image)
-			lagging.Start()
-			s.RunFor(time.Second)
-			s.DeclareLost(id)
-			s.controller.stop()
-			s.RunFor(absence)
-			require.False(t, s.isMember(leftKey, current))
 
 			current.Start()
 			s.RunFor(20 * time.Second)
@@ -105,6 +111,41 @@ func TestReplacedStoreKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
 			current.Wipe()
 		})
 	}
+}
+
+// The first news of the range that reaches the store is a Raft message for its new learner.
+func TestStoreThatIsAddedAgainKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	removed, applied := s.loseWriteOfRemovedStore(time.Minute)
+	s.holdMessages(s.isPlacementRequest)
+	s.holdMessages(func(p *simloop.Packet) bool {
+		return p.From == removed.Address && p.Message.GetEvidenceRequest() != nil
+	})
+	removed.Start()
+	s.RunFor(settleDelay)
+	leader, follower, _ := s.getReplicas(leftKey)
+	messages := s.observeRaftMessages(func(m raftMessage) bool { return m.RangeId == s.getRangeID(leftKey) && m.isTo(removed) })
+	s.startMove(leftKey, leader, follower, removed)
+	s.RunFor(2 * settleDelay)
+	require.NotEmpty(t, messages.raftMessages)
+	require.Equal(t, applied, s.queryEvidence(removed, s.getRangeID(leftKey))[0].LastPosition)
+	removed.Wipe()
+}
+
+func TestQuarantineKeepsCommittedEntriesThatTheirRangeLost(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	removed, _ := s.loseWriteOfRemovedStore(time.Minute)
+	removed.Start()
+	s.RunFor(20 * time.Second)
+	removed.CutPower()
+	directory := s.findFile(removed, "data-*")
+	removed.DamageFile(s.findFile(removed, "IDENTITY"), simulation.LoseFile)
+	removed.Start()
+	require.NoError(t, s.WaitUntilConsistent())
+	s.RunFor(time.Minute)
+	names, err := removed.SaveDisk().List(directory + ".quarantined")
+	require.NoError(t, err)
+	require.Subset(t, names, []string{"log", "state"})
 }
 
 // With a committed change of members that it cannot apply, the follower could not campaign. The other one has

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -11,8 +12,12 @@ import (
 // A marker is an empty file in the directory of an incarnation. Its name says something about the data that
 // must still be known after the loss of the identity file, the log or the state.
 
-// cellMarkerPrefix is followed by the cluster ID and the cell that the data belongs to.
-const cellMarkerPrefix = "CELL-"
+const (
+	// cellMarkerPrefix is followed by the cluster ID and the cell that the data belongs to.
+	cellMarkerPrefix = "CELL-"
+	// divergenceMarkerPrefix is followed by the ID of a range that has lost entries which the data has as committed.
+	divergenceMarkerPrefix = "DIVERGED-"
+)
 
 func getCellMarkerName(config Config) string {
 	identity := config.Identity.Get()
@@ -37,6 +42,32 @@ func ReadClusterID(fs vfs.FS, directory string) (clusterID uint64) {
 		}
 	}
 	return 0
+}
+
+// MarkDivergence records that the current incarnation has the only copy of committed entries of a range.
+func MarkDivergence(config Config, rangeID uint64) error {
+	return createMarker(config, fmt.Sprintf("%s%d", divergenceMarkerPrefix, rangeID))
+}
+
+// CountQuarantinedDivergences returns the number of diverged replicas in the readable quarantined directories.
+func CountQuarantinedDivergences(config Config) (count int) {
+	directoryNames, _ := listDataDirectories(config)
+	for _, directoryName := range directoryNames {
+		if strings.HasSuffix(directoryName, quarantineSuffix) {
+			names, _ := config.FS.List(config.FS.PathJoin(config.Directory, directoryName))
+			count += countDivergenceMarkers(names)
+		}
+	}
+	return count
+}
+
+func countDivergenceMarkers(names []string) (count int) {
+	for _, name := range names {
+		if strings.HasPrefix(name, divergenceMarkerPrefix) {
+			count++
+		}
+	}
+	return count
 }
 
 func createMarker(config Config, name string) error {

@@ -79,7 +79,7 @@ func quarantineDirectory(config Config, name string, existingNames []string) err
 }
 
 // RemoveQuarantined deletes the data directories of earlier incarnations in the store's cell, which must no
-// longer need them. That proves nothing about the data of another cell or an unknown one, which stays.
+// longer need them. That proves nothing about a diverged replica, or the data of another or an unknown cell, which stay.
 func RemoveQuarantined(config Config) error {
 	names, err := listDataDirectories(config)
 	for _, name := range names {
@@ -99,6 +99,10 @@ func removeIfReplaced(config Config, directoryName string) error {
 	}
 	if len(names) > 0 && !slices.Contains(names, cellMarker) {
 		config.Logger.Warn("keeping quarantined data that may belong to another cell or cluster; salvage it if it is needed, and delete it", "directory", directory)
+		return nil
+	}
+	if countDivergenceMarkers(names) > 0 {
+		config.Logger.Error("keeping quarantined data with committed entries that their range has lost; salvage it, and delete it", "directory", directory)
 		return nil
 	}
 	config.Logger.Info("removing quarantined data, whose replicas have been replaced", "directory", directoryName)

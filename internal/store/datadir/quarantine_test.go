@@ -57,6 +57,19 @@ func TestOnlyItsOwnCellRemovesQuarantinedData(t *testing.T) {
 	require.NotContains(t, names, fs.PathBase(ownCell))
 }
 
+func TestQuarantinedDataWithADivergedReplicaStays(t *testing.T) {
+	fs := vfs.NewMem()
+	diverged, _ := bootNewIncarnation(t, fs, testClusterID, 1)
+	for _, rangeID := range []uint64{7, 8, 7} {
+		require.NoError(t, MarkDivergence(diverged, rangeID))
+	}
+	require.Zero(t, CountQuarantinedDivergences(diverged))
+
+	config, _ := bootNewIncarnation(t, fs, testClusterID, 1)
+	require.NoError(t, RemoveQuarantined(config))
+	require.Equal(t, 2, CountQuarantinedDivergences(config))
+}
+
 func TestInterruptedRemovalOfQuarantinedDataContinues(t *testing.T) {
 	fs := vfs.NewMem()
 	bootNewIncarnation(t, fs, testClusterID, 1)

@@ -46,11 +46,6 @@ func (r *Replica) HandleCommittedDescriptor(d *wire.Descriptor) Actions {
 	return r.getActions()
 }
 
-// HasUncommittedSplit reports whether the replica must not be deleted without HandleCommittedDescriptor.
-func (r *Replica) HasUncommittedSplit() bool {
-	return slices.ContainsFunc(r.log.changes, func(change loggedChange) bool { return change.index > r.log.Commit && len(change.Children) > 0 })
-}
-
 // stopAsDiverged leaves the data to the operator, because nothing replaces or removes a stopped replica.
 func (r *Replica) stopAsDiverged(leaderTerm uint64) {
 	r.isDiverged = true
