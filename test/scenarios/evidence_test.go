@@ -307,7 +307,7 @@ func TestStoreThatForgotAConfirmedFreezeTakesASnapshot(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, restored, _ := s.getReplicas(leftKey)
 	s.splitRange(splitKey)
-	s.putValue(leftKey)
+	leftValue := s.putValue(leftKey)
 	s.dropDurablePositions()
 	image, d := restored.SaveDisk(), s.getRoute(leftKey).Range
 	latest := s.putValue(rightKey)
@@ -326,6 +326,9 @@ func TestStoreThatForgotAConfirmedFreezeTakesASnapshot(t *testing.T) {
 		return s.inspectReplica(restored, d.RangeId).GetRange().GetGeneration() >= merged.Generation
 	})
 	s.requireValue(s.startRead(restored, merged, rightKey, 0), latest)
+	s.requireValue(s.startRead(restored, merged, leftKey, 0), leftValue)
+	s.controller.stop()
+	require.NoError(t, s.WaitUntilConsistent())
 }
 
 func TestCrashOfEveryNodeWithOneWipedDiskRecovers(t *testing.T) {

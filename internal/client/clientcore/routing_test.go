@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -122,10 +123,11 @@ func (f *fixture) findWatchedCache() (watched string, others []string) {
 func TestWatchMovesToAnotherCache(t *testing.T) {
 	for _, resetsConnections := range []bool{true, false} {
 		f := newFixture(t, Config{})
+		watched, others := f.findWatchedCache()
+		require.Subset(t, []string{"a", watched}, slices.Collect(maps.Keys(f.watches)), "only the seed and one cache are watched")
 		clear(f.watches)
 		f.world.RunFor(10 * time.Second)
 		require.Empty(t, f.watches, "an idle watch is kept")
-		watched, others := f.findWatchedCache()
 
 		f.routing.Cells[0] = &wire.Cell{Id: 1, Version: 2, CacheAddresses: []string{others[1]}}
 		f.caches[watched].Crash(resetsConnections)
