@@ -14,10 +14,14 @@ versitygw compares a whole header with the ETag, reads only the first of repeate
 
 Each element of a list is compared, and a weak one counts for `If-None-Match`. A condition header with several lines that differ, and an unknown or repeated element in an `<Object>`, get `NotImplemented`.
 
+## Wrong guesses
+
+versitygw removes the outer quotes of a header, after which the single ETag `"a,b"` and the list `a,b` look the same. Two versions of the fix parsed that trimmed value. The second split it only at a comma after a quote, and another independent test found that `a, CURRENT` and `, "CURRENT"` then never matched, while `"a", ",CURRENT"` did. A header with a comma is now read again from the request.
+
 ## Cost
 
 The body of DeleteObjects is parsed twice.
 
 ## Tests
 
-`TestConditionsMatchEachETagOfAList`, `TestDeleteObjectsRefusesUnknownAndRepeatedConditions`.
+`TestConditionsMatchEachETagOfAList`, `TestETagListsAreSplitAtCommasOutsideQuotes`, `TestDeleteObjectsRefusesUnknownAndRepeatedConditions`.

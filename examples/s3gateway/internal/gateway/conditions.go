@@ -1,19 +1,30 @@
 package gateway
 
 import (
+	"context"
 	"encoding/xml"
 	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/zephyrline/zephyr/client"
 )
 
-// etagSeparator starts at a closing quote, because an ETag may contain commas. versitygw has removed a header's outer quotes.
-var etagSeparator = regexp.MustCompile(`"\s*,[\s,]*`)
+// etagListElement matches a quoted ETag, which may contain commas, or an unquoted one.
+var etagListElement = regexp.MustCompile(`(?:W/)?"[^"]*"|[^,\s]+`)
+
+// restoreETagList returns the header headerName as the client has sent it, if trimmed may be a list. versitygw
+// has removed the outer quotes from trimmed, so a comma in an ETag looks like a separator there.
+func restoreETagList(ctx context.Context, headerName string, trimmed *string) *string {
+	if trimmed == nil || !strings.Contains(*trimmed, ",") {
+		return trimmed
+	}
+	return new(string(ctx.(*fasthttp.RequestCtx).Request.Header.Peek(headerName)))
+}
 
 // resolveETagList returns the ETag of record if header lists it, and otherwise header, which versitygw
 // compares as a whole. If-None-Match also matches a weak ETag. record is nil for a missing key.
@@ -22,7 +33,7 @@ func resolveETagList(header *string, record *client.Object, matchesWeak bool) *s
 		return header
 	}
 	etag := strings.Trim(string(record.Checksum), `"`)
-	for _, element := range etagSeparator.Split(*header, -1) {
+	for _, element := range etagListElement.FindAllString(*header, -1) {
 		if matchesWeak {
 			element = strings.TrimPrefix(element, "W/")
 		}

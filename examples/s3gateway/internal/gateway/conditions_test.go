@@ -41,6 +41,33 @@ func TestConditionsMatchEachETagOfAList(t *testing.T) {
 	f.requireMissingObject(*key)
 }
 
+func TestETagListsAreSplitAtCommasOutsideQuotes(t *testing.T) {
+	f, ctx, key := newFixture(t), t.Context(), new("key")
+	for template, isMatch := range map[string]bool{
+		`a, ETAG`: true, `ETAG, "a"`: true, `, "ETAG"`: true, `"ETAG",`: true, `"a,b", "ETAG"`: true, `"ETAG", ",", "a"`: true,
+		`"a,ETAG"`: false, `"a", ",ETAG"`: false, `W/",ETAG"`: false, `"ETAG,"`: false,
+	} {
+		header := new(strings.Replace(template, "ETAG", strings.Trim(*f.putObject(*key, "body"), `"`), 1))
+		requireCode := func(isSatisfied bool, failureCode, actualCode string) {
+			t.Helper()
+			if isSatisfied {
+				failureCode = ""
+			}
+			require.Equal(t, failureCode, actualCode, template)
+		}
+		requireCode(isMatch, "PreconditionFailed", getErrorCode(f.first.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: key, IfMatch: header})))
+		requireCode(!isMatch, "NotModified", getErrorCode(f.first.HeadObject(ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: key, IfNoneMatch: header})))
+		copyInput := &s3.CopyObjectInput{Bucket: f.bucket, Key: new("target"), CopySource: new(*f.bucket + "/key"), CopySourceIfMatch: header}
+		requireCode(isMatch, "PreconditionFailed", getErrorCode(f.first.CopyObject(ctx, copyInput)))
+		copyInput.CopySourceIfMatch, copyInput.CopySourceIfNoneMatch = nil, header
+		requireCode(!isMatch, "PreconditionFailed", getErrorCode(f.first.CopyObject(ctx, copyInput)))
+		putInput := f.newPutInput(*key, "body")
+		putInput.IfMatch = header
+		requireCode(isMatch, "PreconditionFailed", getErrorCode(f.first.PutObject(ctx, putInput)))
+		requireCode(isMatch, "PreconditionFailed", getErrorCode(f.first.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: header})))
+	}
+}
+
 func TestDeleteObjectsRefusesUnknownAndRepeatedConditions(t *testing.T) {
 	f := newFixture(t)
 	etag := *f.putObject("key", "body")

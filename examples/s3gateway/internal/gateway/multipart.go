@@ -64,7 +64,7 @@ func (b *s3Backend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopy
 	if err != nil {
 		return result, err
 	}
-	selector, err := parseCopySource(*input.CopySource, backend.PreConditions{
+	selector, err := parseCopySource(ctx, *input.CopySource, backend.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	})
@@ -115,7 +115,7 @@ func (b *s3Backend) CompleteMultipartUpload(
 		return result, "", err
 	}
 	if err := upload.Complete(ctx, catalog.Completion{
-		Parts: parts, ETag: etag, Condition: newPutCondition(unescapeWildcard(ctx, input.IfMatch), input.IfNoneMatch), Verifier: verifier,
+		Parts: parts, ETag: etag, Condition: newPutCondition(ctx, unescapeWildcard(ctx, input.IfMatch), input.IfNoneMatch), Verifier: verifier,
 	}); err != nil {
 		return result, "", err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
 
 	"github.com/zephyrline/zephyr/client"
@@ -29,7 +30,7 @@ func (b *s3Backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (_ 
 	if err != nil {
 		return nil, err
 	}
-	output, offset, err := describeObject(record, input)
+	output, offset, err := describeObject(ctx, record, input)
 	if err != nil {
 		_ = file.Close() // The file was only read.
 		return output, err
@@ -52,7 +53,7 @@ func (b *s3Backend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (
 	if err != nil {
 		return nil, err
 	}
-	output, _, err := describeObject(record, request)
+	output, _, err := describeObject(ctx, record, request)
 	return &s3.HeadObjectOutput{
 		ETag: output.ETag, LastModified: output.LastModified, AcceptRanges: output.AcceptRanges,
 		ContentLength: output.ContentLength, ContentRange: output.ContentRange,
@@ -70,7 +71,7 @@ func (b *s3Backend) GetObjectTagging(ctx context.Context, bucket, key, _ string)
 
 // describeObject evaluates the conditions and the byte range of input. It returns the headers also
 // with an error, because a 304 response carries them.
-func describeObject(record *client.Object, input *s3.GetObjectInput) (output *s3.GetObjectOutput, offset int64, err error) {
+func describeObject(ctx context.Context, record *client.Object, input *s3.GetObjectInput) (output *s3.GetObjectOutput, offset int64, err error) {
 	headers := decodeAttributes(record.UserMetadata)
 	offset, length, isPartial, rangeErr := backend.ParseObjectRange(int64(record.Size), aws.ToString(input.Range))
 	output = &s3.GetObjectOutput{
@@ -84,8 +85,9 @@ func describeObject(record *client.Object, input *s3.GetObjectInput) (output *s3
 		output.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, record.Size))
 	}
 	conditionErr := backend.EvaluatePreconditions(*output.ETag, record.ModifiedAt, resolveETagLists(backend.PreConditions{
-		IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch,
-		IfModSince: input.IfModifiedSince, IfUnmodeSince: input.IfUnmodifiedSince,
+		IfMatch:     restoreETagList(ctx, fasthttp.HeaderIfMatch, input.IfMatch),
+		IfNoneMatch: restoreETagList(ctx, fasthttp.HeaderIfNoneMatch, input.IfNoneMatch),
+		IfModSince:  input.IfModifiedSince, IfUnmodeSince: input.IfUnmodifiedSince,
 	}, record))
 	return output, offset, cmp.Or(conditionErr, rangeErr)
 }

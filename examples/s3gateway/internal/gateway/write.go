@@ -32,7 +32,7 @@ func (b *s3Backend) PutObject(ctx context.Context, input s3response.PutObjectInp
 		contentType: input.ContentType, contentEncoding: input.ContentEncoding,
 		contentDisposition: input.ContentDisposition, contentLanguage: input.ContentLanguage,
 		cacheControl: input.CacheControl, expires: input.Expires, userMetadata: input.Metadata,
-	}.encode()}, newPutCondition(input.IfMatch, input.IfNoneMatch))
+	}.encode()}, newPutCondition(ctx, input.IfMatch, input.IfNoneMatch))
 	if err != nil {
 		return output, err
 	}
@@ -54,14 +54,14 @@ func (b *s3Backend) CopyObject(ctx context.Context, input s3response.CopyObjectI
 }
 
 func (b *s3Backend) writeCopy(ctx context.Context, bucket *catalog.Bucket, input s3response.CopyObjectInput) (*client.Object, error) {
-	source, err := parseCopySource(*input.CopySource, backend.PreConditions{
+	source, err := parseCopySource(ctx, *input.CopySource, backend.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	})
 	if err != nil {
 		return nil, err
 	}
-	condition := newPutCondition(input.IfMatch, input.IfNoneMatch)
+	condition := newPutCondition(ctx, input.IfMatch, input.IfNoneMatch)
 	if source.bucket == *input.Bucket && source.key == *input.Key {
 		// Writing the bytes again would undo a concurrent PUT or DELETE.
 		return bucket.UpdateAttributes(ctx, source.key, func(current *client.Object) (map[string]string, error) {
@@ -98,7 +98,8 @@ func (b *s3Backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInpu
 		return nil, err
 	}
 	return &s3.DeleteObjectOutput{}, bucket.DeleteObject(ctx, *input.Key, newDeleteCondition(types.ObjectIdentifier{
-		VersionId: input.VersionId, ETag: input.IfMatch, LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
+		VersionId: input.VersionId, ETag: restoreETagList(ctx, fasthttp.HeaderIfMatch, input.IfMatch),
+		LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
 	}))
 }
 
@@ -152,7 +153,9 @@ type copySource struct {
 	conditions  backend.PreConditions
 }
 
-func parseCopySource(header string, conditions backend.PreConditions) (copySource, error) {
+func parseCopySource(ctx context.Context, header string, conditions backend.PreConditions) (copySource, error) {
+	conditions.IfMatch = restoreETagList(ctx, copySourceHeader+"-If-Match", conditions.IfMatch)
+	conditions.IfNoneMatch = restoreETagList(ctx, copySourceHeader+"-If-None-Match", conditions.IfNoneMatch)
 	bucket, key, versionID, err := backend.ParseCopySource(header)
 	return copySource{bucket, key, conditions}, cmp.Or(err, rejectVersionID(&versionID))
 }
@@ -177,10 +180,11 @@ func (b *s3Backend) openCopySource(ctx context.Context, source copySource) (*cli
 	return record, file, nil
 }
 
-func newPutCondition(ifMatch, ifNoneMatch *string) catalog.Condition {
+func newPutCondition(ctx context.Context, ifMatch, ifNoneMatch *string) catalog.Condition {
 	if ifMatch == nil && ifNoneMatch == nil {
 		return nil
 	}
+	ifMatch = restoreETagList(ctx, fasthttp.HeaderIfMatch, ifMatch)
 	return func(current *client.Object) error {
 		var etag string
 		if current != nil {
