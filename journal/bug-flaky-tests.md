@@ -32,6 +32,26 @@ earlier 1 s, but every read is checked, and only the longer period lasts until t
 
 The race run still leaves out `storage/page` and `test/fleet`, whose own code starts no goroutine apart from parallel tests. The first passes under the detector, in 82 s.
 
+## Later second readings
+
+A model that had written none of these changes compared each with its version in `07d79ff`, and ran mutations against the new tests.
+
+| Change | Verdict |
+| --- | --- |
+| `TestStoreThatForgotAConfirmedFreezeTakesASnapshot` | **Weaker.** It had lost the comparison of all replicas and the read of the left range's key. Both are back, and it passes on seeds 1 to 100. |
+| `TestWatchMovesToAnotherCache` | **Weaker.** A client that watched every cache from the start passed. It may again watch only one, besides its seed. |
+| `TestBackupToS3AndAnInterruptedRestore` | As strict. One exact exit code replaces another. |
+| `TestReadableDeleteRemovesTheObjectOfALaggingDisk` | Can fail. Three cases do if another copy's logged deletes are ignored, and the other two if garbage records are. |
+| `TestSalvageWithoutRangeRecordsHasLoggedImports` | Fails if logged imports are skipped. It also requires that the damage was noticed. |
+| `TestKnownBugRestartedCellWaitsForDrainedWitnesses` | Fails if half of the witnesses suffice, which ends the wait. |
+| The simulation's rollbacks, suspensions, file faults and lost witnesses | Stricter. The removed lines spared faults. The operator's removal of awaited stores has only moved. |
+| The simulation's salvage check and options | Stricter. Salvage is now also checked after a disk has lost data, and only such runs excuse a span. Imports had started only after the faults. |
+| The recovery mutants | As strict. Each of the seven removed lines has a successor of the same name. |
+| `TestSilentVoterIsSkippedAfterTheDeadTimeout`, deleted | It required a skip on time alone, which can lose a write. `TestPowerLossWithALostStoreWaitsForTheOperator` and `TestSilentVoterIsSkippedOnProof` replace it, and `TestUndetectedOldDiskWaitsForItsPeer` now requires a veto. |
+| The tests of `recover` | As strict. The refusal of a replica from before a split became a required success, with reads of both halves. The shorter dead timeout keeps the outdated cache entry readable, which the test requires first. |
+| The repair scenarios' set-up, the gateway's fixture, the importer's bad lines, `TestRemovedCacheIsDisconnected` | As strict. No assertion or case was removed. |
+| The planner's four tests below | Looser for one cell, which may now be 30% from the mean instead of 15%, and stricter in sum. They stay, because the exact limits are false for the unchanged planner on other seeds. The mutations below were not run again. |
+
 ## The planner and the split policy
 
 Five tests failed on 1 to 8 of 21 seeds of unchanged code. A first set of replacements was judged weaker, and the old tests stayed on seeds that
