@@ -25,8 +25,8 @@ func EncodeBound(storageKey []byte) []byte {
 	return bytes.ReplaceAll(storageKey, []byte{0}, []byte(escapedZero))
 }
 
-// encodeRecordBound returns the highest bound below the record with the given key in the storage engine.
-func encodeRecordBound(key, value []byte) []byte {
+// EncodeRecordBound returns the highest bound below the record with the given key in the storage engine.
+func EncodeRecordBound(key, value []byte) []byte {
 	if !keys.IsGarbage(key) {
 		return EncodeBound(key)
 	}
@@ -42,8 +42,8 @@ func DecodeBound(bound []byte) (storageKey []byte, version uint64) {
 	return bytes.ReplaceAll(escaped, []byte(escapedZero), []byte{0}), version
 }
 
-// getEngineSpans returns where the storage engine has the records of part.
-func getEngineSpans(part *zephyrv1.BackupPart) (objects, garbage storage.Span) {
+// GetEngineSpans returns where the storage engine has the records of part.
+func GetEngineSpans(part *zephyrv1.BackupPart) (objects, garbage storage.Span) {
 	objects.Start, garbage.Start = getEngineKeys(part.StartBound)
 	objects.End, garbage.End = getEngineKeys(part.EndBound)
 	return objects, garbage

@@ -83,7 +83,7 @@ func (m *matcher) addMatch(index int) {
 func (e *Export) readDelta(view storage.View) error {
 	base, matches := e.Request.Previous.Base, matcher{fingerprints: e.fingerprints}
 	added, maxBytes := newPageWriter(e.Buffer), min(int(base.Size)/maxDeltaDivisor, e.PartBytes)
-	objects, garbage := getEngineSpans(e.part)
+	objects, garbage := GetEngineSpans(e.part)
 	recordCounts, isUsable := [2]uint64{}, true
 	var hasher recordHasher
 	for spanIndex, span := range []storage.Span{objects, garbage} {

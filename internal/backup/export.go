@@ -63,7 +63,16 @@ func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 		StartBound: e.Request.StartBound, EndBound: storage.GetMinKey(e.Request.EndBound, EncodeBound(state.Range.EndKey)),
 		BackupNumber: e.Request.BackupNumber,
 		RangeId:      state.Range.RangeId, Generation: state.Range.Generation, Position: state.AppliedPosition, LastVersion: state.LastVersion,
+		SkippedVersionCount: state.LastVersion - GetIncludedVersion(state),
 	}
+}
+
+// GetIncludedVersion returns a version below that of every object that the range creates after state.
+func GetIncludedVersion(state *wire.RangeState) uint64 {
+	if marker := state.ImportHistory.GetRestore(); marker != nil && !marker.IsComplete {
+		return 0 // Restored objects keep their versions.
+	}
+	return state.LastVersion
 }
 
 // isUnchanged reports whether the previous part has the same state as part, in intact files.
@@ -104,7 +113,7 @@ func (v pacedView) NewIterator(span storage.Span, options storage.IteratorOption
 func (e *Export) readBase(view storage.View) error {
 	e.reserveBuffer()
 	base := &baseWriter{pageWriter: newPageWriter(e.Buffer)}
-	objects, _ := getEngineSpans(e.part)
+	objects, _ := GetEngineSpans(e.part)
 	endBound, err := base.addSpan(view, objects, e.PartBytes)
 	if err != nil {
 		return err
@@ -112,7 +121,7 @@ func (e *Export) readBase(view storage.View) error {
 	if e.part.ObjectCount = base.countRecords(); endBound != nil {
 		e.part.EndBound = endBound
 	}
-	_, garbage := getEngineSpans(e.part)
+	_, garbage := GetEngineSpans(e.part)
 	if endBound, err = base.addSpan(view, garbage, e.PartBytes/2); err != nil {
 		return err
 	}

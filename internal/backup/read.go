@@ -29,7 +29,7 @@ func VerifyPart(ctx context.Context, files repository.Repository, part *zephyrv1
 func VisitParts(ctx context.Context, files repository.Repository, parts []*zephyrv1.BackupPart, start []byte, visit func(key, value []byte) error) error {
 	for _, isGarbage := range []bool{false, true} {
 		for _, part := range parts {
-			span, garbage := getEngineSpans(part)
+			span, garbage := GetEngineSpans(part)
 			recordCount := part.ObjectCount
 			if isGarbage {
 				span, recordCount = garbage, part.GarbageCount
@@ -55,7 +55,7 @@ func updateRecordCounts(ctx context.Context, files repository.Repository, part *
 	if err != nil {
 		return err
 	}
-	objects, garbage := getEngineSpans(part)
+	objects, garbage := GetEngineSpans(part)
 	if part.ObjectCount, err = content.countRecords(objects); err == nil {
 		part.GarbageCount, err = content.countRecords(garbage)
 	}

@@ -211,6 +211,44 @@ func TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord(t *testing.T) {
 	}
 }
 
+func TestSalvageWithoutPositionsTakesTheCounterFromTheEntries(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, damaged, _ := s.getReplicas(leftKey)
+	newPut := func(size, ifVersion uint64) []*wire.Write {
+		return []*wire.Write{{Key: encodeKey("replaced"), Body: keys.AppendBody(nil, &zephyrv1.PutRequest{Size: size}), IfVersion: ifVersion}}
+	}
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey), "replaced": 3}
+	s.waitForCheckpoints()
+	s.applyWrites("replaced", newPut(1, 0))
+	version := s.applyWrites("replaced", newPut(2, 0))[0].Version
+	s.applyWrites("replaced", newPut(3, version))
+	s.applyWrites("replaced", newPut(4, version))
+	s.RunFor(settleDelay)
+	damaged.Kill()
+	defer s.damageRangeRecords(damaged, "a")()
+	s.requireSalvaged(expected, damaged)
+}
+
+func TestSalvageOfAnOldDamagedDiskUndoesNoDelete(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, current, lagging := s.getReplicas(leftKey)
+	const deletedKey = rightKey + "-deleted"
+	s.splitRange(splitKey)
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.waitForCheckpoints()
+	s.writeUnrecorded(deletedKey, false)
+	s.RunFor(settleDelay)
+	beforeDelete := lagging.SaveDisk()
+	s.writeUnrecorded(deletedKey, true)
+	s.commitMerge(s.freezeRightRange())
+	s.RunFor(settleDelay)
+	defer lagging.RestoreDisk(lagging.SaveDisk())
+	lagging.RestoreDisk(beforeDelete)
+	s.damageRangeRecords(lagging, "ad")
+	s.requireSalvaged(expected, current, lagging)
+	s.requireSalvaged(expected, lagging, current)
+}
+
 func TestSalvageWithoutRangeRecordsHasLoggedImports(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, damaged, _ := s.getReplicas(leftKey)

@@ -371,7 +371,7 @@ type BackupPart struct {
 	LoggedWrites *BackupFile `protobuf:"bytes,13,opt,name=logged_writes,json=loggedWrites,proto3" json:"logged_writes,omitempty"`
 	// Set if an incomplete part has nothing but its logged writes, because a table file was damaged.
 	LacksState bool `protobuf:"varint,14,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
-	// How far a salvage has raised last_version above the versions that the part's own state is known to include.
+	// How far last_version is above the versions that the part's own state is known to include.
 	SkippedVersionCount uint64 `protobuf:"varint,15,opt,name=skipped_version_count,json=skippedVersionCount,proto3" json:"skipped_version_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -517,10 +517,10 @@ type LoggedWrites struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order, with one element per key.
 	Writes []*LoggedWrite `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
-	// For a part without a position: the applied positions on the disks whose states it combines.
-	StoredPositions []*RangePosition `protobuf:"bytes,2,rep,name=stored_positions,json=storedPositions,proto3" json:"stored_positions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest version among the records that come from states without a position, or 0 if the part has none.
+	MaxUnorderedVersion uint64 `protobuf:"varint,3,opt,name=max_unordered_version,json=maxUnorderedVersion,proto3" json:"max_unordered_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LoggedWrites) Reset() {
@@ -560,11 +560,11 @@ func (x *LoggedWrites) GetWrites() []*LoggedWrite {
 	return nil
 }
 
-func (x *LoggedWrites) GetStoredPositions() []*RangePosition {
+func (x *LoggedWrites) GetMaxUnorderedVersion() uint64 {
 	if x != nil {
-		return x.StoredPositions
+		return x.MaxUnorderedVersion
 	}
-	return nil
+	return 0
 }
 
 type LoggedWrite struct {
@@ -572,18 +572,16 @@ type LoggedWrite struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The stored value, or empty for a delete.
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	// The generation is a lower bound. A delete with the range ID 0 removes only the object with last_version.
+	// A delete with the range ID 0 removes only the object with last_version.
 	Position *RangePosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The time of the log entry.
 	UnixNanoseconds int64 `protobuf:"varint,4,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	// Set if the disk showed neither the range's generation nor its version counter, so both may be far too low.
+	// Set if the entry lacks its generation, so that the one in position is only a lower bound.
 	HasUnknownOrder bool `protobuf:"varint,5,opt,name=has_unknown_order,json=hasUnknownOrder,proto3" json:"has_unknown_order,omitempty"`
-	// One above the range's counter before the write, or 0 if it is not recorded. An object with at least
-	// this version counts as later, whatever its time is, because an import keeps the times of its input.
-	NextVersion            uint64 `protobuf:"varint,6,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
-	IsNextVersionEstimated bool   `protobuf:"varint,7,opt,name=is_next_version_estimated,json=isNextVersionEstimated,proto3" json:"is_next_version_estimated,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// One above the range's counter before the write, or 0 if it is unknown or not recorded.
+	NextVersion   uint64 `protobuf:"varint,6,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoggedWrite) Reset() {
@@ -656,13 +654,6 @@ func (x *LoggedWrite) GetNextVersion() uint64 {
 		return x.NextVersion
 	}
 	return 0
-}
-
-func (x *LoggedWrite) GetIsNextVersionEstimated() bool {
-	if x != nil {
-		return x.IsNextVersionEstimated
-	}
-	return false
 }
 
 // RangePosition identifies a state of a range.
@@ -871,18 +862,17 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\rlogged_writes\x18\r \x01(\v2\x15.zephyr.v1.BackupFileR\floggedWrites\x12\x1f\n" +
 	"\vlacks_state\x18\x0e \x01(\bR\n" +
 	"lacksState\x122\n" +
-	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\"\x83\x01\n" +
+	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\"x\n" +
 	"\fLoggedWrites\x12.\n" +
-	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\x12C\n" +
-	"\x10stored_positions\x18\x02 \x03(\v2\x18.zephyr.v1.RangePositionR\x0fstoredPositions\"\xa0\x02\n" +
+	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\x122\n" +
+	"\x15max_unordered_version\x18\x03 \x01(\x04R\x13maxUnorderedVersionJ\x04\b\x02\x10\x03\"\xeb\x01\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x124\n" +
 	"\bposition\x18\x03 \x01(\v2\x18.zephyr.v1.RangePositionR\bposition\x12)\n" +
 	"\x10unix_nanoseconds\x18\x04 \x01(\x03R\x0funixNanoseconds\x12*\n" +
 	"\x11has_unknown_order\x18\x05 \x01(\bR\x0fhasUnknownOrder\x12!\n" +
-	"\fnext_version\x18\x06 \x01(\x04R\vnextVersion\x129\n" +
-	"\x19is_next_version_estimated\x18\a \x01(\bR\x16isNextVersionEstimated\"\x89\x01\n" +
+	"\fnext_version\x18\x06 \x01(\x04R\vnextVersionJ\x04\b\a\x10\b\"\x89\x01\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +
@@ -934,13 +924,12 @@ var file_zephyr_v1_backup_proto_depIdxs = []int32{
 	7,  // 7: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
 	8,  // 8: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
 	6,  // 9: zephyr.v1.LoggedWrites.writes:type_name -> zephyr.v1.LoggedWrite
-	7,  // 10: zephyr.v1.LoggedWrites.stored_positions:type_name -> zephyr.v1.RangePosition
-	7,  // 11: zephyr.v1.LoggedWrite.position:type_name -> zephyr.v1.RangePosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 10: zephyr.v1.LoggedWrite.position:type_name -> zephyr.v1.RangePosition
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_backup_proto_init() }

@@ -19,7 +19,8 @@ type versionCounters map[uint64]*rangeCopy
 func (v versionCounters) setCounter(rangeID uint64, lastVersion version, history *wire.ImportHistory) {
 	d := newFirstRange()
 	d.RangeId = rangeID
-	c := &rangeCopy{state: &wire.RangeState{Range: d, ImportHistory: history}, lastVersion: lastVersion}
+	c := newRangeCopy(&wire.RangeState{Range: d, ImportHistory: history})
+	c.lastVersion = lastVersion
 	c.markIncomplete()
 	v[rangeID] = c
 }
@@ -45,6 +46,22 @@ func (r *replayer) newVersionCounters(commands []remainingCommand) (versionCount
 		}
 	}
 	return counters, r.markKeysOfTracelessDeletes(commands)
+}
+
+// raiseLastVersion gives a copy without a position the highest counter that the disk shows. Its objects may all have
+// far lower versions, as after a restore.
+func (r *replayer) raiseLastVersion(commands []remainingCommand) {
+	c := r.copies[0]
+	if c == nil {
+		return
+	}
+	for _, applied := range r.estimate.Applied {
+		c.state.LastVersion = max(c.state.LastVersion, applied.LastVersion)
+	}
+	for _, command := range commands {
+		c.state.LastVersion = max(c.state.LastVersion, command.LastVersion)
+	}
+	c.lastExact.LastVersion = c.state.LastVersion
 }
 
 // markKeysOfTracelessDeletes covers a state without its position, which may include a delete that has left no trace.

@@ -22,8 +22,6 @@ import (
 type stateEstimate struct {
 	apply.IntactRecords
 	hasLostFrames bool
-	// lastVersion is the highest stored version, plus those that the entries after the state can have issued.
-	lastVersion uint64
 }
 
 // isMerged reports whether the state includes the merge that has absorbed a range, and so all of its log.
@@ -73,7 +71,7 @@ func (r *replayer) addEstimatedCopies(hasLostFrames bool) error {
 				return err
 			}
 		}
-		r.copies[d.RangeId] = &rangeCopy{state: state, lastVersion: version{base: state.LastVersion}}
+		r.copies[d.RangeId] = newRangeCopy(state)
 		if id, log := r.findLog(d.RangeId, 0); log != nil {
 			r.addWholeLog(id)
 		}
@@ -129,25 +127,12 @@ func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
 	return nil
 }
 
-// countIssuedVersions returns the most versions that those of commands which the state lacks can have issued.
-func countIssuedVersions(commands []remainingCommand) (count uint64) {
-	for _, command := range commands {
-		if !command.isStored && command.Import.GetRecords() != nil {
-			count++
-		}
-		for _, write := range command.Writes {
-			if !command.isStored && !write.IsDelete {
-				count++
-			}
-		}
-	}
-	return count
-}
-
 // hasEffectOfCommand reports whether a record of the state shows that command has been applied.
 func (r *replayer) hasEffectOfCommand(command remainingCommand) (isFound bool, err error) {
 	c := r.copies[command.position.RangeId]
 	switch {
+	case c != nil && command.Generation != 0 && command.Generation < c.state.Range.Generation:
+		return true, nil
 	case c != nil && command.Change != nil:
 		return command.Change.Range.Generation <= c.state.Range.Generation, nil
 	case r.estimate.isMerged(command.Change.GetAbsorbed().GetRangeId()),
@@ -207,7 +192,7 @@ func hasEffectOfWrite(engine storage.Engine, command remainingCommand, write *wi
 		return !write.IsDelete && modifiedTime == command.UnixNanoseconds && bytes.Equal(body, write.Body)
 	}
 	value, _, err := readValue(engine, write.Key)
-	if err != nil || len(value) > 0 && (isFromWrite(value) || mayLackWrites && getModifiedTime(value) > command.sortTime) {
+	if err != nil || len(value) > 0 && (isFromWrite(value) || mayLackWrites && keys.GetVersion(value) > command.LastVersion && getModifiedTime(value) > command.sortTime) {
 		return err == nil, err
 	}
 	return hasGarbage(engine, write.Key, func(replaced []byte, replacedAt time.Time) bool {

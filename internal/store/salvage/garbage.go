@@ -48,12 +48,12 @@ func isSameOrLaterObject(replaced []byte, put *zephyrv1.LoggedWrite, maxTrueVers
 	replacedVersion, putVersion := keys.GetVersion(replaced), getMaxPutVersion(put)
 	// An import can create an equal object again. Only a put gives its object the time of its entry.
 	isLoggedPut := put.Position != nil && put.UnixNanoseconds == getModifiedTime(put.Value)
-	return putVersion <= replacedVersion && replacedVersion <= maxTrueVersion || (isLoggedPut || replacedVersion == putVersion) && isSameObject(replaced, put.Value)
+	return putVersion <= replacedVersion && replacedVersion <= maxTrueVersion || isLoggedPut && isSameObject(replaced, put.Value)
 }
 
 // getMaxPutVersion returns an upper bound of the true version of the object of put.
 func getMaxPutVersion(put *zephyrv1.LoggedWrite) uint64 {
-	if put.NextVersion == 0 || put.IsNextVersionEstimated {
+	if put.NextVersion == 0 {
 		return keys.GetVersion(put.Value)
 	}
 	return min(keys.GetVersion(put.Value), put.NextVersion)

@@ -3,9 +3,11 @@ package salvage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,12 +30,20 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
 
+const historyMemoryBytes = 1 << 20
+
 // history is the sequence of entries that the ranges of a cell commit. It builds the disk of a store from any prefix.
 type history struct {
 	t      *testing.T
 	events []historyEvent
 	// current has applied all events.
 	current *testStore
+	// omitsGenerations makes the entries those of disk format 3, without Generation and LastVersion.
+	omitsGenerations bool
+	// maxUnappliedCount is the number of consecutive writes of a range that its leader proposes behind an unapplied one.
+	maxUnappliedCount uint64
+	// uncommittedCount is the number of last events of a log that lie beyond its commit index.
+	uncommittedCount int
 }
 
 // historyEvent is an entry, or the removal of the store's replica if command is nil.
@@ -50,7 +60,7 @@ type testStore struct {
 }
 
 func newTestStore(t *testing.T, fs vfs.FS) *testStore {
-	engine, err := lsm.Open(storage.Options{FS: fs, Directory: "/state", MemoryBytes: memoryBytes, DisableMerges: true})
+	engine, err := lsm.Open(storage.Options{FS: fs, Directory: "/state", MemoryBytes: historyMemoryBytes, DisableMerges: true})
 	require.NoError(t, err)
 	machine, err := apply.New(engine)
 	require.NoError(t, err)
@@ -83,6 +93,17 @@ func newHistory(t *testing.T) *history {
 	return h
 }
 
+// runWithEachLogFormat runs test with the entries of disk formats 3 and 4.
+func runWithEachLogFormat(t *testing.T, test func(t *testing.T, h *history)) {
+	for _, format := range []int{3, 4} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			h := newHistory(t)
+			h.omitsGenerations = format == 3
+			test(t, h)
+		})
+	}
+}
+
 // findRange returns nil if the range of key has been removed.
 func (h *history) findRange(key []byte) *wire.Descriptor {
 	for _, state := range h.current.ranges {
@@ -96,10 +117,26 @@ func (h *history) findRange(key []byte) *wire.Descriptor {
 func (h *history) addEvent(key []byte, command *wire.Command) {
 	rangeID := h.findRange(key).RangeId
 	event := historyEvent{rangeID, routing.Position(h.current.ranges[rangeID].AppliedPosition) + 1, command}
-	if h.events = append(h.events, event); command.GetWrites() != nil {
-		command.UnixNanoseconds = int64(len(h.events)) * 1000
+	if command != nil {
+		if command.UnixNanoseconds = int64(len(h.events)+1) * 1000; !h.omitsGenerations {
+			h.setProposerState(rangeID, command)
+		}
 	}
+	h.events = append(h.events, event)
 	h.current.applyEvent(h.t, event)
+}
+
+func (h *history) setProposerState(rangeID uint64, command *wire.Command) {
+	state := h.current.ranges[rangeID]
+	command.Generation, command.LastVersion = state.Range.Generation, state.LastVersion
+	for _, event := range slices.Backward(h.events) {
+		if previous := event.command; event.rangeID == rangeID {
+			if previous.Writes != nil && previous.UnappliedEntryCount < h.maxUnappliedCount {
+				command.LastVersion, command.UnappliedEntryCount = previous.LastVersion, previous.UnappliedEntryCount+1
+			}
+			return
+		}
+	}
 }
 
 func (h *history) addWrites(writes ...*wire.Write) {
@@ -185,7 +222,7 @@ func (h *history) buildDisk(layout diskLayout) *vfs.MemFS {
 		store.applyEvent(t, event)
 	}
 	require.NoError(t, errors.Join(store.engine.Flush(storage.Urgent), store.engine.Close()))
-	for _, event := range h.events[layout.logStart:layout.logEnd] {
+	for index, event := range h.events[layout.logStart:layout.logEnd] {
 		if event.command == nil {
 			continue
 		}
@@ -193,7 +230,9 @@ func (h *history) buildDisk(layout diskLayout) *vfs.MemFS {
 		require.NoError(t, err)
 		id := raftlog.GroupID{RangeID: event.rangeID, ReplicaID: 1}
 		batch.Append(id, []raft.Entry{{Position: event.position, Data: append([]byte{1}, encoded...)}})
-		batch.SetHardState(id, raft.HardState{Commit: event.position.Index()})
+		if layout.logStart+index < layout.logEnd-h.uncommittedCount {
+			batch.SetHardState(id, raft.HardState{Commit: event.position.Index()})
+		}
 		for _, child := range event.command.Change.GetChildren() {
 			batch.Reset(raftlog.GroupID{RangeID: child.RangeId, ReplicaID: 1}, routing.InitialPosition)
 		}
@@ -228,9 +267,12 @@ func damageTables(t *testing.T, fs vfs.FS, kinds string) {
 
 // salvageToRepository salvages the disks with layouts, in that order.
 func (h *history) salvageToRepository(layouts ...diskLayout) *backuptest.Repository {
-	files := &backuptest.Repository{}
+	return h.addDisks(&backuptest.Repository{}, layouts...)
+}
+
+func (h *history) addDisks(files *backuptest.Repository, layouts ...diskLayout) *backuptest.Repository {
 	for _, layout := range layouts {
-		disk, err := Open(h.t.Context(), Config{FS: h.buildDisk(layout), Directory: "/", MemoryBytes: memoryBytes, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler)})
+		disk, err := Open(h.t.Context(), Config{FS: h.buildDisk(layout), Directory: "/", MemoryBytes: historyMemoryBytes, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(h.t, err)
 		_, err = backupclient.BackUp(h.t.Context(), disk, files, backupclient.Options{Mode: backup.Partial, Progress: io.Discard})
 		require.NoError(h.t, errors.Join(err, disk.Close()))
@@ -240,8 +282,12 @@ func (h *history) salvageToRepository(layouts ...diskLayout) *backuptest.Reposit
 
 // salvageDisks returns the size of each salvaged object.
 func (h *history) salvageDisks(layouts ...diskLayout) map[string]uint64 {
+	return readSizes(h.t, h.salvageToRepository(layouts...))
+}
+
+func readSizes(t *testing.T, files *backuptest.Repository) map[string]uint64 {
 	sizes := map[string]uint64{}
-	require.NoError(h.t, h.salvageToRepository(layouts...).VisitBackup(0, func(storageKey, value []byte) error {
+	require.NoError(t, files.VisitBackup(0, func(storageKey, value []byte) error {
 		if keys.IsGarbage(storageKey) {
 			return nil
 		}

@@ -180,7 +180,7 @@ func (r *replayer) applyRemainingImport(copies []*rangeCopy, command remainingCo
 	var batch storage.Batch
 	for _, record := range records {
 		c := findCopy(copies, record.Key)
-		if c == nil {
+		if c == nil || command.isObsolete(c.state.Range) {
 			continue
 		}
 		if !command.Import.KeepsVersions {

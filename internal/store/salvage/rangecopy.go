@@ -6,6 +6,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
 )
 
 // rangeCopy is what the disk has of one user range.
@@ -16,10 +17,42 @@ type rangeCopy struct {
 	// lastVersion is the true counter of the range. That of state is higher if hasSkippedVersions is set.
 	lastVersion        version
 	hasSkippedVersions bool
+	// committedVersion is a lower bound of the counter after the last entry that is known to be committed. Another
+	// leader may have issued the higher versions to other writes.
+	committedVersion uint64
+	// countersByIndex has lastVersion before each entry that follows lastExact.
+	countersByIndex map[uint64]version
 	// hasLastEntry is set if the log has an entry after the stored state, and no frame is missing after its last one.
 	hasLastEntry bool
 	// isEndUnknown is set if the disk may have had writes to the keys after the position of state.
 	isEndUnknown bool
+}
+
+func newRangeCopy(state *wire.RangeState) *rangeCopy {
+	return &rangeCopy{state: state, lastVersion: version{base: state.LastVersion}, committedVersion: state.LastVersion, countersByIndex: map[uint64]version{}}
+}
+
+// markCommitted records that the entries which the copy has applied are committed.
+func (c *rangeCopy) markCommitted() {
+	lowest, _ := c.lastVersion.getBounds()
+	c.committedVersion = max(c.committedVersion, lowest)
+}
+
+// readProposerCounter takes the counter that the proposer of command had. command is the next entry, and has index.
+func (c *rangeCopy) readProposerCounter(index uint64, command *wire.Command) {
+	if c.committedVersion = max(c.committedVersion, command.GetLastVersion()); c.lastExact == nil || command.GetGeneration() == 0 {
+		return
+	}
+	c.countersByIndex[index] = c.lastVersion
+	switch counter, isFound := c.countersByIndex[index-command.UnappliedEntryCount]; {
+	case !isFound:
+		c.lastVersion.raiseLowerBound(command.LastVersion)
+	case counter.mayEqual(command.LastVersion):
+		counter.resolveOffset(command.LastVersion)
+	case counter.offset == c.lastVersion.offset: // The replay has assumed a wrong outcome.
+		c.lastVersion = version{base: command.LastVersion + c.lastVersion.base - counter.base}
+		clear(c.countersByIndex)
+	}
 }
 
 // lostVersionCount exceeds the versions that lost entries can have issued. The true versions of the later
@@ -45,7 +78,7 @@ func getExactPosition(part *zephyrv1.BackupPart) *zephyrv1.RangePosition {
 }
 
 func (c *rangeCopy) getPosition() *zephyrv1.RangePosition {
-	lastVersion, _ := c.lastVersion.getBounds()
+	lastVersion := min(c.committedVersion, backup.GetIncludedVersion(c.state))
 	return &zephyrv1.RangePosition{RangeId: c.state.Range.RangeId, Generation: c.state.Range.Generation, Position: c.state.AppliedPosition, LastVersion: lastVersion}
 }
 

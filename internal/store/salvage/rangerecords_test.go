@@ -44,57 +44,65 @@ func (h *history) requireSalvagedInBothOrders(expected map[string]uint64, damage
 }
 
 func TestLoggedImportsSurviveDamagedRangeRecords(t *testing.T) {
-	h, run := newHistory(t), newImportRun(0)
-	h.addWrites(newPut("existing", 1), newDelete("before"))
-	h.markImport(run, importhistory.Open, "a")
-	h.addWrites(newDelete("during"), newDelete("x-during"))
-	h.importRecords(run, "after", "before", "during", "existing", "locked", "replaced")
-	h.splitRange("x")
-	h.importRecords(run, "x", "x-during")
-	h.mergeRanges("a")
-	h.importRecords(run, "z")
-	h.markImport(run, importhistory.Loaded, "a")
-	h.addWrites(withIfAbsent(newPut("locked", 2)), withIfVersion(newPut("replaced", 2), h.getVersion("replaced")), newDelete("after"))
-	expected := map[string]uint64{"before": 7, "existing": 1, "locked": 7, "replaced": 2, "x": 7, "z": 7}
-	h.requireSalvagedAfterEachFlush(expected, 0, "", "a", "d", "ad", "at", "dt")
-	expected["replaced"] = 7
-	require.Equal(t, expected, h.salvageDisks(diskLayout{0, h.getEnd() - 5, h.getEnd(), "adt"}))
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		run := newImportRun(0)
+		h.addWrites(newPut("existing", 1), newDelete("before"))
+		h.markImport(run, importhistory.Open, "a")
+		h.addWrites(newDelete("during"), newDelete("x-during"))
+		h.importRecords(run, "after", "before", "during", "existing", "locked", "replaced")
+		h.splitRange("x")
+		h.importRecords(run, "x", "x-during")
+		h.mergeRanges("a")
+		h.importRecords(run, "z")
+		h.markImport(run, importhistory.Loaded, "a")
+		h.addWrites(withIfAbsent(newPut("locked", 2)), withIfVersion(newPut("replaced", 2), h.getVersion("replaced")), newDelete("after"))
+		expected := map[string]uint64{"before": 7, "existing": 1, "locked": 7, "replaced": 2, "x": 7, "z": 7}
+		h.requireSalvagedAfterEachFlush(expected, 0, "", "a", "d", "ad", "at", "dt")
+		expected["replaced"] = 7
+		require.Equal(t, expected, h.salvageDisks(diskLayout{0, h.getEnd() - 5, h.getEnd(), "adt"}))
+	})
 }
 
 func TestLoggedDeleteCountsForAnImportThatWasOpenedBeforeTheLog(t *testing.T) {
-	h, run := newHistory(t), newImportRun(0)
-	h.markImport(run, importhistory.Open, "a")
-	h.addWrites(newDelete("deleted"))
-	h.importRecords(run, "created", "deleted")
-	h.requireSalvagedAfterEachFlush(map[string]uint64{"created": 7}, 1, "a", "d", "ad")
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		run := newImportRun(0)
+		h.markImport(run, importhistory.Open, "a")
+		h.addWrites(newDelete("deleted"))
+		h.importRecords(run, "created", "deleted")
+		h.requireSalvagedAfterEachFlush(map[string]uint64{"created": 7}, 1, "a", "d", "ad")
+	})
 }
 
 func TestRefusedUploadHidesNoLoggedImport(t *testing.T) {
-	h, run := newHistory(t), newImportRun(0)
-	h.markImport(run, importhistory.Open, "a")
-	h.addWrites(newPut("m5", 1))
-	upload := newMissedImport()
-	upload.Import.Run = run
-	h.addEvent(encodeKey("m1"), upload)
-	h.importRecords(run, "m1")
-	h.importRecords(run, "m5", "m9")
-	h.requireSalvagedAfterEachFlush(map[string]uint64{"m1": 7, "m5": 1, "m9": 7}, 0, "", "a", "d", "ad")
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		run := newImportRun(0)
+		h.markImport(run, importhistory.Open, "a")
+		h.addWrites(newPut("m5", 1))
+		upload := newMissedImport()
+		upload.Import.Run = run
+		h.addEvent(encodeKey("m1"), upload)
+		h.importRecords(run, "m1")
+		h.importRecords(run, "m5", "m9")
+		h.requireSalvagedAfterEachFlush(map[string]uint64{"m1": 7, "m5": 1, "m9": 7}, 0, "", "a", "d", "ad")
+	})
 }
 
 func TestFencedImportCreatesNothing(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("a", 1))
-	h.addEvent(encodeKey("a"), &wire.Command{Import: &wire.Import{Generation: 1, Run: newImportRun(1), FencesEarlierRuns: true}})
-	h.importRecords(newImportRun(0), "fenced")
-	h.requireSalvagedAfterEachFlush(map[string]uint64{"a": 1}, 0, "a", "d", "ad")
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.addWrites(newPut("a", 1))
+		h.addEvent(encodeKey("a"), &wire.Command{Import: &wire.Import{Generation: 1, Run: newImportRun(1), FencesEarlierRuns: true}})
+		h.importRecords(newImportRun(0), "fenced")
+		h.requireSalvagedAfterEachFlush(map[string]uint64{"a": 1}, 0, "a", "d", "ad")
+	})
 }
 
 func TestObjectOfAnEarlierRoundHidesNoLoggedWrite(t *testing.T) {
-	h := newHistory(t)
-	h.importRecords(newImportRun(0), "imported")
-	h.addWrites(newPut("later", 1))
-	h.importRecords(newImportRun(1), "imported")
-	h.requireSalvagedAfterEachFlush(map[string]uint64{"imported": 7, "later": 1}, 0, "a", "ad")
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.importRecords(newImportRun(0), "imported")
+		h.addWrites(newPut("later", 1))
+		h.importRecords(newImportRun(1), "imported")
+		h.requireSalvagedAfterEachFlush(map[string]uint64{"imported": 7, "later": 1}, 0, "a", "ad")
+	})
 }
 
 func TestLoggedRestoreKeepsItsVersionsAndGarbage(t *testing.T) {
@@ -125,16 +133,18 @@ func TestLoggedRestoreKeepsItsVersionsAndGarbage(t *testing.T) {
 }
 
 func TestConditionsAreDecidedInAnEmptyRange(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(withIfAbsent(newPut("held", 1)), withIfAbsent(newPut("held", 2)), withIfAbsent(newPut("released", 1)))
-	h.addWrites(withIfVersion(newDelete("released"), h.getVersion("released")))
-	h.requireSalvagedAfterEachFlush(map[string]uint64{"held": 1}, 0, "a", "d", "ad")
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.addWrites(withIfAbsent(newPut("held", 1)), withIfAbsent(newPut("held", 2)), withIfAbsent(newPut("released", 1)))
+		h.addWrites(withIfVersion(newDelete("released"), h.getVersion("released")))
+		h.requireSalvagedAfterEachFlush(map[string]uint64{"held": 1}, 0, "a", "d", "ad")
+	})
 }
 
 func TestVersionBelowTheStoredOneIsRefused(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("a", 1), newPut("a", 2), newPut("a", 3), withIfVersion(newDelete("a"), 1))
-	h.requireSalvagedAfterEachFlush(map[string]uint64{"a": 3}, 2, "a", "d", "ad")
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.addWrites(newPut("a", 1), newPut("a", 2), newPut("a", 3), withIfVersion(newDelete("a"), 1))
+		h.requireSalvagedAfterEachFlush(map[string]uint64{"a": 3}, 2, "a", "d", "ad")
+	})
 }
 
 func TestReadableDeleteRemovesTheObjectOfALaggingDisk(t *testing.T) {
@@ -150,70 +160,75 @@ func TestReadableDeleteRemovesTheObjectOfALaggingDisk(t *testing.T) {
 		"a later garbage record":  {func(h *history) { h.addWrites(newPut("x", 2), withEnqueuePrevious(newDelete("x"))) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHistory(t)
-			h.addWrites(newPut("a", 1), newPut("x", 1))
-			laggingEnd := h.getEnd()
-			h.splitRange("m")
-			logStart := h.getEnd()
-			if test.deleteKey(h); !test.isLogged {
-				logStart = h.getEnd()
-			}
-			for stateEnd := range laggingEnd + 1 {
-				current := diskLayout{logStart: logStart, stateEnd: h.getEnd(), logEnd: h.getEnd()}
-				h.requireSalvagedInBothOrders(map[string]uint64{"a": 1}, current, diskLayout{stateEnd: stateEnd, logEnd: laggingEnd})
-			}
+			runWithEachLogFormat(t, func(t *testing.T, h *history) {
+				h.addWrites(newPut("a", 1), newPut("x", 1))
+				laggingEnd := h.getEnd()
+				h.splitRange("m")
+				logStart := h.getEnd()
+				if test.deleteKey(h); !test.isLogged {
+					logStart = h.getEnd()
+				}
+				for stateEnd := range laggingEnd + 1 {
+					current := diskLayout{logStart: logStart, stateEnd: h.getEnd(), logEnd: h.getEnd()}
+					h.requireSalvagedInBothOrders(map[string]uint64{"a": 1}, current, diskLayout{stateEnd: stateEnd, logEnd: laggingEnd})
+				}
+			})
 		})
 	}
 }
 
 func TestRefusedDeleteOfAKeyThatHasLeftTheStoreRemovesNothing(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("x", 1), newPut("x", 2))
-	lagging := diskLayout{stateEnd: h.getEnd(), logEnd: h.getEnd()}
-	h.addWrites(withIfVersion(newDelete("x"), 1))
-	h.splitRange("m")
-	h.removeReplica("x")
-	h.addWrites(newPut("a", 1))
-	h.requireSalvagedInBothOrders(map[string]uint64{"a": 1, "x": 2}, diskLayout{stateEnd: h.getEnd(), logEnd: h.getEnd()}, lagging)
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.addWrites(newPut("x", 1), newPut("x", 2))
+		lagging := diskLayout{stateEnd: h.getEnd(), logEnd: h.getEnd()}
+		h.addWrites(withIfVersion(newDelete("x"), 1))
+		h.splitRange("m")
+		h.removeReplica("x")
+		h.addWrites(newPut("a", 1))
+		h.requireSalvagedInBothOrders(map[string]uint64{"a": 1, "x": 2}, diskLayout{stateEnd: h.getEnd(), logEnd: h.getEnd()}, lagging)
+	})
 }
 
 // An imported object keeps the time of its input, which precedes the delete, and equals the deleted object.
 func TestEarlierDeleteRemovesNoImportedObject(t *testing.T) {
-	h := newHistory(t)
-	h.importRecords(newImportRun(0), "a", "b")
-	h.addWrites(withEnqueuePrevious(newDelete("a")))
-	laggingEnd := h.getEnd()
-	h.importRecords(newImportRun(1), "a")
-	for stateEnd := range laggingEnd + 1 {
-		current := diskLayout{logStart: h.getEnd(), stateEnd: h.getEnd(), logEnd: h.getEnd()}
-		h.requireSalvagedInBothOrders(map[string]uint64{"a": 7, "b": 7}, diskLayout{stateEnd: stateEnd, logEnd: laggingEnd}, current)
-	}
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.importRecords(newImportRun(0), "a", "b")
+		h.addWrites(withEnqueuePrevious(newDelete("a")))
+		laggingEnd := h.getEnd()
+		h.importRecords(newImportRun(1), "a")
+		for stateEnd := range laggingEnd + 1 {
+			current := diskLayout{logStart: h.getEnd(), stateEnd: h.getEnd(), logEnd: h.getEnd()}
+			h.requireSalvagedInBothOrders(map[string]uint64{"a": 7, "b": 7}, diskLayout{stateEnd: stateEnd, logEnd: laggingEnd}, current)
+		}
+	})
 }
 
 func TestWriteWithAnUnknownOrderReplacesNoLaterImportedObject(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("a", 1), newPut("x", 1), newDelete("x"))
-	h.splitRange("m")
-	h.importRecords(newImportRun(0), "x")
-	for logEnd := range 4 {
-		for stateEnd := range logEnd + 1 {
-			for _, kinds := range []string{"", "d", "ad"} {
-				lagging, current := diskLayout{0, stateEnd, logEnd, "ad"}, diskLayout{h.getEnd(), h.getEnd(), h.getEnd(), kinds}
-				for _, layouts := range [][]diskLayout{{lagging, current}, {current, lagging}} {
-					require.Equal(t, map[string]uint64{"a": 1, "x": 7}, h.salvageDisks(layouts...), "%+v", layouts)
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.addWrites(newPut("a", 1), newPut("x", 1), newDelete("x"))
+		h.splitRange("m")
+		h.importRecords(newImportRun(0), "x")
+		for logEnd := range 4 {
+			for stateEnd := range logEnd + 1 {
+				for _, kinds := range []string{"", "d", "ad"} {
+					lagging, current := diskLayout{0, stateEnd, logEnd, "ad"}, diskLayout{h.getEnd(), h.getEnd(), h.getEnd(), kinds}
+					for _, layouts := range [][]diskLayout{{lagging, current}, {current, lagging}} {
+						require.Equal(t, map[string]uint64{"a": 1, "x": 7}, h.salvageDisks(layouts...), "%+v", layouts)
+					}
 				}
 			}
 		}
-	}
+	})
 }
 
 func TestTwoLaggingDisksDropNoWriteOfADiskWithoutDescriptors(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("a", 1))
-	h.splitRange("y")
-	h.splitRange("m")
-	h.addWrites(newPut("x", 1))
-	require.Equal(t, map[string]uint64{"a": 1, "x": 1}, h.salvageDisks(diskLayout{3, 3, 4, "d"}, diskLayout{logEnd: 1}, diskLayout{logEnd: 2}))
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.addWrites(newPut("a", 1))
+		h.splitRange("y")
+		h.splitRange("m")
+		h.addWrites(newPut("x", 1))
+		require.Equal(t, map[string]uint64{"a": 1, "x": 1}, h.salvageDisks(diskLayout{3, 3, 4, "d"}, diskLayout{logEnd: 1}, diskLayout{logEnd: 2}))
+	})
 }
 
 // readIntactContent returns the readable records and log entries of a disk, once its deduplication records have expired.
@@ -265,76 +280,66 @@ func TestTwoHistoriesLeaveTheSameDiskWithoutDescriptors(t *testing.T) {
 	}
 }
 
-// The disks have evidence of each delete. See journal/bug-salvage-of-two-disks-without-range-records.md.
-func TestKnownBugSalvageWithoutDescriptorsKeepsADeletedObject(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("logged", 1), newPut("unlogged", 1))
-	h.splitRange("c")
-	h.addWrites(newDelete("unlogged"), newDelete("logged"), newPut("z", 1))
-	require.Equal(t, map[string]uint64{"logged": 1, "unlogged": 1, "z": 1}, h.salvageDisks(diskLayout{logEnd: 2}, diskLayout{4, 6, 6, "d"}))
-
-	h = newHistory(t)
-	h.splitRange("m")
-	h.addWrites(newPut("x", 1), newDelete("x"))
-	h.mergeRanges("a")
-	require.Contains(t, h.salvageDisks(diskLayout{logEnd: h.getEnd()}, diskLayout{1, 1, 2, "ad"}), "x")
-}
-
 func TestFlushedConditionalDeleteDropsNoLaterPutOfAThirdDisk(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("x", 1), withIfVersion(newDelete("x"), 1), newPut("x", 2))
-	require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(diskLayout{0, 1, 1, ""}, diskLayout{0, 2, 2, "d"}, diskLayout{0, 1, 3, "o"}))
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.addWrites(newPut("x", 1), withIfVersion(newDelete("x"), 1), newPut("x", 2))
+		require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(diskLayout{0, 1, 1, ""}, diskLayout{0, 2, 2, "d"}, diskLayout{0, 1, 3, "o"}))
+	})
 }
 
 func TestTombstoneOrdersTheLoggedWriteOfAMergedRange(t *testing.T) {
-	h := newHistory(t)
-	h.splitRange("m")
-	h.addWrites(newPut("z", 1), newPut("x", 1), newDelete("x"))
-	h.importRecords(newImportRun(0), "x")
-	h.mergeRanges("a")
-	lagging, current := diskLayout{2, 2, 3, "a"}, diskLayout{h.getEnd(), h.getEnd(), h.getEnd(), "d"}
-	for _, layouts := range [][]diskLayout{{lagging, current}, {current, lagging}} {
-		require.Equal(t, map[string]uint64{"x": 7, "z": 1}, h.salvageDisks(layouts...), "%+v", layouts)
-	}
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.splitRange("m")
+		h.addWrites(newPut("z", 1), newPut("x", 1), newDelete("x"))
+		h.importRecords(newImportRun(0), "x")
+		h.mergeRanges("a")
+		lagging, current := diskLayout{2, 2, 3, "a"}, diskLayout{h.getEnd(), h.getEnd(), h.getEnd(), "d"}
+		for _, layouts := range [][]diskLayout{{lagging, current}, {current, lagging}} {
+			require.Equal(t, map[string]uint64{"x": 7, "z": 1}, h.salvageDisks(layouts...), "%+v", layouts)
+		}
+	})
 }
 
 func TestLoggedPutsOfADamagedFileFollowADiskWithoutDescriptors(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("x", 1), newPut("x", 2))
-	lagging, current := diskLayout{0, 1, 1, "d"}, diskLayout{0, 1, 2, "o"}
-	require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(lagging, current))
-	require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(current, lagging))
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.addWrites(newPut("x", 1), newPut("x", 2))
+		lagging, current := diskLayout{0, 1, 1, "d"}, diskLayout{0, 1, 2, "o"}
+		require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(lagging, current))
+		require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(current, lagging))
+	})
 }
 
 func TestKeyOfADamagedFileStaysDamagedDuringTheReplay(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newDelete("x"), newPut("x", 1), newDelete("x"), newPut("x", 2))
-	h.splitRange("m")
-	intact, damaged := diskLayout{0, h.getEnd(), h.getEnd(), ""}, diskLayout{0, h.getEnd(), h.getEnd(), "do"}
-	for _, layouts := range [][]diskLayout{{intact, damaged}, {damaged, intact}, {damaged}} {
-		require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(layouts...), "%+v", layouts)
-	}
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.addWrites(newDelete("x"), newPut("x", 1), newDelete("x"), newPut("x", 2))
+		h.splitRange("m")
+		intact, damaged := diskLayout{0, h.getEnd(), h.getEnd(), ""}, diskLayout{0, h.getEnd(), h.getEnd(), "do"}
+		for _, layouts := range [][]diskLayout{{intact, damaged}, {damaged, intact}, {damaged}} {
+			require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(layouts...), "%+v", layouts)
+		}
+	})
 }
 
 func TestPositionOfAnotherDiskOrdersALoggedWrite(t *testing.T) {
-	h := newHistory(t)
-	h.splitRange("c")
-	// The versions of the range of "a" raise the estimate for the later writes above that of the imported object.
-	h.addWrites(newPut("a", 1), newPut("a", 2), newPut("x", 1), newPut("y", 1), newDelete("x"))
-	h.splitRange("m")
-	h.addWrites(newDelete("y"))
-	h.importRecords(newImportRun(0), "x")
-	for _, kinds := range [][2]string{{"ad", ""}, {"ad", "d"}, {"a", "d"}} {
-		for _, logEnd := range []int{5, 6} {
-			lagging, current := diskLayout{3, 3, logEnd, kinds[0]}, diskLayout{7, h.getEnd(), h.getEnd(), kinds[1]}
-			for _, layouts := range [][]diskLayout{{lagging, current}, {current, lagging}} {
-				sizes := h.salvageDisks(layouts...)
-				if require.Subset(t, sizes, map[string]uint64{"a": 2, "x": 7}, "%+v", layouts); current.damagedKinds == "" {
-					require.NotContains(t, sizes, "y", "%+v", layouts)
+	runWithEachLogFormat(t, func(t *testing.T, h *history) {
+		h.splitRange("c")
+		// The versions of the range of "a" raise the estimate for the later writes above that of the imported object.
+		h.addWrites(newPut("a", 1), newPut("a", 2), newPut("x", 1), newPut("y", 1), newDelete("x"))
+		h.splitRange("m")
+		h.addWrites(newDelete("y"))
+		h.importRecords(newImportRun(0), "x")
+		for _, kinds := range [][2]string{{"ad", ""}, {"ad", "d"}, {"a", "d"}} {
+			for _, logEnd := range []int{5, 6} {
+				lagging, current := diskLayout{3, 3, logEnd, kinds[0]}, diskLayout{7, h.getEnd(), h.getEnd(), kinds[1]}
+				for _, layouts := range [][]diskLayout{{lagging, current}, {current, lagging}} {
+					sizes := h.salvageDisks(layouts...)
+					if require.Subset(t, sizes, map[string]uint64{"a": 2, "x": 7}, "%+v", layouts); current.damagedKinds == "" {
+						require.NotContains(t, sizes, "y", "%+v", layouts)
+					}
 				}
 			}
 		}
-	}
+	})
 }
 
 // An iterator reports a damaged file when it opens it, which can be before the lower keys of other files.

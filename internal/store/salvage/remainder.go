@@ -51,6 +51,18 @@ type remainingCommand struct {
 	isStored bool
 }
 
+// isObsolete reports whether the command is from a range that had its keys before that of d, and would count as later
+// if it were replayed. A stored command with a generation would not, and another copy may lack its deletes.
+func (c remainingCommand) isObsolete(d *wire.Descriptor) bool {
+	if d.RangeId == 0 || c.position.RangeId == d.RangeId {
+		return false
+	}
+	if c.Generation == 0 {
+		return c.isStored
+	}
+	return !c.isStored && c.Generation <= d.Generation
+}
+
 // addUnclaimedLogs adds the logs that no range has replayed, if isIncluded accepts them.
 func (r *replayer) addUnclaimedLogs(isIncluded func(raftlog.GroupID) bool) {
 	for _, id := range slices.SortedFunc(maps.Keys(r.groups), func(a, b raftlog.GroupID) int {
@@ -105,7 +117,7 @@ func (r *replayer) listRemainingCommands() (commands []remainingCommand, _ error
 				sequence, generation = &entrySequence{change.Range, map[string]bool{}}, change.Range.Generation
 				r.followChange(rangeID, change)
 			}
-			position := &zephyrv1.RangePosition{RangeId: rangeID, Generation: generation, Position: uint64(entry.Position)}
+			position := &zephyrv1.RangePosition{RangeId: rangeID, Generation: max(generation, command.Generation), Position: uint64(entry.Position)}
 			commands = append(commands, remainingCommand{Command: command, position: position, sequence: sequence, sortTime: command.UnixNanoseconds})
 		}
 	}
@@ -161,13 +173,14 @@ func (r *replayer) applyRemainders(ctx context.Context) error {
 		removeRefusedUploads(commands)
 		if err = r.markStoredCommands(commands); err == nil {
 			r.counters, err = r.newVersionCounters(commands)
-		}
-		if r.copies[0] != nil {
-			r.estimate.lastVersion = r.copies[0].state.LastVersion + countIssuedVersions(commands)
+			r.raiseLastVersion(commands)
 		}
 	}
 	copies := slices.DeleteFunc(r.listCopies(), func(c *rangeCopy) bool { return c.lastExact == nil })
 	for _, command := range commands {
+		if counter := r.counters[command.position.RangeId]; counter != nil && !command.isStored && !r.estimate.lacksAllRecords() {
+			counter.readProposerCounter(routing.Position(command.position.Position).Index(), command.Command)
+		}
 		if err == nil && command.Import != nil && !command.isStored {
 			err = cmp.Or(r.applyRemainingImport(copies, command), context.Cause(ctx))
 		}
@@ -215,25 +228,26 @@ func (s *entrySequence) decideWrite(write *wire.Write) *wire.Write {
 // previous is the value that it replaces. If command is from another range than c, the end of c becomes unknown.
 func (r *replayer) newLoggedWrite(c *rangeCopy, command remainingCommand, key, previous []byte) *zephyrv1.LoggedWrite {
 	d, position := c.state.Range, proto.CloneOf(command.position)
-	if position.Generation = max(position.Generation, d.Generation); position.RangeId != d.RangeId {
+	minGeneration := d.Generation
+	if position.RangeId != d.RangeId {
 		c.markEndUnknown()
-		position.Generation = max(position.Generation, d.Generation+1)
+		minGeneration++
 	}
 	logged := &zephyrv1.LoggedWrite{Key: key, Position: position, UnixNanoseconds: command.UnixNanoseconds}
-	if d.RangeId != 0 {
-		position.LastVersion = c.getPosition().LastVersion
-		return logged
+	if position.LastVersion = command.LastVersion; command.Generation == 0 {
+		position.Generation, logged.HasUnknownOrder = max(position.Generation, minGeneration), d.RangeId == 0
 	}
-	applied := r.estimate.Applied[position.RangeId]
-	logged.HasUnknownOrder = command.position.Generation == 0 && applied == nil
-	logged.NextVersion, logged.IsNextVersionEstimated = r.estimate.lastVersion+1, true
 	if command.isStored {
-		return logged // The key may have left the range before its counter was stored.
+		return logged // The versions of the state may be later.
 	}
-	position.LastVersion = max(applied.GetLastVersion(), r.getPrecedingVersion(key, previous))
+	if d.RangeId != 0 {
+		position.LastVersion = max(position.LastVersion, c.committedVersion)
+	} else {
+		position.LastVersion = max(position.LastVersion, r.estimate.Applied[position.RangeId].GetLastVersion(), r.getPrecedingVersion(key, previous))
+	}
 	if counter := r.counters[position.RangeId]; counter != nil {
 		if lowest, highest := counter.lastVersion.getBounds(); lowest == highest {
-			logged.NextVersion, logged.IsNextVersionEstimated = highest+1, false
+			logged.NextVersion = lowest + 1
 		}
 	}
 	return logged
@@ -241,8 +255,8 @@ func (r *replayer) newLoggedWrite(c *rangeCopy, command remainingCommand, key, p
 
 func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, write *wire.Write) (err error) {
 	d := c.state.Range
-	if command.isStored && d.RangeId != 0 && command.position.RangeId != d.RangeId {
-		return nil // It precedes the descriptor of c.
+	if command.isObsolete(d) {
+		return nil
 	}
 	var value []byte
 	var isDamaged bool
@@ -254,7 +268,7 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 	logged := r.newLoggedWrite(c, command, write.Key, value)
 	position := logged.Position
 	if isDamaged && r.estimate.Applied[position.RangeId] == nil {
-		position.LastVersion = 0 // The damage may hide that the state includes the write.
+		position.LastVersion, logged.NextVersion = command.LastVersion, 0 // The damage may hide that the state includes the write.
 	}
 	switch {
 	// A stored delete changes nothing, but another copy may lack it.
@@ -262,7 +276,7 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 		return err
 	case command.isStored && isDamaged:
 		key := r.getLoggedKey(write.Key)
-		position.LastVersion, key.isUnknown, key.isDamaged = 0, true, true
+		key.isUnknown, key.isDamaged = true, true
 	case command.isStored && d.RangeId == 0 && !write.AcknowledgesGarbage:
 		if counter := r.counters[position.RangeId]; counter != nil {
 			counter.recordDelete(write.Key)

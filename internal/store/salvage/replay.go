@@ -74,9 +74,11 @@ func (r *replayer) replayLog(ctx context.Context, summary apply.Summary) error {
 // parent, unless it is nil, has just created them by a split.
 func (r *replayer) replayRanges(ctx context.Context, ranges []*wire.RangeState, parent *rangeCopy) error {
 	for _, state := range slices.Backward(ranges) {
-		c := &rangeCopy{state: state, lastVersion: version{base: state.LastVersion}}
+		c := newRangeCopy(state)
 		if parent != nil {
 			c.lastExact, c.lastVersion, c.hasSkippedVersions = parent.lastExact, parent.lastVersion, parent.hasSkippedVersions
+			c.committedVersion = parent.committedVersion
+			c.markCommitted()
 		}
 		r.copies[state.Range.RangeId] = c
 		if err := r.replayRange(ctx, c); err != nil {
@@ -115,10 +117,12 @@ func (r *replayer) replayRange(ctx context.Context, c *rangeCopy) error {
 		if err != nil {
 			return fmt.Errorf("decode entry %s of range %d: %w", entries[0].Position, id.RangeID, err)
 		}
+		c.readProposerCounter(entries[0].Position.Index(), command)
+		isCommitted := entries[0].Position.Index() <= log.Commit
 		if change := command.GetChange(); change != nil {
 			// A change that never commits must not raise the generation, by which the disks of several
 			// survivors are compared. The keys are the same without it.
-			if newest = change.Range; !r.isCommitted(change, log, entries) {
+			if newest, isCommitted = change.Range, r.isCommitted(change, log, entries); !isCommitted {
 				command.Change = &wire.Change{BaseGeneration: change.BaseGeneration, Range: c.state.Range}
 			}
 		}
@@ -128,6 +132,9 @@ func (r *replayer) replayRange(ctx context.Context, c *rangeCopy) error {
 			r.reportLoss(c, err)
 			r.remainders, c.state.AppliedPosition = append(r.remainders, remainder{id.RangeID, log.Base, entries}), uint64(entries[len(entries)-1].Position)
 			return nil
+		}
+		if isCommitted {
+			c.markCommitted()
 		}
 	}
 	if uint64(log.Base) > c.state.AppliedPosition {

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -54,10 +53,6 @@ type Disk struct {
 	copies []*rangeCopy
 	// writes has the last write of each key that the log has changed, in key order.
 	writes []*zephyrv1.LoggedWrite
-	// storedPositions has the positions up to which the disk has every write.
-	storedPositions []*zephyrv1.RangePosition
-	// previousManifest is nil until an export needs it.
-	previousManifest atomic.Pointer[zephyrv1.BackupManifest]
 }
 
 // Open replays the log.
@@ -127,7 +122,6 @@ func (d *Disk) load(ctx context.Context) error {
 			d.writes = append(d.writes, write)
 		}
 	}
-	d.storedPositions = r.listStoredPositions()
 	return d.deleteDamagedGarbage()
 }
 

@@ -1,0 +1,165 @@
+package salvage
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// This file merges two copies of a span. The base is the one with the later position, and the result keeps that
+// position. The other copy adds only what follows both that position and the base's last write of the same key.
+// So an older copy changes nothing, however it is damaged.
+
+// spanCopy is what a disk or a previous part has of a span.
+type spanCopy struct {
+	// exact is the state of which the copy has every write. Its range ID is 0 if there is none.
+	exact *zephyrv1.RangePosition
+	// maxUnorderedVersion is the highest version among the records from states without a position, or 0 if it has none.
+	maxUnorderedVersion uint64
+	// writes has the last logged write of each key after exact, in key order.
+	writes []*zephyrv1.LoggedWrite
+	// visitRecords visits the objects, which include the effect of writes, and then the garbage records.
+	visitRecords func(visit func(key, value []byte) error) error
+}
+
+// getMaxTrueVersion returns a version below all that a replay has chosen for the records of c.
+func (c spanCopy) getMaxTrueVersion() uint64 { return max(c.exact.LastVersion, c.maxUnorderedVersion) }
+
+// mayFollow reports whether c may have a write that the state at position lacks.
+func (c spanCopy) mayFollow(position *zephyrv1.RangePosition) bool {
+	return c.maxUnorderedVersion > 0 || slices.ContainsFunc(c.writes, func(write *zephyrv1.LoggedWrite) bool { return !precedesPosition(write, position) })
+}
+
+// minRestoreVersionGap is the least by which the restore of any release raises the version counters.
+const minRestoreVersionGap = 1 << 40
+
+type spanMerge struct {
+	base, other spanCopy
+	// engine has the records of base.
+	engine storage.Engine
+	// includedVersion is the version up to which base has each object, or the write that has replaced it.
+	includedVersion uint64
+	// hasLaterObject is set if the state of other has, or has had, an object above includedVersion.
+	hasLaterObject bool
+	// changes has the objects, deletes and garbage records that base lacks, by key.
+	changes map[string]*zephyrv1.LoggedWrite
+}
+
+// mergeCopies writes the records of the result to engine, which must be empty. isChanged is set if other adds any.
+func mergeCopies(engine storage.Engine, base, other spanCopy) (merged spanCopy, isChanged bool, err error) {
+	commitRecord := func(key, value []byte) error {
+		return engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: value, IsDelete: len(value) == 0}}})
+	}
+	m := &spanMerge{base: base, other: other, engine: engine, changes: map[string]*zephyrv1.LoggedWrite{}}
+	// A restore between the two states would have created objects with low versions.
+	if base.exact.RangeId != 0 && other.maxUnorderedVersion/minRestoreVersionGap <= base.exact.LastVersion/minRestoreVersionGap {
+		m.includedVersion = base.exact.LastVersion
+	}
+	if err = base.visitRecords(commitRecord); err == nil {
+		err = m.findChanges()
+	}
+	if err != nil || len(m.changes) == 0 {
+		return base, false, err
+	}
+	merged = spanCopy{exact: base.exact, maxUnorderedVersion: max(base.maxUnorderedVersion, other.maxUnorderedVersion)}
+	merged.writes = slices.DeleteFunc(slices.Clone(base.writes), func(write *zephyrv1.LoggedWrite) bool { return m.changes[string(write.Key)] != nil })
+	for _, key := range slices.Sorted(maps.Keys(m.changes)) {
+		change := m.changes[key]
+		if err := commitRecord(change.Key, change.Value); err != nil {
+			return base, false, err
+		}
+		if change.Position != nil {
+			merged.writes = append(merged.writes, change)
+		}
+	}
+	slices.SortFunc(merged.writes, func(a, b *zephyrv1.LoggedWrite) int { return bytes.Compare(a.Key, b.Key) })
+	return merged, true, nil
+}
+
+func (m *spanMerge) findChanges() (err error) {
+	if m.other.maxUnorderedVersion > 0 {
+		err = m.other.visitRecords(func(key, value []byte) error {
+			if keys.IsGarbage(key) {
+				return m.addGarbage(key, value)
+			}
+			if keys.GetVersion(value) <= m.includedVersion || findWrite(m.other.writes, key) != nil {
+				return nil
+			}
+			m.hasLaterObject = true
+			return m.addWrite(newStoredWrite(bytes.Clone(key), bytes.Clone(value)))
+		})
+	}
+	for _, write := range m.other.writes {
+		if err == nil && !precedesPosition(write, m.base.exact) {
+			err = m.addWrite(write)
+		}
+	}
+	return err
+}
+
+// readBaseWrite returns the logged write or the object that base has for key, or nil.
+func (m *spanMerge) readBaseWrite(key []byte) (*zephyrv1.LoggedWrite, error) {
+	if write := findWrite(m.base.writes, key); write != nil {
+		return write, nil
+	}
+	value, _, err := readValue(m.engine, key)
+	if len(value) == 0 {
+		return nil, err
+	}
+	return newStoredWrite(key, value), err
+}
+
+// addWrite adds write, which is not known to precede the position of base, if it is the later one of its key.
+func (m *spanMerge) addWrite(write *zephyrv1.LoggedWrite) error {
+	current, err := m.readBaseWrite(write.Key)
+	// A change of the key comes from a garbage record, which shows that other has replaced current.
+	if err != nil || m.changes[string(write.Key)] == nil && !m.isLaterThanBase(write, current) {
+		return err
+	}
+	if len(write.Value) > 0 {
+		if isOutdated, err := isReplaced(m.engine, write, m.base.getMaxTrueVersion()); err != nil || isOutdated {
+			return err
+		}
+	}
+	m.changes[string(write.Key)] = write
+	return nil
+}
+
+// isLaterThanBase reports whether write follows the position of base, and current unless that is nil.
+func (m *spanMerge) isLaterThanBase(write, current *zephyrv1.LoggedWrite) bool {
+	switch {
+	case write.Position == nil:
+	case followsPosition(write, m.base.exact):
+		if current.GetPosition() == nil && (m.base.maxUnorderedVersion == 0 || keys.GetVersion(current.GetValue()) <= m.includedVersion) {
+			return true // current belongs to the state at that position.
+		}
+	// The position of write decides nothing, so it takes a version to show that its copy is the later one.
+	case write.Position.LastVersion < m.includedVersion && !m.hasLaterObject:
+		return current != nil && isProvenLater(write, current)
+	}
+	return current == nil || isLaterWrite(write, current)
+}
+
+// addGarbage adds a garbage record of other unless base may have acknowledged it, and deletes the object that it outdates.
+func (m *spanMerge) addGarbage(garbageKey, garbageValue []byte) error {
+	key := keys.DecodeGarbageKey(garbageKey)
+	if write := findWrite(m.other.writes, key); write != nil && precedesPosition(write, m.base.exact) {
+		return nil // The record may come from an entry that was never committed.
+	}
+	current, err := m.readBaseWrite(key)
+	replaced, _ := keys.DecodeGarbageValue(garbageValue)
+	isOutdated := len(current.GetValue()) > 0 && isSameOrLaterObject(replaced, current, m.other.getMaxTrueVersion())
+	if isOutdated && m.changes[string(key)] == nil {
+		m.changes[string(key)] = &zephyrv1.LoggedWrite{Key: key}
+	}
+	replacedVersion := keys.GetVersion(replaced)
+	m.hasLaterObject = m.hasLaterObject || m.includedVersion < replacedVersion && replacedVersion <= m.other.maxUnorderedVersion
+	if isOutdated || replacedVersion > m.includedVersion {
+		m.changes[string(garbageKey)] = &zephyrv1.LoggedWrite{Key: bytes.Clone(garbageKey), Value: bytes.Clone(garbageValue)}
+	}
+	return err
+}

@@ -1,0 +1,125 @@
+package salvage
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+)
+
+// requireSalvagedInEachOrder salvages each rotation of layouts, forwards and backwards.
+func (h *history) requireSalvagedInEachOrder(expected map[string]uint64, layouts ...diskLayout) {
+	h.t.Helper()
+	for first := range layouts {
+		for _, step := range []int{1, len(layouts) - 1} {
+			var ordered []diskLayout
+			for index := range layouts {
+				ordered = append(ordered, layouts[(first+index*step)%len(layouts)])
+			}
+			require.Equal(h.t, expected, h.salvageDisks(ordered...), "%+v", ordered)
+		}
+	}
+}
+
+func TestOldLogOfAMergedRangeUndoesNoDelete(t *testing.T) {
+	runWithEachLogFormat(t, func(_ *testing.T, h *history) {
+		h.splitRange("m")
+		h.addWrites(newPut("x", 1), newDelete("x"))
+		h.mergeRanges("a")
+		h.requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{logEnd: h.getEnd()}, diskLayout{1, 1, 2, "ad"})
+	})
+}
+
+func TestLaterStateWithoutDescriptorsLetsNoOlderDiskUndoADelete(t *testing.T) {
+	runWithEachLogFormat(t, func(_ *testing.T, h *history) {
+		h.addWrites(newPut("stored", 1), newPut("logged", 1), newDelete("stored"), newDelete("logged"), newPut("later", 1))
+		for _, kinds := range []string{"", "d"} {
+			h.requireSalvagedInEachOrder(map[string]uint64{"later": 1}, diskLayout{1, 1, 2, kinds}, diskLayout{4, 4, 4, ""}, diskLayout{5, 5, 5, "d"})
+		}
+	})
+}
+
+func TestGenerationOrdersTheWritesAfterAnUnloggedSplit(t *testing.T) {
+	h := newHistory(t)
+	h.addWrites(newPut("x", 1))
+	h.splitRange("m")
+	h.addWrites(newDelete("x"), newPut("y", 1))
+	for _, kinds := range []string{"d", "ad", "adt"} {
+		h.requireSalvagedInEachOrder(map[string]uint64{"y": 1}, diskLayout{logEnd: 1}, diskLayout{2, 3, 4, kinds})
+	}
+}
+
+func TestEntriesShowWhichPutAConditionNames(t *testing.T) {
+	for maxUnappliedCount := range uint64(3) {
+		h := newHistory(t)
+		h.maxUnappliedCount = maxUnappliedCount
+		h.addWrites(newPut("a", 1), newPut("a", 2), newPut("a", 3), newPut("a", 4))
+		h.addWrites(withIfVersion(newPut("a", 5), 4), withIfVersion(newDelete("a"), 4))
+		h.requireSalvagedAfterEachFlush(map[string]uint64{"a": 5}, 0, "a", "ad")
+	}
+}
+
+func TestUncommittedEntriesHideNoWriteOfTheNextLeader(t *testing.T) {
+	deposed, current := newHistory(t), newHistory(t)
+	deposed.addWrites(newPut("a", 1), newPut("uncommitted", 1))
+	deposed.uncommittedCount = 1
+	current.addWrites(newPut("a", 1), newPut("acknowledged", 1))
+	intact, damaged := diskLayout{logEnd: 2}, diskLayout{2, 2, 2, "d"}
+	require.Contains(t, readSizes(t, current.addDisks(deposed.salvageToRepository(intact), damaged)), "acknowledged")
+	require.Contains(t, readSizes(t, deposed.addDisks(current.salvageToRepository(damaged), intact)), "acknowledged")
+}
+
+func TestGarbageOfAnUncommittedDeleteRemovesNoObjectOfALaterDisk(t *testing.T) {
+	deposed, current := newHistory(t), newHistory(t)
+	deposed.addWrites(newPut("a", 1), withEnqueuePrevious(newDelete("a")))
+	current.addWrites(newPut("a", 1), newPut("b", 1), newPut("b", 2))
+	intact, damaged, expected := diskLayout{logEnd: 3}, diskLayout{1, 1, 2, "d"}, map[string]uint64{"a": 1, "b": 2}
+	require.Equal(t, expected, readSizes(t, current.addDisks(deposed.salvageToRepository(damaged), intact)))
+	require.Equal(t, expected, readSizes(t, deposed.addDisks(current.salvageToRepository(intact), damaged)))
+}
+
+func TestCounterOfAnEarlierDiskHidesNoRestoredObject(t *testing.T) {
+	const markerVersion = 1 << 48
+	h, key := newHistory(t), encodeKey("restored")
+	h.addWrites(newPut("a", 1), newDelete("a"))
+	h.addEvent(key, &wire.Command{Import: &wire.Import{Generation: 1, Run: newImportRun(0), MaxVersion: markerVersion, Restore: &wire.RestoreMarker{Version: markerVersion}}})
+	records := newImportEntry(1, "restored")
+	records.Import.KeepsVersions = true
+	h.addEvent(key, records)
+	for _, logEnd := range []int{2, 3} {
+		h.requireSalvagedInEachOrder(map[string]uint64{"restored": 7}, diskLayout{logEnd: logEnd}, diskLayout{4, 4, 4, "d"})
+	}
+}
+
+func TestCopiesAreMergedAcrossSeveralParts(t *testing.T) {
+	const objectCount = 300
+	h, expected := newHistory(t), map[string]uint64{}
+	getName := func(index int) string { return fmt.Sprintf("%03d%s", index, strings.Repeat("x", 1000)) }
+	var puts, replacements []*wire.Write
+	for index := range objectCount {
+		puts, replacements = append(puts, newPut(getName(index), 2)), append(replacements, withEnqueuePrevious(newPut(getName(200), 2)))
+		expected[getName(index)] = 2
+	}
+	h.addWrites(newPut(getName(0), 1), newPut(getName(200), 1), newPut("deleted", 1))
+	h.addEvent(puts[0].Key, newEntry(puts...))
+	h.addEvent(puts[0].Key, newEntry(replacements...))
+	h.addWrites(newDelete("deleted"), newPut(getName(200), 3))
+	expected[getName(200)] = 3
+	lagging, current := diskLayout{logEnd: 3}, diskLayout{5, 5, 7, "d"}
+	for _, layouts := range [][]diskLayout{{lagging, current}, {current, lagging}, {current, {logEnd: 5}}} {
+		files := h.salvageToRepository(layouts...)
+		require.Equal(t, expected, readSizes(t, files))
+		manifest, err := backup.FindManifest(t.Context(), files, 0)
+		require.NoError(t, err)
+		var garbageCount uint64
+		for _, part := range manifest.Parts {
+			garbageCount += part.GarbageCount
+		}
+		require.EqualValues(t, objectCount, garbageCount)
+		require.True(t, len(manifest.Parts) > 3 || layouts[1] == lagging)
+	}
+}
