@@ -27,12 +27,14 @@ func (s *Store) handleRecover(c call, r *localReplica, request *wire.Recover) {
 		case !request.IgnoresMajority && (r.GetLeaderID() != 0 || r.HasLiveQuorum()):
 			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", r.GetRangeID())
 		case request.IsDryRun:
-			s.requireReadable(c, r, func() { c.Reply(describeSurvivor(r)) })
+			s.requireReadable(c, r, false, func() { c.Reply(describeSurvivor(r)) })
 		case !replica.IsPlacementValid(r.GetDescriptor(), request.Stores, request.Witnesses) || !routing.ContainsMember(request.Stores, s.self.Id):
 			c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", replica.MinVoterCount)
 		default:
-			r.execute(r.ForceCommit())
-			s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsIdle() || r.IsStopped() }, func(bool) { s.recoverRange(c, r, request) })
+			s.requireReadable(c, r, true, func() {
+				r.execute(r.ForceCommit())
+				s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsIdle() || r.IsStopped() }, func(bool) { s.recoverRange(c, r, request) })
+			})
 		}
 	})
 }

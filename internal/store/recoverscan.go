@@ -15,6 +15,8 @@ const (
 // survivorScan reads all that a snapshot of a replica would contain. A range that is recovered from a
 // replica which cannot send one never gets a majority, and supersedes all intact copies.
 type survivorScan struct {
+	// isFinal means that the scan has started after the operator's confirmation.
+	isFinal  bool
 	hasEnded bool
 	err      error
 	// damagedSpanCount is the engine's at the end of the scan. The result holds until that changes.
@@ -22,10 +24,11 @@ type survivorScan struct {
 }
 
 // requireReadable calls done if r can send a snapshot, or fails c: with NOT_FOUND if it cannot, and with
-// RESOURCE_EXHAUSTED while that is unknown.
-func (s *Store) requireReadable(c call, r *localReplica, done func()) {
-	if scan := r.survivorScan; scan == nil || scan.hasEnded && scan.damagedSpanCount != len(s.engine.GetStatus().DamagedSpans) {
-		s.startSurvivorScan(r)
+// RESOURCE_EXHAUSTED while that is unknown. With isFinal, the scan for a plan does not count, because it can have any age.
+func (s *Store) requireReadable(c call, r *localReplica, isFinal bool, done func()) {
+	if scan := r.survivorScan; scan == nil || isFinal && !scan.isFinal ||
+		scan.hasEnded && scan.damagedSpanCount != len(s.engine.GetStatus().DamagedSpans) {
+		s.startSurvivorScan(r, isFinal)
 	}
 	scan := r.survivorScan
 	s.replicas.changed.Wait(s.loop.Now()+survivorScanWait, func() bool { return scan.hasEnded }, func(hasEnded bool) {
@@ -42,8 +45,8 @@ func (s *Store) requireReadable(c call, r *localReplica, done func()) {
 	})
 }
 
-func (s *Store) startSurvivorScan(r *localReplica) {
-	scan, rangeID := &survivorScan{}, r.GetRangeID()
+func (s *Store) startSurvivorScan(r *localReplica, isFinal bool) {
+	scan, rangeID := &survivorScan{isFinal: isFinal}, r.GetRangeID()
 	r.survivorScan = scan
 	s.workers.Run(func() error {
 		snapshot, err := s.machine.NewSnapshot(rangeID)
@@ -57,7 +60,7 @@ func (s *Store) startSurvivorScan(r *localReplica) {
 			}
 		}
 	}, func(err error) {
-		*scan = survivorScan{hasEnded: true, err: err, damagedSpanCount: len(s.engine.GetStatus().DamagedSpans)}
+		scan.hasEnded, scan.err, scan.damagedSpanCount = true, err, len(s.engine.GetStatus().DamagedSpans)
 		s.replicas.changed.Signal()
 	})
 }

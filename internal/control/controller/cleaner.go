@@ -68,13 +68,14 @@ func (l *cleaner) cleanRange(rangeID uint64) (count int) {
 		if held == nil || store.conn == nil {
 			continue
 		}
-		newest := c.ranges.routes.Find(held.StartKey).GetRange()
-		if newest == nil {
+		route := c.ranges.routes.Find(held.StartKey)
+		if route == nil {
 			continue
 		}
-		if c.recoveries.mayBeLastCopy(held) || c.recoveries.isSpareSurvivor(held, store.Id, newest) {
+		newest, isSpare := route.Range, c.recoveries.isSpareSurvivor(held, store.Id, route)
+		if c.recoveries.mayBeLastCopy(held) || isSpare && c.ranges.find(newest.RangeId) != nil {
 			count++
-		} else if routing.IsReplicaObsolete(held, store.Id, newest) {
+		} else if !isSpare && routing.IsReplicaObsolete(held, store.Id, newest) {
 			removal := &wire.StoreRequest_RemoveReplica{RemoveReplica: &wire.RemoveReplica{Evidence: newest}}
 			c.stores.call(store.getMember(), &wire.StoreRequest{RangeId: rangeID, Operation: removal},
 				cleanupDelay, func(*wire.Message) {})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage/table"
@@ -32,9 +33,15 @@ func loseThreeOfFiveVoters(t *testing.T) (f *fixture, survivors []*simulation.No
 	return f, stores[3:5], f.findRoute(rightKey).Range.RangeId
 }
 
-// restartWithDamagedKey flips a bit in the first page of each table file of store that has key.
 func (f *fixture) restartWithDamagedKey(store *simulation.Node, key string) {
 	store.CutPower()
+	f.damageKey(store, key)
+	store.Start()
+	f.RunFor(5 * time.Second)
+}
+
+// damageKey flips a bit in the first page of each table file of store that has key.
+func (f *fixture) damageKey(store *simulation.Node, key string) {
 	image, damagedCount := store.SaveDisk(), 0
 	for _, filePath := range store.ListFiles() {
 		if _, isTable := table.ParseName(path.Base(filePath)); isTable {
@@ -48,8 +55,6 @@ func (f *fixture) restartWithDamagedKey(store *simulation.Node, key string) {
 		}
 	}
 	require.NotZero(f.t, damagedCount)
-	store.Start()
-	f.RunFor(5 * time.Second)
 }
 
 func TestRecoverSkipsADamagedSurvivor(t *testing.T) {
@@ -61,6 +66,20 @@ func TestRecoverSkipsADamagedSurvivor(t *testing.T) {
 			f.requireReads(rightKey)
 		})
 	}
+}
+
+func TestRecoverSkipsASurvivorThatIsDamagedAfterThePlan(t *testing.T) {
+	f, survivors, rangeID := loseThreeOfFiveVoters(t)
+	survivors[0].Kill() // That empties its page cache.
+	survivors[0].Start()
+	f.RunFor(5 * time.Second)
+	plan := f.sendRecover(&zephyrv1.RecoverRequest{RangeId: rangeID}).GetControlResponse().GetRecover()
+	require.Contains(t, plan.GetDescription(), "from the replica on "+survivors[0].Name)
+	f.damageKey(survivors[0], rightKey)
+	require.Contains(t, f.recoverRange(rangeID).GetMessage(), survivors[0].Name+" is damaged")
+	require.Nil(t, f.recoverRange(rangeID))
+	f.requireReads(rightKey)
+	f.requireService(rightKey)
 }
 
 func TestRecoverRefusesIfAllSurvivorsAreDamaged(t *testing.T) {
@@ -101,13 +120,10 @@ func TestSecondSurvivorStaysUntilTheRecoveredRangeHasAMajority(t *testing.T) {
 	f.waitUntil("the removal of the old replica", func() bool { return !hasOldReplica() })
 }
 
-// The filter stands in for a chosen survivor that meets damage after its offer.
 func TestSecondSurvivorOnAStoreOfTheRecoveredRangeStaysUntilItsSnapshot(t *testing.T) {
 	f, survivors, rangeID := loseThreeOfFiveVoters(t)
 	f.killUntilDead(f.GetNodes(1, simulation.RoleStore)[8:]...)
-	f.Filter = func(packet *simloop.Packet) bool {
-		return !packet.Message.GetStoreRequest().GetSnapshotChunk().GetIsLast()
-	}
+	f.blockSnapshots()
 	require.Nil(t, f.recoverRange(rangeID))
 	f.RunFor(30 * time.Second)
 	require.True(t, f.hasReplica(survivors[0], rangeID) || f.hasReplica(survivors[1], rangeID))
@@ -117,4 +133,79 @@ func TestSecondSurvivorOnAStoreOfTheRecoveredRangeStaysUntilItsSnapshot(t *testi
 	f.waitUntil("the removal of the old replica", func() bool {
 		return !f.hasReplica(survivors[0], rangeID) && !f.hasReplica(survivors[1], rangeID)
 	})
+}
+
+// blockSnapshots stands in for a chosen survivor that meets damage after its last scan.
+func (f *fixture) blockSnapshots() {
+	f.Filter = func(packet *simloop.Packet) bool {
+		return !packet.Message.GetStoreRequest().GetSnapshotChunk().GetIsLast()
+	}
+}
+
+// requireReplicasUntilMajority requires that expectedCount of stores keep their replicas of rangeID until the end of blockSnapshots.
+func (f *fixture) requireReplicasUntilMajority(rangeID uint64, expectedCount int, stores ...*simulation.Node) {
+	countReplicas := func() (count int) {
+		for _, store := range stores {
+			if f.hasReplica(store, rangeID) {
+				count++
+			}
+		}
+		return count
+	}
+	f.RunFor(30 * time.Second)
+	require.Equal(f.t, expectedCount, countReplicas())
+	f.Filter = nil
+	f.waitUntil("the removal of the old replicas", func() bool { return countReplicas() == 0 })
+}
+
+func TestReturnedStoresKeepTheirReplicasUntilTheRecoveredRangeHasAMajority(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	f.blockPlannedMoves()
+	f.moveRange(rightKey, stores[2:]...)
+	f.requireService(rightKey)
+	f.RunFor(time.Second)
+	rangeID := f.findRoute(rightKey).Range.RangeId
+	f.killUntilDead(stores[3:]...)
+	f.blockSnapshots()
+	require.Nil(t, f.recoverRange(rangeID))
+	f.StartAll()
+	f.RunFor(10 * time.Second)
+	require.Error(t, f.client.PutAndWait(rightKey), "the old majority must not serve")
+	f.requireReplicasUntilMajority(rangeID, 2, stores[3:]...)
+	f.requireService(rightKey)
+}
+
+func TestSurvivorsInAnotherCellStayUntilTheRecoveredRangeHasAMajority(t *testing.T) {
+	f, rangeID := loseNewStoresInTheLastStep(t)
+	f.blockSnapshots()
+	f.waitUntil("the recovery", func() bool {
+		return f.sendRecover(&zephyrv1.RecoverRequest{Cell: 2, RangeId: rangeID, Confirm: true}).GetError() == nil
+	})
+	f.requireReplicasUntilMajority(rangeID, 2, f.GetNodes(1, simulation.RoleStore)...)
+	f.requireReads(rightKey)
+}
+
+func TestSecondSurvivorWithKeysBeyondTheRecoveredRangeStaysUntilThatHasAMajority(t *testing.T) {
+	options := simulation.Options{StoreCount: 8, ReplicationFactor: 5}
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f := newFixture(t, options)
+	f.blockPlannedMoves()
+	stores := f.GetNodes(1, simulation.RoleStore)
+	survivors := stores[3:5]
+	f.moveRange(leftKey, stores[3:]...)
+	f.requireService("0")
+	f.RunFor(time.Second)
+	rangeID := f.findRoute(leftKey).Range.RangeId
+	f.killUntilDead(survivors...)
+	f.split(1, 1)
+	f.moveRange(rightKey, stores[:3]...)
+	f.killUntilDead(stores[5:]...)
+	f.restartController(1)
+	for _, store := range survivors {
+		store.Start()
+	}
+	f.blockSnapshots()
+	f.waitUntil("the recovery", func() bool { return f.recoverRange(rangeID) == nil })
+	f.requireReplicasUntilMajority(rangeID, 1, survivors...)
+	f.requireReads("0")
 }

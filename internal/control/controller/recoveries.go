@@ -35,7 +35,8 @@ type recoveryAttempt struct {
 	cell      *cellController
 	waiters   []request
 	isCalling bool
-	// lastFailure is that of the last call to the survivor, or nil.
+	// lastFailure is that of the last call to the survivor, or nil. The survivor answers RESOURCE_EXHAUSTED while
+	// it reads its replica, and NOT_FOUND if that is damaged.
 	lastFailure *wire.Error
 }
 
@@ -196,15 +197,25 @@ func (s *recoverySet) mayBeLastCopy(d *wire.Descriptor) bool {
 	})
 }
 
-// isSpareSurvivor reports whether held has survived the loss that the recovery of newest repairs, while newest may
-// have only one copy. It must be in nobody's way: on a store of newest the snapshot must be able to replace it, and
-// a fenced store leads no range until it is gone.
-func (s *recoverySet) isSpareSurvivor(held *wire.Descriptor, storeID uint32, newest *wire.Descriptor) bool {
-	c := s.cell
-	blocksSnapshot := routing.FindReplicaOnStore(newest, storeID) != nil &&
-		(bytes.Compare(held.EndKey, newest.EndKey) > 0 || c.members.find(storeID).replicas[held.RangeId].isStopped)
-	return s.supersedes(held) && !blocksSnapshot && !c.members.isFenced(storeID) &&
-		c.ranges.find(newest.RangeId) != nil && !c.members.isHeldByQuorum(newest)
+// isSpareSurvivor reports whether held is from before a recovery whose range, newest, may have only one copy. That
+// copy may be damaged. A replica that blocks a snapshot stays only if newest can get a majority without its store.
+func (s *recoverySet) isSpareSurvivor(held *wire.Descriptor, storeID uint32, newest *wire.Route) bool {
+	c, d := s.cell, newest.Range
+	if routing.CountRecoveries(d.Generation) <= routing.CountRecoveries(held.Generation) || d.RangeId == held.RangeId {
+		return false
+	}
+	if c.ranges.find(d.RangeId) == nil { // Its stores report to another cell, but only those with a copy elect a leader.
+		return newest.Term == 0
+	}
+	blocksSnapshot := func(store *node) bool {
+		return bytes.Compare(store.replicas[held.RangeId].descriptor.GetEndKey(), d.EndKey) > 0
+	}
+	canInstall := func(replica *wire.Replica) bool {
+		store := c.members.find(replica.Store.Id)
+		return store != nil && store.state != placement.Dead && !blocksSnapshot(store)
+	}
+	blocksMajority := routing.FindReplicaOnStore(d, storeID) != nil && blocksSnapshot(c.members.find(storeID)) && !routing.HasQuorum(d, canInstall)
+	return s.supersedes(held) && !blocksMajority && !c.members.isHeldByQuorum(d)
 }
 
 func (s *recoverySet) describeUnfinished() (descriptions []string) {
@@ -216,7 +227,7 @@ func (s *recoverySet) describeUnfinished() (descriptions []string) {
 				`If all stores of that cell are lost, run "zephyr remove --cell %[2]d".`, a.Range.RangeId, a.UninformedCells[0]))
 		default:
 			descriptions = append(descriptions, fmt.Sprintf(
-				`Range %[1]d takes no write until its recovery on %[2]s has finished. If %[2]s is lost, run "zephyr recover %[1]d" again.`,
+				`Range %[1]d takes no write until its recovery on %[2]s has finished. If %[2]s is lost or damaged, run "zephyr recover %[1]d" again.`,
 				a.Range.RangeId, s.cell.members.getName(a.getSurvivor())))
 		}
 	}
@@ -247,13 +258,28 @@ func (a *recoveryAttempt) encodeRecord() systemrange.Record {
 func (a *recoveryAttempt) canSurvivorFinish() bool {
 	id := a.getSurvivor().Id
 	if routing.GetIssuingCell(id) != a.cell.term.Cell {
-		return !a.isFinished() && a.lastFailure == nil
+		return !a.isFinished() && (a.lastFailure == nil || a.lastFailure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED)
 	}
 	n := a.cell.members.find(id)
-	if n == nil || n.state == placement.Dead {
+	if n == nil || n.state == placement.Dead || a.isSurvivorDamaged() {
 		return false
 	}
 	return a.isFinished() || !n.hasCurrentReport() || n.replicas[a.Range.RangeId].descriptor != nil
+}
+
+func (a *recoveryAttempt) isSurvivorDamaged() bool {
+	return a.lastFailure.GetCode() == wire.Code_CODE_NOT_FOUND
+}
+
+func (a *recoveryAttempt) handleSurvivorReply(reply *wire.Message) {
+	if a.isCalling, a.lastFailure = false, reply.GetError(); !a.isSurvivorDamaged() {
+		return
+	}
+	for _, r := range a.waiters {
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION, `the replica on %s is damaged (%s); run "zephyr recover %d" again to use another`,
+			a.cell.members.getName(a.getSurvivor()), a.lastFailure.Message, a.Range.RangeId)
+	}
+	a.waiters = nil
 }
 
 func (a *recoveryAttempt) addWaiter(r request) {
@@ -291,9 +317,7 @@ func (a *recoveryAttempt) advance() {
 	} else if !a.isCalling && c.members.isFenceEffective(a.FenceVersion) {
 		a.isCalling = true
 		c.storage.runAfterCommits(func() {
-			c.stores.call(a.getSurvivor(), newRecoverRequest(a.Range.RangeId, a.Request), operationTimeout, func(reply *wire.Message) {
-				a.isCalling, a.lastFailure = false, reply.GetError()
-			})
+			c.stores.call(a.getSurvivor(), newRecoverRequest(a.Range.RangeId, a.Request), operationTimeout, a.handleSurvivorReply)
 		})
 	}
 }

@@ -247,7 +247,8 @@ func TestRecoverAcceptsARangeWhoseTargetIsLostInTheLastStep(t *testing.T) {
 	f.requireService(rightKey)
 }
 
-func TestKnownBugRecoverFindsNoRangeWhoseNewStoresAreLostInTheLastStep(t *testing.T) {
+// loseNewStoresInTheLastStep returns the ID of the range of rightKey, which was migrating to cell 2.
+func loseNewStoresInTheLastStep(t *testing.T) (*fixture, uint64) {
 	options := simulation.Options{CellCount: 2, StoreCount: 6}
 	options.Controller.DeadTimeout = shortDeadTimeout
 	f := newFixture(t, options)
@@ -268,11 +269,16 @@ func TestKnownBugRecoverFindsNoRangeWhoseNewStoresAreLostInTheLastStep(t *testin
 	require.Len(t, targets, 3)
 	f.killUntilDead(targets...)
 	f.removeNodes(targets...)
+	return f, d.RangeId
+}
+
+func TestKnownBugRecoverFindsNoRangeWhoseNewStoresAreLostInTheLastStep(t *testing.T) {
+	f, rangeID := loseNewStoresInTheLastStep(t)
 	f.restartController(2)
 	f.RunFor(time.Minute)
 
 	for _, cell := range []uint32{1, 2} {
-		reply := f.sendRecover(&zephyrv1.RecoverRequest{Cell: cell, RangeId: d.RangeId, Confirm: true})
+		reply := f.sendRecover(&zephyrv1.RecoverRequest{Cell: cell, RangeId: rangeID, Confirm: true})
 		require.Equal(t, wire.Code_CODE_NOT_FOUND, reply.GetError().GetCode(), "cell %d: %v", cell, reply)
 	}
 	require.Error(t, f.client.PutAndWait(rightKey))
