@@ -74,6 +74,16 @@ func TestWorkingCopyHasTheReadableBlocksOfAFile(t *testing.T) {
 	require.True(t, bytes.Equal(content, copied))
 }
 
+func TestWorkingCopyHasTheClusterOfItsIncarnation(t *testing.T) {
+	source := filepath.Join(t.TempDir(), "data-0123456789abcdef")
+	require.NoError(t, os.Mkdir(source, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(source, "CELL-00000000000000a1-1"), nil, 0o600))
+	c, err := NewWorkingCopy(source, t.TempDir())
+	require.NoError(t, err)
+	defer c.Close()
+	require.EqualValues(t, 0xa1, c.ClusterID)
+}
+
 func TestDamageCostsOnlyTheKeysOfItsFile(t *testing.T) {
 	t.Run("truncated", func(t *testing.T) {
 		checkDamagedTable(t, func(path string) vfs.FS {

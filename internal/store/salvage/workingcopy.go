@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/store/datadir"
 )
 
 // immutableExtensions are those of the table files of both disk formats.
@@ -22,7 +24,7 @@ var immutableExtensions = []string{".table", ".sst"}
 // It has symbolic links to the table files, and copies of the other files.
 type WorkingCopy struct {
 	Directory string
-	// ClusterID is 0 if the identity file is unreadable.
+	// ClusterID is 0 if it is unknown.
 	ClusterID uint64
 	// Damage is set if zeros stand in for unreadable blocks of a copied file.
 	Damage error
@@ -38,7 +40,8 @@ func NewWorkingCopy(path, temporaryDirectory string) (*WorkingCopy, error) {
 		return nil, err
 	}
 	identity, _ := member.ReadIdentity(vfs.Default, filepath.Join(source, "..", member.IdentityFileName)) // The data is of use without it.
-	c := &WorkingCopy{ClusterID: identity.GetClusterId()}
+	// Quarantined data may be from an earlier cluster than the identity file.
+	c := &WorkingCopy{ClusterID: cmp.Or(datadir.ReadClusterID(vfs.Default, source), identity.GetClusterId())}
 	if c.lock, err = lockForReading(filepath.Dir(source)); err != nil {
 		return nil, err
 	}
