@@ -3,7 +3,9 @@ package backupclient
 import (
 	"context"
 	"io"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -58,11 +60,52 @@ func (emptyAdmin) ListRanges(context.Context, *connect.Request[zephyrv1.ListRang
 }
 
 func TestClusterDoesNotSupersedeTheSalvageOfAnUnknownOne(t *testing.T) {
-	files, options := &backuptest.Repository{}, Options{Mode: backup.Partial, Progress: io.Discard}
-	_, err := BackUp(t.Context(), listedSource{}, files, options)
-	require.NoError(t, err)
-	_, err = BackUp(t.Context(), Cluster{Admin: emptyAdmin{}, Timeout: time.Minute, SkipsOutages: true}, files, options)
-	require.ErrorContains(t, err, "unknown cluster")
+	synctest.Test(t, func(t *testing.T) {
+		files, options := &backuptest.Repository{}, Options{Mode: backup.Partial, Progress: io.Discard}
+		_, err := BackUp(t.Context(), listedSource{}, files, options)
+		require.NoError(t, err)
+		_, err = BackUp(t.Context(), Cluster{Admin: emptyAdmin{}, Timeout: time.Minute, SkipsOutages: true}, files, options)
+		require.ErrorContains(t, err, "unknown cluster")
+	})
+}
+
+// listingsAdmin returns each of listings in turn, and then repeats the last one. It exports every span.
+type listingsAdmin struct {
+	zephyrv1connect.AdminServiceClient
+	listings [][]*zephyrv1.RangeStatus
+}
+
+func (a *listingsAdmin) ListRanges(context.Context, *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+	ranges := slices.Clone(a.listings[0])
+	a.listings = a.listings[min(1, len(a.listings)-1):]
+	return connect.NewResponse(&zephyrv1.ListRangesResponse{Ranges: ranges}), nil
+}
+
+func (*listingsAdmin) ExportPart(ctx context.Context, request *connect.Request[zephyrv1.ExportPartRequest]) (*connect.Response[zephyrv1.ExportPartResponse], error) {
+	response, err := listedSource{}.ExportPart(ctx, request.Msg, &zephyrv1.RangeStatus{State: "healthy"})
+	return connect.NewResponse(response), err
+}
+
+func TestPartialBackupSkipsOnlyTheKeysThatStayUnavailable(t *testing.T) {
+	newListing := func(leftState, rightState string) []*zephyrv1.RangeStatus {
+		return []*zephyrv1.RangeStatus{{StartKey: userStart, EndKey: []byte("m"), State: leftState}, {StartKey: []byte("m"), EndKey: userEnd, State: rightState}}
+	}
+	healthy := newListing("healthy", "healthy")
+	for name, test := range map[string]struct {
+		listings         [][]*zephyrv1.RangeStatus
+		missingSpanCount int
+	}{
+		"an unreported child":      {[][]*zephyrv1.RangeStatus{healthy[:1], healthy[:1], healthy}, 0},
+		"a split in every listing": {[][]*zephyrv1.RangeStatus{newListing("unavailable", "healthy"), newListing("healthy", "unavailable")}, 0},
+		"an outage":                {[][]*zephyrv1.RangeStatus{newListing("healthy", "unavailable")}, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source := Cluster{Admin: &listingsAdmin{listings: test.listings}, Timeout: time.Minute, SkipsOutages: true}
+			summary, err := BackUp(t.Context(), source, &backuptest.Repository{}, Options{Mode: backup.Partial, Progress: io.Discard})
+			require.NoError(t, err)
+			require.Len(t, summary.MissingSpans, test.missingSpanCount, name)
+		})
+	}
 }
 
 // overtakenSource fails an export after another backup has finished, as if that had deleted its directory.

@@ -1,8 +1,11 @@
 package backupclient
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,17 +20,58 @@ import (
 // minAttemptCount attempts fit in the timeout, so that a part outlasts a leader that has gone silent.
 const minAttemptCount = 4
 
+// minOutageDuration exceeds the time that a cell takes to replace its controller and collect the reports.
+const minOutageDuration, listingInterval = 10 * time.Second, 500 * time.Millisecond
+
 // Cluster is the Source of an online backup.
 type Cluster struct {
 	Admin zephyrv1connect.AdminServiceClient
 	// Timeout is how long one part may take, retries included.
 	Timeout time.Duration
-	// SkipsOutages gives up at once on the ranges that have no quorum or no controller at the start.
+	// SkipsOutages gives up on the keys that have no quorum or no controller for minOutageDuration at the start.
 	SkipsOutages bool
 }
 
-// ListRanges implements Source.
-func (c Cluster) ListRanges(ctx context.Context) ([]*zephyrv1.RangeStatus, error) {
+// ListRanges implements Source. With SkipsOutages, it returns the ranges that any of several listings has shown as
+// available. One listing proves no outage, because the reports of a split or an election arrive one by one.
+func (c Cluster) ListRanges(ctx context.Context) (available []*zephyrv1.RangeStatus, _ error) {
+	deadline := time.Now().Add(minOutageDuration)
+	for {
+		isLastListing := !time.Now().Before(deadline)
+		ranges, err := c.requestRanges(ctx)
+		if err != nil || !c.SkipsOutages {
+			return ranges, err
+		}
+		available = append(slices.DeleteFunc(ranges, func(r *zephyrv1.RangeStatus) bool { return r.IsLoadUnknown || r.State == "unavailable" }), available...)
+		slices.SortStableFunc(available, compareRanges)
+		available = slices.CompactFunc(available, func(a, b *zephyrv1.RangeStatus) bool { return compareRanges(a, b) == 0 })
+		if isLastListing || coversUserKeys(available) {
+			return available, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(listingInterval):
+		}
+	}
+}
+
+func compareRanges(a, b *zephyrv1.RangeStatus) int {
+	return cmp.Or(bytes.Compare(a.StartKey, b.StartKey), cmp.Compare(a.Generation, b.Generation))
+}
+
+// coversUserKeys requires ranges to be sorted by their start keys.
+func coversUserKeys(ranges []*zephyrv1.RangeStatus) bool {
+	coveredEnd := userStart
+	for _, r := range ranges {
+		if bytes.Compare(r.StartKey, coveredEnd) <= 0 {
+			coveredEnd = storage.GetMaxKey(coveredEnd, r.EndKey)
+		}
+	}
+	return bytes.Compare(coveredEnd, userEnd) >= 0
+}
+
+func (c Cluster) requestRanges(ctx context.Context) ([]*zephyrv1.RangeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	response, err := c.Admin.ListRanges(ctx, connect.NewRequest(&zephyrv1.ListRangesRequest{AllowPartial: true}))
@@ -39,7 +83,7 @@ func (c Cluster) ListRanges(ctx context.Context) ([]*zephyrv1.RangeStatus, error
 
 // ExportPart implements Source.
 func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error) {
-	if c.SkipsOutages && (listed == nil || listed.IsLoadUnknown || listed.State == "unavailable") {
+	if c.SkipsOutages && listed == nil {
 		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
 	request.Cell = listed.GetCell()
