@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -68,7 +67,7 @@ type conn struct {
 	// frames holds the plaintext of messages that have not been flushed.
 	frames []byte
 	// backlog holds the flushed bytes that the socket has not accepted. They precede frames.
-	backlog bytes.Buffer
+	backlog backlog
 	// lease is nil for an outbound connection, and without Limits.Clients.
 	lease  *budget.Lease
 	client clientState
@@ -176,7 +175,7 @@ func (c *conn) release() {
 	} else if c.cancelDial != nil {
 		c.cancelDial()
 	}
-	c.socket, c.decoder, c.frames, c.backlog = noSocket, frameDecoder{}, nil, bytes.Buffer{}
+	c.socket, c.decoder, c.frames, c.backlog = noSocket, frameDecoder{}, nil, backlog{}
 }
 
 // receive reads the socket once. The poller is level-triggered, so it reports any remainder.
@@ -245,7 +244,7 @@ func (c *conn) deliverMessages(decoder *frameDecoder, data []byte) {
 	}
 }
 
-// flush writes the socket at most once, and updates the events that the poller watches.
+// flush writes as much as the socket accepts, and updates the events that the poller watches.
 func (c *conn) flush() {
 	c.flushAt = 0
 	if c.socket == noSocket {
@@ -278,36 +277,49 @@ func (c *conn) writeOutput() (err error) {
 		c.frames = nil
 		defer c.set.pool.put(data)
 	}
-	if c.tls != nil && (len(data) > 0 || c.hasTLSOutput) {
+	if c.hasTLSOutput {
 		c.hasTLSOutput = false
+		c.backlog.appendUnsent(c.tls.takeOutput())
+	}
+	if len(c.backlog.unsent) > 0 {
+		var count int
+		count, err = c.writeSocket(c.backlog.unsent)
+		c.backlog.discardUnsent(count)
+	}
+	for err == nil && len(c.backlog.unsent) == 0 && len(c.backlog.chunks) > 0 {
+		err = c.writeFrames(c.backlog.takeChunk())
+	}
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	if c.backlog.Len() > 0 {
+		c.backlog.appendFrames(data)
+		return nil
+	}
+	return c.writeFrames(data)
+}
+
+// writeFrames requires that the socket has accepted all output that precedes data.
+func (c *conn) writeFrames(data []byte) (err error) {
+	if c.tls != nil {
 		if data, err = c.tls.encrypt(c.set.ciphertextBuffer, data); err != nil {
 			return err
 		}
 		c.set.ciphertextBuffer = recycleBuffer(data)
 	}
-	hasBacklog := c.backlog.Len() > 0
-	if hasBacklog {
-		c.backlog.Write(data)
-		data = c.backlog.Bytes()
-	}
-	if len(data) == 0 {
-		return nil
-	}
+	count, err := c.writeSocket(data)
+	c.backlog.appendUnsent(data[count:])
+	return err
+}
+
+func (c *conn) writeSocket(data []byte) (int, error) {
 	count, err := c.socket.send(data)
 	if c.set.loop.now-c.lastReadAt > maxInteractiveGap {
 		c.socket.delayAcknowledgements()
 	}
 	c.set.counts.writes++
 	c.set.counts.sentBytes += count
-	switch {
-	case !hasBacklog:
-		c.backlog.Write(data[count:])
-	case count < len(data):
-		c.backlog.Next(count)
-	default:
-		c.backlog = bytes.Buffer{}
-	}
-	return err
+	return count, err
 }
 
 func (c *conn) isReading() bool {

@@ -78,8 +78,7 @@ func (c *conn) chargeBuffers() {
 	if !c.isClient() && !c.isForwarder {
 		return
 	}
-	// The backlog grows by doubling, and its previous buffer stays resident as garbage.
-	byteCount := cap(c.frames) + c.backlog.Cap()*3/2 + cap(c.decoder.payload)
+	byteCount := cap(c.frames) + c.backlog.Cap() + cap(c.decoder.payload)
 	if c.tls != nil {
 		byteCount += c.tls.stream.bufferBytes
 	}

@@ -43,6 +43,12 @@ func (s *tlsSession) encrypt(buffer, plaintext []byte) ([]byte, error) {
 	return buffer, err
 }
 
+// takeOutput returns the records that decrypting has left behind.
+func (s *tlsSession) takeOutput() (records []byte) {
+	records, s.stream.output = s.stream.output, nil
+	return records
+}
+
 // setInput supplies ciphertext, which must stay valid until decrypt returns no plaintext.
 func (s *tlsSession) setInput(ciphertext []byte) { s.stream.input = ciphertext }
 
