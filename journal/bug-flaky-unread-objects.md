@@ -1,21 +1,36 @@
-# A test of unread replies asserted speed under the race detector
+# Clients that read no replies stalled the others on a slow cache
 
-Found when `TestClientsCannotExhaustNodes/unread_native_objects` failed once under `-race` on a loaded machine.
+Found when `TestClientsCannotExhaustNodes/unread_native_objects` failed under `-race`: twice on a loaded machine, and then in CI.
 
 ## How it showed
 
-The healthy client's put took 2.3 to 4.8 s in passing runs, and its timeout was 5 s.
+Sixty clients each send 2,000 gets of an 8 KB object and read nothing. A healthy client's put and get took 0.34 s beside them, and 2.2 to 5.0 s under the race detector. With the instrumented cache on one CPU that two busy loops share, the put missed its 5 s, as it had in CI.
 
 ## Cause
 
-The other clients send 120,000 gets, of which about 7,700 are answered with 8 KB each. Under the race detector that is over 4 s of CPU time, 57% of it inside the detector. An iteration of the cache's loop then takes 0.3 to 0.8 s, a put needs two or three, and each attempt ends after 0.9 s. So the put succeeds when the burst is over, and the test compared that CPU time with 5 s.
+An iteration of the cache's loop took 0.3 to 1 s. A put needs two or three iterations, and each attempt ends after 0.9 s, so none succeeded until the burst was over. Two things made the iterations long.
 
-## Wrong guess
+- Input was bounded in bytes per iteration, which allowed 40,000 short requests, whatever they cost.
+- Every reply for a full socket was encrypted at once and appended to one buffer, which doubled up to several megabytes before its connection was evicted. The burst caused 400,000 page faults.
 
-Reading the clients with queued input last, and 4,096 of their messages per iteration, changed nothing: 2.6 to 4.8 s. Most of an iteration is the copying of replies to requests that were already admitted. The change was dropped.
+## Wrong guesses
 
-## A fix that was undone
+- That the test was wrong. It got a longer timeout under the detector, a second reader judged that weaker, and the change was undone. The test is unchanged.
+- That the order of reading mattered. Reading busy clients last, and 4,096 of their messages per iteration, left 2.6 to 4.8 s.
+- That bounding the input by time would do. Alone it left 3.0 s: thousands of gets wait for one fetch whose size is not known yet, and are then answered in one iteration. That version also held back the input of a client with unread replies, which kept such a client from being evicted.
 
-Under the race detector the healthy client got the timeout that detects a hang. A second reader judged that weaker, so the test has its 5 s again, with and without the detector. With the detector, on a loaded host, the slowest put and get together took 2.2 s in two runs. Without it they took 0.34 s. A machine that is over twice as slow can still fail the test.
+## Fix
 
-It failed once more, in a full run beside other jobs. Side by side on four busy CPUs each, the slowest put and get then took 2.5 to 5.0 s, and 2.4 to 4.1 s on `ef00e46`. The cache used 6 to 8 s of CPU in both. So the margin is thin, and the cause is still there: one read admits over a thousand gets of a connection that has no room for their replies. Admitting fewer from such a connection has not been tried.
+A backlog keeps plaintext in chunks of 32 KB, and encrypts a chunk when the socket has accepted all before it. Alone, that gave 2.1 s.
+
+Once an iteration is 30 ms old, each client's stream delivers eight more messages, and the rest of what was read waits for the next iteration. A cache lowers its request limit when its ticks are 20 ms late, so a flood is still shed rather than queued.
+
+With both, the slowest put and get together took 0.06 s without the detector and 1.1 s with it. On the shared CPU they took 2.1 and 3.3 s, and each has 5 s. These are single runs on a loaded host.
+
+## Cost
+
+A client's stream costs one reading of the clock per eight messages. A backlog leaves in one system call per 32 KB rather than one per iteration.
+
+## Tests
+
+`TestExpensiveRequestsYieldToOtherClients` and `TestUnreadRepliesAreStoredOnceAndArriveInOrder` each fail without their half of the fix.

@@ -64,6 +64,8 @@ type conn struct {
 
 	datagrams datagramPath
 	decoder   frameDecoder
+	// pendingInput is plaintext of a client that waits for the next iteration. The socket is not polled meanwhile.
+	pendingInput []byte
 	// frames holds the plaintext of messages that have not been flushed.
 	frames []byte
 	// backlog holds the flushed bytes that the socket has not accepted. They precede frames.
@@ -176,6 +178,7 @@ func (c *conn) release() {
 		c.cancelDial()
 	}
 	c.socket, c.decoder, c.frames, c.backlog = noSocket, frameDecoder{}, nil, backlog{}
+	c.pendingInput = nil
 }
 
 // receive reads the socket once. The poller is level-triggered, so it reports any remainder.
@@ -194,7 +197,7 @@ func (c *conn) receive() {
 	case c.tls != nil:
 		c.decryptInput(buffer[:count])
 	default:
-		c.deliverMessages(&c.decoder, buffer[:count])
+		c.deliverStreamInput(buffer[:count])
 	}
 	c.chargeBuffers()
 }
@@ -209,7 +212,7 @@ func (c *conn) decryptInput(ciphertext []byte) {
 		if len(plaintext) == 0 {
 			break
 		}
-		c.deliverMessages(&c.decoder, plaintext)
+		c.deliverStreamInput(plaintext)
 	}
 	if len(c.tls.stream.output) > 0 {
 		c.hasTLSOutput = true
@@ -217,7 +220,8 @@ func (c *conn) decryptInput(ciphertext []byte) {
 	}
 }
 
-func (c *conn) deliverMessages(decoder *frameDecoder, data []byte) {
+// deliverMessages returns the part of data that it has left for a later iteration, which is empty unless mayYield is set.
+func (c *conn) deliverMessages(decoder *frameDecoder, data []byte, mayYield bool) []byte {
 	// Only replies are recycled. A request, such as a log entry, may keep its whole buffer for long.
 	pool := &c.set.pool
 	if c.isInbound {
@@ -227,13 +231,13 @@ func (c *conn) deliverMessages(decoder *frameDecoder, data []byte) {
 			c.set.counts.requestingConns++
 		}
 	}
-	for len(data) > 0 && !c.isClosed {
+	for messageCount := 1; len(data) > 0 && !c.isClosed; messageCount++ {
 		message, rest, err := decoder.decode(data, pool, &c.set.messages)
 		if err != nil {
 			c.refuseFrame(err)
 		}
 		if message == nil {
-			return
+			break
 		}
 		data = rest
 		c.set.counts.receivedMessages++
@@ -241,7 +245,11 @@ func (c *conn) deliverMessages(decoder *frameDecoder, data []byte) {
 			c.recordClientMessage(decoder.lastFrameBytes)
 		}
 		c.handler.HandleMessage(c, message)
+		if mayYield && c.set.isDeliveryTimeExhausted(messageCount) {
+			return data
+		}
 	}
+	return nil
 }
 
 // flush writes as much as the socket accepts, and updates the events that the poller watches.
@@ -331,7 +339,7 @@ func (c *conn) isReading() bool {
 }
 
 func (c *conn) computeInterest() (mask uint32) {
-	if c.isReading() {
+	if c.isReading() && len(c.pendingInput) == 0 {
 		mask |= unix.EPOLLIN
 	}
 	if !c.blocked.outbound && c.backlog.Len() > 0 {

@@ -211,7 +211,7 @@ func (c *conn) receiveDatagram(datagram []byte, source *socketAddress) {
 		}
 	}
 	decoder := frameDecoder{policy: c.decoder.policy}
-	if c.deliverMessages(&decoder, frames); decoder.headerLength > 0 {
+	if c.deliverMessages(&decoder, frames, false); decoder.headerLength > 0 {
 		c.fail(errPartialDatagram)
 	}
 }

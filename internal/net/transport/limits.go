@@ -78,7 +78,7 @@ func (c *conn) chargeBuffers() {
 	if !c.isClient() && !c.isForwarder {
 		return
 	}
-	byteCount := cap(c.frames) + c.backlog.Cap() + cap(c.decoder.payload)
+	byteCount := cap(c.frames) + c.backlog.Cap() + cap(c.decoder.payload) + cap(c.pendingInput)
 	if c.tls != nil {
 		byteCount += c.tls.stream.bufferBytes
 	}

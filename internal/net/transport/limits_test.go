@@ -162,6 +162,58 @@ func TestIterationBoundsTheInputOfClientsAndStarvesNone(t *testing.T) {
 	}
 }
 
+func TestExpensiveRequestsYieldToOtherClients(t *testing.T) {
+	const callCount = 4 * clientQuantum
+	countByIteration := map[time.Duration]int{}
+	var loop *Loop
+	requests := newRecorder(func(event.Conn, *wire.Message) {
+		if countByIteration[loop.Now()]++; countByIteration[loop.Now()] == 1 {
+			time.Sleep(maxClientDeliveryTime)
+		}
+	})
+	loop, address := startLimitedServer(t, nil, newLargeLimits(), requests)
+	var frames []byte
+	for index := range callCount {
+		call := newGetCall()
+		call.CallId = uint64(index + 1)
+		frames = append(frames, encodeFrame(t, call)...)
+	}
+	client := dialRaw(t, address)
+	_, err := client.Write(frames)
+	require.NoError(t, err)
+	require.NoError(t, client.Close())
+	for index := range callCount {
+		require.EqualValues(t, index+1, receiveValue(t, requests.messages).CallId)
+	}
+	require.ErrorIs(t, receiveValue(t, requests.closeErrors), io.EOF)
+	for _, count := range countByIteration {
+		require.LessOrEqual(t, count, clientQuantum)
+	}
+}
+
+func TestUnreadRepliesAreStoredOnceAndArriveInOrder(t *testing.T) {
+	const replyCount, replyBytes = 2000, 8000
+	limits, conns := newLargeLimits(), make(chan event.Conn, 1)
+	loop, address := startLimitedServer(t, nil, limits, &countingHandler{onMessage: func(conn event.Conn) { conns <- conn }})
+	client := dialRaw(t, address)
+	_, err := client.Write(encodeFrame(t, newGetCall()))
+	require.NoError(t, err)
+	conn := receiveValue(t, conns)
+	loop.Run(func() {
+		for index := range replyCount {
+			conn.Send(newMessage(uint64(index), replyBytes))
+		}
+	})
+	require.Less(t, limits.Clients.GetUsage().UsedBytes, replyCount*replyBytes+maxRetainedBytes)
+	for index := range replyCount {
+		expected := encodeFrame(t, newMessage(uint64(index), replyBytes))
+		actual := make([]byte, len(expected))
+		_, err := io.ReadFull(client, actual)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "reply %d", index)
+	}
+}
+
 type countingHandler struct{ onMessage func(conn event.Conn) }
 
 func (h *countingHandler) HandleMessage(conn event.Conn, _ *wire.Message) { h.onMessage(conn) }
