@@ -10,6 +10,8 @@
 
 **Rejected.** The highest version of any range needs no marker. But each recovery would then start above the previous one, and 256 of them would use up the gap of a later restore.
 
-**Limit.** The restore does not wait for that commit. The version can still fall if no store of the cell that has applied the marker ever reaches a controller.
+**Second fix.** The restore did not wait for that commit, so the version still fell if no store that had applied the marker reached a controller. A leader now proposes the marker only after the controller of every cell has committed its version. Its own cell is not enough, because the source of a migration recovers a range whose target is lost. A cell that is founded later learns the version with the ranges that it gets.
 
-**Test.** `TestRecoveryOutranksTheVersionsOfAMissedRestore`.
+**Cost.** A restore needs the controller of every cell that is not declared lost, and waits up to 250 ms once for each leading store. The report, the heartbeat response and `Control` have one more field each.
+
+**Tests.** `TestRecoveryOutranksTheVersionsOfAMissedRestore` and `TestRestoreWaitsUntilEveryCellHasItsVersion`.

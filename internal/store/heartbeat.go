@@ -63,6 +63,10 @@ func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time
 		s.reporter.membershipVersion, s.reporter.isDraining = version, response.RefusesLearners
 		s.acceptsMigrations = response.Roster != nil && !response.RefusesMigrations
 	}
+	if response.RestoreVersion > s.reporter.publishedRestoreVersion {
+		s.reporter.publishedRestoreVersion = response.RestoreVersion
+		s.replicas.changed.Signal()
+	}
 	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
 	// On a full disk, the full replication waits for the space of the quarantined data.

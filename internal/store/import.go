@@ -62,6 +62,24 @@ func (s *Store) handlePrepareImport(c call, r *localReplica, request *wire.Prepa
 	})
 }
 
+// awaitRestoreVersion calls done unless load would raise the versions of r to those of a restore that a
+// controller may not know. A recovery from a replica that misses load would then issue lower ones.
+func (s *Store) awaitRestoreVersion(c call, r *localReplica, load *wire.Import, done func()) {
+	version := load.GetRestore().GetVersion()
+	isKnown := func() bool { return version <= max(s.reporter.publishedRestoreVersion, r.GetState().LastVersion) }
+	if !isKnown() {
+		s.reporter.awaitedRestoreVersion = max(s.reporter.awaitedRestoreVersion, version)
+		s.link.ScheduleHeartbeat()
+	}
+	s.replicas.changed.Wait(min(c.Deadline, s.loop.Now()+busyReplicaTimeout), isKnown, func(isKnown bool) {
+		if isKnown {
+			done()
+		} else {
+			c.Shed(`a restore needs the controller of every cell; start those that are down, or run "zephyr remove --cell" for a lost one`)
+		}
+	})
+}
+
 // handleImport proposes one part of a bulk load. It requires l.CanPropose.
 //
 // An import has no deduplication records. A delayed attempt could create a key again that has been

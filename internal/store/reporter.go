@@ -25,6 +25,8 @@ type reporter struct {
 	// isDraining is from the response with the highest membershipVersion.
 	isDraining        bool
 	membershipVersion uint64
+	// awaitedRestoreVersion is for the next report. publishedRestoreVersion is the highest of any response.
+	awaitedRestoreVersion, publishedRestoreVersion uint64
 
 	lastReportAt  time.Duration
 	lastShedCount int
@@ -68,6 +70,7 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 	r.wasReplaying = r.replicas.isReplaying()
 	report := &wire.StoreReport{IsFirst: isFirst, ShedPerSecond: r.measureShedRate()}
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
+	report.AwaitedRestoreVersion, r.awaitedRestoreVersion = r.awaitedRestoreVersion, 0
 	report.SoleBlockerIds, r.soleBlockerIDs = r.soleBlockerIDs, nil
 	for _, rangeID := range r.changedRanges.Pop(maxReportedRanges) {
 		if replica := r.replicas.get(rangeID); replica != nil {

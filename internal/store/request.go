@@ -57,9 +57,11 @@ func (s *Store) handleReplicaRequest(c call, r *localReplica, request *wire.Stor
 		})
 	case *wire.StoreRequest_Import:
 		c.RunReserved(request.SizeVT(), func(c call, release func()) {
-			s.awaitLeader(c, r, func(l *leadership) {
-				release() // A range has one such entry at a time.
-				s.handleLeaderRequest(c, l, request)
+			s.awaitRestoreVersion(c, r, operation.Import, func() {
+				s.awaitLeader(c, r, func(l *leadership) {
+					release() // A range has one such entry at a time.
+					s.handleLeaderRequest(c, l, request)
+				})
 			})
 		})
 	case *wire.StoreRequest_Recover:

@@ -40,6 +40,7 @@ type cellController struct {
 	recoveries    *recoverySet
 	migrations    *migrationLog
 	foreignVoters *foreignVoterMonitor
+	restores      *restoreVersionPublisher
 }
 
 func newCellController(env *environment, state *persistentState) *cellController {
@@ -61,6 +62,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.verifier = newVerifier(c)
 	c.migrations = &migrationLog{cell: c, spans: state.migrations}
 	c.recoveries = newRecoverySet(c, state.recoveries)
+	c.restores = &restoreVersionPublisher{cell: c}
 	c.metrics.isLeader.Set(1)
 	c.caches.publishCell()
 	event.Every(c.loop, tickInterval, func() bool {
@@ -114,6 +116,9 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 		c.recoveries.handleList(r, body.ListRecoveries.GetStoreId())
 	case *wire.Control_AddRecovery:
 		c.recoveries.handleAdd(r, body.AddRecovery)
+	case *wire.Control_RaiseRestoreVersion:
+		c.members.raiseRestoreVersion(body.RaiseRestoreVersion)
+		c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
 	case *wire.Control_LookupSpans:
 		c.directory.handleLookupSpans(r, body.LookupSpans)
 	case *wire.Control_LookupRange:

@@ -242,17 +242,18 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	c.checkReports()
 	m.handleBlockingWitnesses(n, report)
 	c.caches.recordRedirects(n, report.RedirectedCacheAddresses)
+	c.restores.publishVersion(report.AwaitedRestoreVersion)
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
 		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),
-		WitnessAddresses: m.listWitnessAddresses(), RecoveryWitnesses: m.chooseRecoveryWitnesses(),
+		WitnessAddresses: m.listWitnessAddresses(), RecoveryWitnesses: m.chooseRecoveryWitnesses(), RestoreVersion: c.restores.publishedVersion,
 	}
 	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
 		// The retirement ends the full replication, so a second damaged store has to wait for the repair.
 		m.retire(n, "its data is damaged")
 		response.MayRebuild = true
 	}
-	if len(report.Loads)+len(report.Replicas) > 0 {
+	if len(report.Loads)+len(report.Replicas) > 0 || report.AwaitedRestoreVersion > 0 {
 		n.lastActiveAt = c.uptime
 	}
 	if c.uptime-n.lastActiveAt > activePeriod {

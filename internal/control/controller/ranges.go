@@ -59,10 +59,7 @@ func (t *rangeTable) getSummary(record *rangeRecord) *placement.Range {
 }
 
 func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
-	if m := t.cell.members; report.RestoreVersion > m.record.RestoreVersion {
-		m.record.RestoreVersion = report.RestoreVersion
-		m.save()
-	}
+	t.cell.members.raiseRestoreVersion(report.RestoreVersion) // The cell may have been founded after the restore.
 	for _, route := range report.Replicas {
 		d := route.GetRange()
 		if d == nil {

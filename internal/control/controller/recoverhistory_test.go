@@ -316,23 +316,33 @@ func TestRefusedConnectionsProveNothingWhileACacheIsMissing(t *testing.T) {
 	require.Nil(t, f.recoverRange(rangeID))
 }
 
-func TestRecoveryOutranksTheVersionsOfAMissedRestore(t *testing.T) {
-	const restoreVersion = uint64(1 << 48)
-	f, stores := newFixtureWithStores(t, 5)
-	f.blockPlannedMoves()
-	survivor := stores[2]
-	f.moveRange(rightKey, stores[2:]...)
-	survivor.Kill()
-	f.RunFor(10 * time.Second)
+const restoreVersion = uint64(1 << 48)
+
+// sendRestoreMarker starts a restore with restoreVersion in the range of rightKey.
+func (f *fixture) sendRestoreMarker() *wire.Error {
 	route := f.findRoute(rightKey)
 	load := &wire.Import{
 		Generation: route.Range.Generation, MaxVersion: restoreVersion,
 		Run: &wire.ImportRun{InputId: []byte("backup"), Sequence: 1}, Restore: &wire.RestoreMarker{Version: restoreVersion},
 	}
 	request := &wire.StoreRequest{RangeId: route.Range.RangeId, Operation: &wire.StoreRequest_Import{Import: load}}
-	require.Nil(t, f.Call(func(done func(*wire.Message)) {
+	return f.Call(func(done func(*wire.Message)) {
 		f.Operator.CallStore(f.FindNode(route.LeaderStoreId).Address, request, done)
-	}).GetError())
+	}).GetError()
+}
+
+func TestRecoveryOutranksTheVersionsOfAMissedRestore(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	f.blockPlannedMoves()
+	survivor := stores[2]
+	f.moveRange(rightKey, stores[2:]...)
+	survivor.Kill()
+	f.RunFor(10 * time.Second)
+	isDelivered := f.Filter
+	f.Filter = func(packet *simloop.Packet) bool { // No store that has applied the marker reaches the controller.
+		return isDelivered(packet) && packet.Message.GetControl().GetHeartbeat().GetStore().GetRestoreVersion() == 0
+	}
+	require.Nil(t, f.sendRestoreMarker())
 	f.RunFor(100 * time.Millisecond)
 	for _, store := range stores[3:] {
 		store.Kill()
@@ -340,6 +350,25 @@ func TestRecoveryOutranksTheVersionsOfAMissedRestore(t *testing.T) {
 	survivor.Start()
 	f.transferController(1)
 	f.waitUntilDead(stores[3:]...)
-	require.Nil(t, f.recoverRange(route.Range.RangeId))
+	require.Nil(t, f.recoverRange(f.findRoute(rightKey).Range.RangeId))
 	require.Greater(t, f.getLastVersion(survivor, rightKey), restoreVersion+1<<39)
+}
+
+// Any cell can come to recover a range that has migrated.
+func TestRestoreWaitsUntilEveryCellHasItsVersion(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 3})
+	for _, store := range f.GetNodes(3, simulation.RoleStore) {
+		store.Destroy()
+	}
+	f.declareCellLost(3)
+	stores := f.GetNodes(2, simulation.RoleStore)
+	for _, store := range stores {
+		store.Kill()
+	}
+	require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, f.sendRestoreMarker().GetCode())
+	require.Less(t, f.getLastVersion(f.FindNode(f.findRoute(rightKey).LeaderStoreId), rightKey), restoreVersion)
+	for _, store := range stores {
+		store.Start()
+	}
+	f.waitUntil("the restore marker", func() bool { return f.sendRestoreMarker() == nil })
 }

@@ -99,6 +99,7 @@ type Control struct {
 	//	*Control_ListRecoveries
 	//	*Control_DeclareCellLost
 	//	*Control_AddRecovery
+	//	*Control_RaiseRestoreVersion
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -301,6 +302,15 @@ func (x *Control) GetAddRecovery() *Span {
 	return nil
 }
 
+func (x *Control) GetRaiseRestoreVersion() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Control_RaiseRestoreVersion); ok {
+			return x.RaiseRestoreVersion
+		}
+	}
+	return 0
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -378,6 +388,11 @@ type Control_AddRecovery struct {
 	AddRecovery *Span `protobuf:"bytes,18,opt,name=add_recovery,json=addRecovery,proto3,oneof"`
 }
 
+type Control_RaiseRestoreVersion struct {
+	// Raises MembershipRecord.restore_version. Answered with a plain acknowledgement, after the commit.
+	RaiseRestoreVersion uint64 `protobuf:"varint,70,opt,name=raise_restore_version,json=raiseRestoreVersion,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -411,6 +426,8 @@ func (*Control_ListRecoveries) isControl_Body() {}
 func (*Control_DeclareCellLost) isControl_Body() {}
 
 func (*Control_AddRecovery) isControl_Body() {}
+
+func (*Control_RaiseRestoreVersion) isControl_Body() {}
 
 // AnnounceRoot tells a cell that does not report where the root controller runs.
 type AnnounceRoot struct {
@@ -1180,8 +1197,10 @@ type HeartbeatResponse struct {
 	WitnessAddresses []string `protobuf:"bytes,12,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	// For a store: the Descriptor.recovery_witnesses of the system ranges. Empty while there are too few.
 	RecoveryWitnesses []*Member `protobuf:"bytes,60,rep,name=recovery_witnesses,json=recoveryWitnesses,proto3" json:"recovery_witnesses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a store: a MembershipRecord.restore_version that every cell has committed.
+	RestoreVersion uint64 `protobuf:"varint,70,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1345,6 +1364,13 @@ func (x *HeartbeatResponse) GetRecoveryWitnesses() []*Member {
 		return x.RecoveryWitnesses
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
 }
 
 // ListRecoveries is sent by a store that has booted. Only a member of the cell gets an answer.
@@ -1543,8 +1569,10 @@ type StoreReport struct {
 	RedirectedCacheAddresses []string `protobuf:"bytes,63,rep,name=redirected_cache_addresses,json=redirectedCacheAddresses,proto3" json:"redirected_cache_addresses,omitempty"`
 	// The highest RestoreMarker.version among the ranges of replicas.
 	RestoreVersion uint64 `protobuf:"varint,64,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The RestoreMarker.version of an import that has begun to wait for HeartbeatResponse.restore_version.
+	AwaitedRestoreVersion uint64 `protobuf:"varint,70,opt,name=awaited_restore_version,json=awaitedRestoreVersion,proto3" json:"awaited_restore_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1727,6 +1755,13 @@ func (x *StoreReport) GetRedirectedCacheAddresses() []string {
 func (x *StoreReport) GetRestoreVersion() uint64 {
 	if x != nil {
 		return x.RestoreVersion
+	}
+	return 0
+}
+
+func (x *StoreReport) GetAwaitedRestoreVersion() uint64 {
+	if x != nil {
+		return x.AwaitedRestoreVersion
 	}
 	return 0
 }
@@ -2882,7 +2917,7 @@ type MembershipRecord struct {
 	LostCells []uint32 `protobuf:"varint,55,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
 	// From Control.add_recovery.
 	ForeignRecoveries []*Span `protobuf:"bytes,56,rep,name=foreign_recoveries,json=foreignRecoveries,proto3" json:"foreign_recoveries,omitempty"`
-	// The highest StoreReport.restore_version.
+	// The highest RestoreMarker.version that a range may have applied.
 	RestoreVersion uint64 `protobuf:"varint,57,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3495,7 +3530,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xc1\b\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xf7\b\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -3521,7 +3556,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\rannounce_root\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.AnnounceRootH\x00R\fannounceRoot\x12I\n" +
 	"\x0flist_recoveries\x18\x10 \x01(\v2\x1e.zephyr.wire.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12M\n" +
 	"\x11declare_cell_lost\x18\x11 \x01(\v2\x1f.zephyr.wire.v1.DeclareCellLostH\x00R\x0fdeclareCellLost\x129\n" +
-	"\fadd_recovery\x18\x12 \x01(\v2\x14.zephyr.wire.v1.SpanH\x00R\vaddRecoveryB\x06\n" +
+	"\fadd_recovery\x18\x12 \x01(\v2\x14.zephyr.wire.v1.SpanH\x00R\vaddRecovery\x124\n" +
+	"\x15raise_restore_version\x18F \x01(\x04H\x00R\x13raiseRestoreVersionB\x06\n" +
 	"\x04body\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x8c\a\n" +
@@ -3584,7 +3620,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\"\x0e\n" +
-	"\fRosterChange\"\x96\a\n" +
+	"\fRosterChange\"\xbf\a\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3608,7 +3644,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\amembers\x18, \x03(\v2\x14.zephyr.wire.v1.NodeR\amembers\x12D\n" +
 	"\x0erecovery_fence\x18+ \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12+\n" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\x12E\n" +
-	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\"+\n" +
+	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\x12'\n" +
+	"\x0frestore_version\x18F \x01(\x04R\x0erestoreVersion\"+\n" +
 	"\x0eListRecoveries\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\":\n" +
 	"\fRecoveryList\x12*\n" +
@@ -3616,7 +3653,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xae\a\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe6\a\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -3644,7 +3681,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x12disk_reserve_bytes\x18= \x01(\x04R\x10diskReserveBytes\x12(\n" +
 	"\x10sole_blocker_ids\x18> \x03(\rR\x0esoleBlockerIds\x12<\n" +
 	"\x1aredirected_cache_addresses\x18? \x03(\tR\x18redirectedCacheAddresses\x12'\n" +
-	"\x0frestore_version\x18@ \x01(\x04R\x0erestoreVersion\"\xba\x01\n" +
+	"\x0frestore_version\x18@ \x01(\x04R\x0erestoreVersion\x126\n" +
+	"\x17awaited_restore_version\x18F \x01(\x04R\x15awaitedRestoreVersion\"\xba\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -3998,6 +4036,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_ListRecoveries)(nil),
 		(*Control_DeclareCellLost)(nil),
 		(*Control_AddRecovery)(nil),
+		(*Control_RaiseRestoreVersion)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
