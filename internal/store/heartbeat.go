@@ -69,8 +69,9 @@ func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time
 	}
 	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
-	// On a full disk, the full replication waits for the space of the quarantined data.
-	isQuarantineNeeded := !response.IsFullyReplicated && (!response.IsFullyAvailable || !s.disk.isFull)
+	// On a full or nearly full disk, the full replication waits for the space of the quarantined data.
+	lacksSpace := s.disk.isFull || response.LacksRepairSpace
+	isQuarantineNeeded := !response.IsFullyReplicated && (!response.IsFullyAvailable || !lacksSpace)
 	if s.hasReachedController && !isQuarantineNeeded && !s.reporter.wasReplaying && !s.hasRemovedQuarantine {
 		s.hasRemovedQuarantine = true
 		s.removeQuarantinedData()

@@ -264,21 +264,25 @@ func newScenarioWithLostManifest(t *testing.T) (s *scenario, damaged, other *sim
 	return s, damaged, other, hasQuarantinedData
 }
 
-func TestKnownBugQuarantinedDataBlocksTheRebuildJustAboveTheReserve(t *testing.T) {
+func TestQuarantinedDataStaysWhileTheRebuildHasSpace(t *testing.T) {
 	s, damaged, _, hasQuarantinedData := newScenarioWithLostManifest(t)
-	s.controller.stop()
-	s.setFreeSpace(damaged, reserveBytes*9/8)
+	s.setFreeSpace(damaged, reserveBytes*3/2)
 	damaged.Start()
-	s.RunFor(2 * time.Minute)
+	s.RunFor(time.Minute)
 	require.True(t, hasQuarantinedData())
 
-	s.setFreeSpace(damaged, diskBytes)
+	s.controller.stop()
 	s.pollUntil("the rebuild has ended", func() bool { return !hasQuarantinedData() })
 }
 
 func TestQuarantinedDataYieldsItsSpaceToTheRebuild(t *testing.T) {
+	t.Run("below the reserve", func(t *testing.T) { testQuarantineRemoval(t, reserveBytes*3/4) })
+	t.Run("just above the reserve", func(t *testing.T) { testQuarantineRemoval(t, reserveBytes*9/8) })
+}
+
+func testQuarantineRemoval(t *testing.T, freeBytes uint64) {
 	s, damaged, other, hasQuarantinedData := newScenarioWithLostManifest(t)
-	s.setFreeSpace(damaged, reserveBytes*3/4)
+	s.setFreeSpace(damaged, freeBytes)
 	other.Process.Pause()
 	s.RunFor(settleDelay)
 	damaged.Start()

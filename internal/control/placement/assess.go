@@ -24,6 +24,8 @@ type Assessment struct {
 // NodeUsage is what one store or witness holds. Reads count at the leader only.
 type NodeUsage struct {
 	RangeCount, LeaderCount int
+	// LacksRepairSpace is wire.HeartbeatResponse.LacksRepairSpace.
+	LacksRepairSpace bool
 	Load
 }
 
@@ -86,6 +88,7 @@ func Assess(summary *Summary) *Assessment {
 			continue // It is still in another cell.
 		}
 		health := AssessRange(r, p.ReplicationFactor, isWorking)
+		p.markBlockedRepair(r)
 		countIf(&a.RangeCount, !r.IsSystem)
 		countIf(&a.SystemRangeCount, r.IsSystem)
 		countIf(&a.UnderReplicatedCount, health.IsUnderReplicated)

@@ -75,6 +75,23 @@ func (p *planner) repairRange(r *Range) {
 	}
 }
 
+// markBlockedRepair marks the stores that could replace a lost replica of r, if none of them has the space. It
+// skips one that is receiving a replica, whose bytes count twice until the copy has ended.
+func (p *planner) markBlockedRepair(r *Range) {
+	if r.IsCopying || p.countNodes(r.Stores, Suspect) >= p.ReplicationFactor {
+		return
+	}
+	isCandidate := func(store *node) bool { return !slices.Contains(r.Stores, store.ID) }
+	if slices.ContainsFunc(p.stores, func(store *node) bool { return isCandidate(store) && store.hasSpaceFor(r.SizeBytes) }) {
+		return
+	}
+	for _, store := range p.stores {
+		if isCandidate(store) && store.incomingBytes == 0 {
+			store.holdings.LacksRepairSpace = true
+		}
+	}
+}
+
 // findWorstNode returns a dead one of ids if there is one, and otherwise a draining or full one, or nil.
 func (p *planner) findWorstNode(ids []uint32) (worst *node) {
 	for _, id := range ids {

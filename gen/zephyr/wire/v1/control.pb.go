@@ -1199,8 +1199,10 @@ type HeartbeatResponse struct {
 	RecoveryWitnesses []*Member `protobuf:"bytes,60,rep,name=recovery_witnesses,json=recoveryWitnesses,proto3" json:"recovery_witnesses,omitempty"`
 	// For a store: a MembershipRecord.restore_version that every cell has committed.
 	RestoreVersion uint64 `protobuf:"varint,70,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a store: a range needs another replica, for which neither this store nor any other has the space.
+	LacksRepairSpace bool `protobuf:"varint,71,opt,name=lacks_repair_space,json=lacksRepairSpace,proto3" json:"lacks_repair_space,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1371,6 +1373,13 @@ func (x *HeartbeatResponse) GetRestoreVersion() uint64 {
 		return x.RestoreVersion
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetLacksRepairSpace() bool {
+	if x != nil {
+		return x.LacksRepairSpace
+	}
+	return false
 }
 
 // ListRecoveries is sent by a store that has booted. Only a member of the cell gets an answer.
@@ -3620,7 +3629,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\"\x0e\n" +
-	"\fRosterChange\"\xbf\a\n" +
+	"\fRosterChange\"\xed\a\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3645,7 +3654,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0erecovery_fence\x18+ \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12+\n" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\x12E\n" +
 	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\x12'\n" +
-	"\x0frestore_version\x18F \x01(\x04R\x0erestoreVersion\"+\n" +
+	"\x0frestore_version\x18F \x01(\x04R\x0erestoreVersion\x12,\n" +
+	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\"+\n" +
 	"\x0eListRecoveries\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\":\n" +
 	"\fRecoveryList\x12*\n" +
