@@ -22,7 +22,7 @@ Several lost ranges had one cause: a missing report counted as proof that nothin
 | Tell a founder without an ID to start over (`refuseFounder`) | The ID has been used. The directory has no data. | There is no log. | The fact is in the membership. | The store ignores the answer if it has an ID by then. |
 | Let a damaged store give up its ID | Full replication by current reports, and the commit of its retirement. | The store does not ask. | The commit fences it. | Every voter must agree. |
 | Delete quarantined data | Full replication in a membership that has the store's new ID. If the store's disk is full or lacks the space for a repair, a leader and a working majority in every range. | The store waits, and another's replay ends the full replication. | A controller that knows the new ID has retired the old one. | Every voter must agree. |
-| Remove a replica (`cleaner`) | It is obsolete, which the store checks again. One that a recovery has superseded stays until [newer ranges have all its keys](bug-recover-of-half-a-merge.md), and a survivor also until [the new range has a majority](bug-recover-uses-damaged-survivor.md). | The store decides when: see its own rules. | The evidence is in the request. | An old descriptor proves nothing. |
+| Remove a replica (`cleaner`) | It is obsolete, which the store checks again. One that a recovery has superseded stays until [newer ranges have all its keys](bug-recover-of-half-a-merge.md), and until [the new range has a majority](bug-recover-uses-damaged-survivor.md). | The store decides when: see its own rules. | The evidence is in the request. | An old descriptor proves nothing. |
 | Commit or abort a merge, finish a move | The range's leader checks the generation and the confirmations. | A store confirms only what it has applied. | The evidence is in the request. | The generation differs. |
 | `drain` or `status` says "drained" for a running store | Its current report has no replica and no transfer, it refuses learners, coverage is confirmed, no descriptor names its address, and no running replica names its ID. | It is suspect, so the drain waits. | It has to confirm again, and ignores an older membership. | They can only delay it. |
 | The same for a store that is down | It had confirmed to this controller, or it is dead and coverage is confirmed without it. | As for a retirement. | It waits for the dead timeout. | As for a retirement. |

@@ -265,6 +265,11 @@ func (t *rangeTable) isStoreNamed(storeID uint32) (isNamed bool) {
 }
 
 func (t *rangeTable) handleLookup(r request, lookup *wire.LookupRange) {
+	// The descriptor counts as the report of one of the cell's stores would, which can be just as outdated.
+	if c, d := t.cell, lookup.GetMigratingRange(); d.GetCell() == c.term.Cell && !c.recoveries.supersedesPartly(d) {
+		c.members.raiseRestoreVersion(lookup.RestoreVersion)
+		t.updateRoute(&wire.Route{Range: d.CloneVT()})
+	}
 	route := t.routes.Find(lookup.GetKey())
 	if lookup.GetIsBefore() {
 		route = t.routes.FindBefore(lookup.Key)

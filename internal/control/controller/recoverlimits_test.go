@@ -272,16 +272,14 @@ func loseNewStoresInTheLastStep(t *testing.T) (*fixture, uint64) {
 	return f, d.RangeId
 }
 
-func TestKnownBugRecoverFindsNoRangeWhoseNewStoresAreLostInTheLastStep(t *testing.T) {
+func TestNewControllerRecoversARangeWhoseNewStoresAreLostInTheLastStep(t *testing.T) {
 	f, rangeID := loseNewStoresInTheLastStep(t)
 	f.restartController(2)
 	f.RunFor(time.Minute)
 
-	for _, cell := range []uint32{1, 2} {
-		reply := f.sendRecover(&zephyrv1.RecoverRequest{Cell: cell, RangeId: rangeID, Confirm: true})
-		require.Equal(t, wire.Code_CODE_NOT_FOUND, reply.GetError().GetCode(), "cell %d: %v", cell, reply)
-	}
-	require.Error(t, f.client.PutAndWait(rightKey))
+	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{Cell: 2, RangeId: rangeID, Confirm: true}).GetError())
+	f.requireReads(rightKey)
+	f.requireService(rightKey)
 }
 
 // newFixtureWithUnrecordedMigration migrates the range of rightKey to cell 2 while the root is down, and runs

@@ -2292,9 +2292,13 @@ type LookupRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Find the range of the keys just below key.
-	IsBefore      bool `protobuf:"varint,2,opt,name=is_before,json=isBefore,proto3" json:"is_before,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBefore bool `protobuf:"varint,2,opt,name=is_before,json=isBefore,proto3" json:"is_before,omitempty"`
+	// A range of the called cell that still has voters in the caller's, which report only to the caller.
+	MigratingRange *Descriptor `protobuf:"bytes,70,opt,name=migrating_range,json=migratingRange,proto3" json:"migrating_range,omitempty"`
+	// With migrating_range: the caller's MembershipRecord.restore_version.
+	RestoreVersion uint64 `protobuf:"varint,71,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRange) Reset() {
@@ -2339,6 +2343,20 @@ func (x *LookupRange) GetIsBefore() bool {
 		return x.IsBefore
 	}
 	return false
+}
+
+func (x *LookupRange) GetMigratingRange() *Descriptor {
+	if x != nil {
+		return x.MigratingRange
+	}
+	return nil
+}
+
+func (x *LookupRange) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
 }
 
 // LookupSpans asks any cell's controller for the spans of its directory that contain the keys.
@@ -3733,10 +3751,12 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"RetireNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"%\n" +
 	"\x0fDeclareCellLost\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\"<\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"\xaa\x01\n" +
 	"\vLookupRange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
-	"\tis_before\x18\x02 \x01(\bR\bisBefore\"!\n" +
+	"\tis_before\x18\x02 \x01(\bR\bisBefore\x12C\n" +
+	"\x0fmigrating_range\x18F \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0emigratingRange\x12'\n" +
+	"\x0frestore_version\x18G \x01(\x04R\x0erestoreVersion\"!\n" +
 	"\vLookupSpans\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xf2\x02\n" +
 	"\n" +
@@ -3986,38 +4006,39 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	54, // 49: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
 	55, // 50: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
 	56, // 51: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	55, // 52: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	27, // 53: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	41, // 54: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	24, // 55: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	49, // 56: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	27, // 57: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	27, // 58: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	57, // 59: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	26, // 60: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	27, // 61: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	27, // 62: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	13, // 63: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	27, // 64: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	27, // 65: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	34, // 66: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	33, // 67: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	32, // 68: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	58, // 69: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	30, // 70: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	34, // 71: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	41, // 72: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	57, // 73: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	59, // 74: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	46, // 75: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	57, // 76: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	53, // 77: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	4,  // 78: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	57, // 52: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	55, // 53: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	27, // 54: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	41, // 55: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	24, // 56: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	49, // 57: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	27, // 58: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	27, // 59: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	57, // 60: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	26, // 61: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	27, // 62: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 63: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	13, // 64: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	27, // 65: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 66: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	34, // 67: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	33, // 68: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	32, // 69: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	58, // 70: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	30, // 71: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	34, // 72: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	41, // 73: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	57, // 74: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	59, // 75: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	46, // 76: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	57, // 77: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	53, // 78: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	4,  // 79: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
