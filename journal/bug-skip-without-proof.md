@@ -65,10 +65,9 @@ So every variant that brings a cell back by itself loses an acknowledged entry t
 waited for two witnesses, which hangs the cell as the table above says. It would also put a witness's fsync into every write, and help no cell that
 has lost a machine. The prototype was dropped. `TestPowerLossWithALostMachineWaitsForIt` runs the two cases above.
 
-## What remains assumed
+## Forgotten elections
 
-A replica that skips a voter leaves out 1,024 terms. That is too few only if one rollback spans more elections of
-one range, none of which committed an entry or reached the third voter.
+A replica that skips a voter leaves out 1,024 terms. That was assumed to be enough, [and was not](bug-forgotten-vote-after-skip.md).
 
 ## Cost
 

@@ -8,6 +8,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 // This file connects the store and its replicas to package recovery.
@@ -23,6 +24,7 @@ func (s *Store) newEvidenceCollector() *recovery.Collector {
 		RecordDurablePosition:  s.peers.RecordDurablePosition,
 		GetControllerAddresses: s.link.GetControllerAddresses,
 		CountDownTicks:         s.peers.CountDownTicks,
+		IsWitnessRevoked:       s.peers.IsWitnessRevoked,
 	})
 }
 
@@ -64,7 +66,9 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 		r := s.replicas.get(rangeID)
 		switch {
 		case r != nil && r.GetID() != 0:
-			response.Replicas = append(response.Replicas, r.GetEvidence())
+			evidence := r.GetEvidence()
+			evidence.IsSynced = s.log.isSynced(r.lastWrite)
+			response.Replicas = append(response.Replicas, evidence)
 			if request.From != nil {
 				s.recovery.AddContact(rangeID, request.From)
 			}
@@ -97,6 +101,21 @@ func (r recoveringReplica) HandleCommittedDescriptor(d *wire.Descriptor) {
 func (r recoveringReplica) SetFence(fence recovery.Fence) { r.execute(r.Replica.SetFence(fence)) }
 func (r recoveringReplica) SendSnapshot(storeID uint32)   { r.execute(r.HandleReplicaMissing(storeID)) }
 func (r recoveringReplica) HasLeader() bool               { return r.GetLeaderID() != 0 }
+
+func (s *Store) holdVote(r *localReplica, action replica.HoldVote) {
+	candidate := s.self
+	if action.CandidateStoreID != s.self.Id {
+		if !s.peers.IsLive(action.CandidateStoreID) { // The vote could not be sent.
+			return
+		}
+		candidate = s.peers.GetMember(action.CandidateStoreID)
+	}
+	s.recovery.HoldVote(recovery.Vote{
+		RangeID: r.GetRangeID(), Term: action.Message.Term, Candidate: candidate, GetEvidence: r.GetEvidence,
+		IsObsolete: func() bool { return r.IsStopped() || r.GetLeaderID() != 0 || r.GetLog().Term != action.Message.Term },
+		Deliver:    func() { r.execute(r.DeliverMessage(&action.Message)) },
+	})
+}
 
 // mayHaveLastCopy reports whether a replica has committed entries that its range has lost, or the other
 // voters have not yet had the chance to show that.

@@ -58,6 +58,8 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 	case replica.ResetLog:
 		s.log.reset(r, action.Base)
 
+	case replica.HoldVote:
+		s.holdVote(r, action)
 	case replica.SendNotice:
 		s.peers.SendNotice(action.StoreID, action.Notice)
 	case replica.SendRequest:

@@ -46,6 +46,7 @@ var recoveryMutants = []mutant{
 	{"witnesses-learn-only-of-writes", scenariosPackage, replace("store/witnessing.go", "recovery.GetWitnesses(r.GetDescriptorBefore(action.Index))", "nil")},
 	{"baseline-waits-for-tick", scenariosPackage, replace("store/witnessing.go", "s.tickBaselines() //", "//")},
 	{"answer-starts-no-session", scenariosPackage, replace("witness/evidence.go", "\t\tn.startSession()\n", "")},
+	{"vote-after-skip-counts-at-once", scenariosPackage, replace("store/recovery/vote.go", "if len(missing) == 0 {", "if len(missing) >= 0 {")},
 	{"skip-leaves-out-no-term", scenariosPackage, replace(inquiryFile, "v.fence.Term += SkippedTermCount", "")},
 	{"witnesses-are-not-awaited", scenariosPackage, replace(inquiryFile, " || !c.isDiskVerified", "")},
 	{"unreachable-witness-verifies-disk", scenariosPackage, replace("store/recovery/verification.go", "failingCount == 0", "failingCount >= 0")},

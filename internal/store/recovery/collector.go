@@ -32,6 +32,8 @@ type Config struct {
 	CountSilentTicks func(storeID uint32) int
 	// CountDownTicks returns for how long another store has been live neither for this one nor for its peers, or 0.
 	CountDownTicks func(storeID uint32) int
+	// IsWitnessRevoked reports whether the controller has ended a witness's ID.
+	IsWitnessRevoked func(witnessID uint32) bool
 	// CheckDurablePosition receives a durable position of the store that the node at holderAddress has seen. It ends the
 	// store's ID and returns false if the disk has not reached it.
 	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
@@ -52,6 +54,12 @@ type Collector struct {
 	ordered []*Inquiry
 	// sources has a few elements: the cell's witnesses, and the stores that somebody waits for.
 	sources []*source
+	// callCount numbers the calls to all sources.
+	callCount uint64
+
+	// votes has at most one element per range that is not obsolete.
+	votes       []*heldVote
+	voteChecker *event.Trigger
 
 	// round rises whenever a store answers from a boot that is new to the collector. Only the answers
 	// to the requests of the current round count: before it crashed, that store may have committed an
@@ -70,7 +78,7 @@ type Collector struct {
 // NewCollector returns a collector without inquiries.
 func NewCollector(loop event.Loop, config Config) *Collector {
 	c := &Collector{loop: loop, config: config, inquiries: map[uint64]*Inquiry{}, controllers: rpc.NewPool(loop), isAskingController: map[string]bool{}}
-	c.sender = event.NewTrigger(loop, c.sendCalls)
+	c.sender, c.voteChecker = event.NewTrigger(loop, c.sendCalls), event.NewTrigger(loop, c.checkVotes)
 	c.offerDurablePosition()
 	return c
 }
@@ -97,6 +105,7 @@ func (c *Collector) Tick() {
 			i.advance(true)
 		}
 	}
+	c.tickVotes()
 	c.requestRecoveryList()
 	if isPoll {
 		c.offerDurablePosition()
@@ -190,11 +199,15 @@ func (c *Collector) sendCall(s *source) {
 		request.DurablePosition = c.config.GetDurablePosition()
 	}
 	s.isCalling, s.isDue = true, false
-	round := c.round
+	c.callCount++
+	round, callNumber := c.round, c.callCount
 	s.peer.Call(&wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}, callTimeout, func(reply *wire.Message) {
 		s.isCalling = false
 		if !c.isClosed {
 			s.isEmptyWitness = s.storeID == 0 && rpc.IsNoClusterError(reply)
+			if request.DurablePosition != nil && reply.GetEvidenceResponse() != nil {
+				s.positionCallNumber = callNumber
+			}
 			c.handleReply(s, round, request, reply.GetEvidenceResponse())
 		}
 	})
@@ -236,6 +249,12 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 		case round == c.round:
 			i.record(s, evidence)
 		}
+	}
+	if s.storeID != 0 && !s.isLost {
+		c.recordTerms(s.storeID, response.Replicas)
+	}
+	if len(c.votes) > 0 {
+		c.voteChecker.Schedule()
 	}
 	for _, rangeID := range response.MissingRangeIds {
 		if i := c.inquiries[rangeID]; i != nil && !s.isLost {

@@ -43,7 +43,7 @@
 //     have yet to hear of. So a witness starts a new session before it answers, and a leader that sees
 //     a new session makes its followers acknowledge again.
 //   - Nobody knows of terms in which the silent voter was elected and committed nothing. The replica
-//     leaves out [SkippedTermCount] terms.
+//     leaves out [SkippedTermCount] terms. A vote beyond those cannot be forgotten; see vote.go.
 //
 // Positions on a witness's disk would prove nothing: that may be the very disk that lost its last
 // writes. See journal/bug-skip-without-proof.md.

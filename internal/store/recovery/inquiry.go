@@ -90,7 +90,7 @@ func (c *Collector) ListWaits() (waits []Wait) {
 			waits = append(append(waits, witnessWaits...), i.listStalledWaits()...)
 		}
 	}
-	return waits
+	return append(waits, c.listVoteWaits()...)
 }
 
 // ExpectsAnswers reports whether a replica has had no answer, although a voter has not failed to give one.

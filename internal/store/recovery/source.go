@@ -21,6 +21,8 @@ type source struct {
 	hasAnswered bool
 	// hasVerifiedDisk means that this position is from before the boot, and from a witness or a verified store.
 	hasVerifiedDisk bool
+	// positionCallNumber is that of the last answered call with a durable position, or 0.
+	positionCallNumber uint64
 	// isEmptyWitness means that the last call was refused by a witness that has yet to join.
 	isEmptyWitness bool
 	// isLost means that the last answer came from another ID than storeID.

@@ -119,6 +119,11 @@ type (
 	StartTicks struct{}
 	// StopServing fails what waits for the replica, which has stopped.
 	StopServing struct{}
+	// HoldVote passes Message to DeliverMessage once no rollback of the disk can hide the vote that it grants.
+	HoldVote struct {
+		CandidateStoreID uint32
+		Message          raft.Message
+	}
 	// ReportDivergence alerts the operator: the leader of LeaderTerm lacks entries that the replica has committed.
 	ReportDivergence struct{ LeaderTerm uint64 }
 	// RetireStore gives up the store's ID, because its disk has lost data that it acknowledged.
@@ -151,5 +156,6 @@ func (FinishReadRound) isAction()     {}
 func (EndLeadership) isAction()       {}
 func (StartTicks) isAction()          {}
 func (StopServing) isAction()         {}
+func (HoldVote) isAction()            {}
 func (ReportDivergence) isAction()    {}
 func (RetireStore) isAction()         {}

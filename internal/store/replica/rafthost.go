@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/zephyrline/zephyr/internal/store/raft"
+import (
+	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
+)
 
 // raftHost turns the effects of a replica's raft.Node into actions.
 type raftHost struct{ *Replica }
@@ -23,6 +26,16 @@ func (r raftHost) IsIgnored(id uint32) bool { return r.isIgnored(id) }
 
 // HandleSynced takes the message of an [AwaitSync] action.
 func (r *Replica) HandleSynced(message *raft.Message) Actions {
+	if message.Type == raft.MsgVoteResponse && !message.IsRejection && !r.IsStopped() &&
+		message.Term > r.log.GetPosition(r.log.Commit).Term()+recovery.SkippedTermCount {
+		r.outbox.add(HoldVote{r.getStoreID(message.To), *message})
+		return r.getActions()
+	}
+	return r.DeliverMessage(message)
+}
+
+// DeliverMessage passes a message of the replica to its addressee, which may be the replica itself.
+func (r *Replica) DeliverMessage(message *raft.Message) Actions {
 	if message.To == r.id {
 		r.step(message)
 	} else if !r.IsStopped() {

@@ -329,7 +329,9 @@ type ReplicaEvidence struct {
 	// No entry that the witness has ever acknowledged, and that can commit, is above last_position.
 	IsComplete bool `protobuf:"varint,7,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The replica has had its evidence since the store's boot, and takes part in Raft.
-	IsAdmitted    bool `protobuf:"varint,20,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	IsAdmitted bool `protobuf:"varint,20,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	// The replica has synced its term.
+	IsSynced      bool `protobuf:"varint,21,opt,name=is_synced,json=isSynced,proto3" json:"is_synced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *ReplicaEvidence) GetIsComplete() bool {
 func (x *ReplicaEvidence) GetIsAdmitted() bool {
 	if x != nil {
 		return x.IsAdmitted
+	}
+	return false
+}
+
+func (x *ReplicaEvidence) GetIsSynced() bool {
+	if x != nil {
+		return x.IsSynced
 	}
 	return false
 }
@@ -657,7 +666,7 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\x10is_disk_verified\x18\x05 \x01(\bR\x0eisDiskVerified\x120\n" +
 	"\x14confirmed_witness_id\x18\x06 \x01(\rR\x12confirmedWitnessId\x12*\n" +
 	"\x11missing_range_ids\x18\a \x03(\x06R\x0fmissingRangeIds\x12X\n" +
-	"\x15all_durable_positions\x18\b \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x13allDurablePositions\"\xbd\x02\n" +
+	"\x15all_durable_positions\x18\b \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x13allDurablePositions\"\xda\x02\n" +
 	"\x0fReplicaEvidence\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -668,7 +677,8 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\vis_complete\x18\a \x01(\bR\n" +
 	"isComplete\x12\x1f\n" +
 	"\vis_admitted\x18\x14 \x01(\bR\n" +
-	"isAdmitted\"Q\n" +
+	"isAdmitted\x12\x1b\n" +
+	"\tis_synced\x18\x15 \x01(\bR\bisSynced\"Q\n" +
 	"\vDeclareLost\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12'\n" +
 	"\x0fwitness_address\x18\x02 \x01(\tR\x0ewitnessAddress\"\x13\n" +

@@ -134,6 +134,7 @@ func (m *ReplicaEvidence) CloneVT() *ReplicaEvidence {
 	r.Tombstone = m.Tombstone
 	r.IsComplete = m.IsComplete
 	r.IsAdmitted = m.IsAdmitted
+	r.IsSynced = m.IsSynced
 	if rhs := m.Uncommitted; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -426,6 +427,9 @@ func (this *ReplicaEvidence) EqualVT(that *ReplicaEvidence) bool {
 		return false
 	}
 	if this.IsAdmitted != that.IsAdmitted {
+		return false
+	}
+	if this.IsSynced != that.IsSynced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -836,6 +840,18 @@ func (m *ReplicaEvidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSynced {
+		i--
+		if m.IsSynced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.IsAdmitted {
 		i--
 		if m.IsAdmitted {
@@ -1220,6 +1236,9 @@ func (m *ReplicaEvidence) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsAdmitted {
+		n += 3
+	}
+	if m.IsSynced {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2192,6 +2211,26 @@ func (m *ReplicaEvidence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAdmitted = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSynced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSynced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3508,6 +3547,26 @@ func (m *ReplicaEvidence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAdmitted = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSynced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSynced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
