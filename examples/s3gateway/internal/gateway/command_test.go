@@ -32,9 +32,10 @@ type gatewayProcess struct {
 	client *s3.Client
 }
 
-func (f *fixture) startProcess(binary string) *gatewayProcess {
+func (f *fixture) startProcess(binary string, arguments ...string) *gatewayProcess {
 	p := &gatewayProcess{t: f.t}
-	p.Cmd = exec.CommandContext(f.t.Context(), binary, "--endpoint", f.endpoint, "--dir", f.directory, "--listen", "127.0.0.1:0", "--retention", "0")
+	arguments = append(arguments, "--endpoint", f.endpoint, "--dir", f.directory, "--listen", "127.0.0.1:0", "--retention", "0")
+	p.Cmd = exec.CommandContext(f.t.Context(), binary, arguments...)
 	p.Env = append(os.Environ(), "S3GATEWAY_ACCESS_KEY="+accessKey, "S3GATEWAY_SECRET_KEY="+secretKey)
 	output, err := p.StdoutPipe()
 	require.NoError(f.t, err)

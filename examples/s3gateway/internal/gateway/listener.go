@@ -2,18 +2,31 @@ package gateway
 
 import (
 	"container/list"
+	"errors"
+	"fmt"
+	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/utils"
 )
 
-// evictingListener keeps at most maxConnections open. Beyond that, it closes the connection that has been
+// acceptRetryDelay is the pause after a failed accept, such as one without a free descriptor.
+const acceptRetryDelay = 50 * time.Millisecond
+
+// evictingListener keeps at most maxCount connections open. Beyond that, it closes the connection that has been
 // without an authenticated request for longest, so that connections without credentials lock nobody out.
 type evictingListener struct {
 	net.Listener
+	*connSet
+}
+
+// connSet holds the connections of all listeners of a gateway, which has one for each address of its host name.
+type connSet struct {
+	maxCount int
 
 	mutex     sync.Mutex
 	openCount int
@@ -21,8 +34,32 @@ type evictingListener struct {
 	evictable list.List
 }
 
+// newConnSet counts a socket and a blob for each connection. A quarter of the descriptors remains for
+// the targets of copies, for directories and for Zephyr.
+func newConnSet() (*connSet, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	return &connSet{maxCount: int(min(maxConnections, limit.Cur/8*3))}, nil
+}
+
+// acceptSocket retries after the errors of the system call, because any error would end the server.
+func (l *evictingListener) acceptSocket() (net.Conn, error) {
+	for isFirst := true; ; isFirst = false {
+		socket, err := l.Listener.Accept()
+		if !errors.As(err, new(syscall.Errno)) {
+			return socket, err
+		}
+		if isFirst {
+			slog.Warn("cannot accept a connection; retrying", "error", err)
+		}
+		time.Sleep(acceptRetryDelay)
+	}
+}
+
 func (l *evictingListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
+	socket, err := l.acceptSocket()
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +67,7 @@ func (l *evictingListener) Accept() (net.Conn, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	conn.element = l.evictable.PushBack(conn)
-	if l.openCount++; l.openCount > maxConnections {
+	if l.openCount++; l.openCount > l.maxCount {
 		_ = l.evictable.Front().Value.(*evictableConn).closeLocked() // The server's next read reports it.
 	}
 	return conn, nil

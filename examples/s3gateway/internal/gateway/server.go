@@ -41,6 +41,10 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return errors.New("AccessKey and SecretKey must not be empty")
 	}
+	conns, err := newConnSet()
+	if err != nil {
+		return err
+	}
 	isListening := make(chan struct{})
 	server, err := s3api.New(
 		&s3Backend{catalog: objects, region: config.Region},
@@ -53,7 +57,7 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(validateRequest, nil, nil)),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(guardPayload, nil, nil)),
 		s3api.WithMiddleware("/", keepClientWaiting),
-		s3api.WithWrapListener(func(listener net.Listener) net.Listener { return &evictingListener{Listener: listener} }),
+		s3api.WithWrapListener(func(listener net.Listener) net.Listener { return &evictingListener{listener, conns} }),
 		s3api.WithQuiet(),
 		s3api.WithKeepAlive(),
 		// The server also counts the evicted connections whose goroutines have not ended yet.
