@@ -57,6 +57,11 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 			c.maxUnorderedVersion = c.getMaxTrueVersion()
 		}
 	}
+	for _, load := range d.installedUploads {
+		if source.lastExact != nil && load.MaxVersion > source.lastExact.LastVersion && getUploadSpan(load).Overlaps(apply.GetSpan(source.state.Range)) {
+			e.own.maxUnorderedVersion = max(e.own.maxUnorderedVersion, load.MaxVersion)
+		}
+	}
 	e.limitRequest(backup.EncodeBound(source.state.Range.EndKey))
 	part, err := e.exportKeys(ctx)
 	if err != nil {

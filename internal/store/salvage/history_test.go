@@ -44,6 +44,8 @@ type history struct {
 	maxUnappliedCount uint64
 	// uncommittedCount is the number of last events of a log that lie beyond its commit index.
 	uncommittedCount int
+	// hasUpload gives each disk the files of newMissedImport.
+	hasUpload bool
 }
 
 // historyEvent is an entry, or the removal of the store's replica if command is nil.
@@ -85,6 +87,16 @@ func (s *testStore) applyEvent(t *testing.T, event historyEvent) {
 		}
 	}
 	require.NoError(t, batch.Commit())
+}
+
+// stageUpload stages the objects m1 and m9, of size 7.
+func (s *testStore) stageUpload(t *testing.T) {
+	upload, encoder := s.machine.NewUpload(apply.UploadLabel{ID: 1, RangeID: routing.FirstUserRangeID}, apply.GetSpans(newFirstRange())), lsm.NewChunkEncoder(1<<10)
+	for _, name := range []string{"m1", "m9"} {
+		require.Nil(t, encoder.Add(encodeKey(name), keys.AppendValue(nil, 100, 0, newPut(name, 7).Body)))
+	}
+	require.NoError(t, upload.AddChunk(encoder.Finish()))
+	require.NoError(t, upload.Finish())
 }
 
 func newHistory(t *testing.T) *history {
@@ -211,6 +223,9 @@ type diskLayout struct {
 func (h *history) buildDisk(layout diskLayout) *vfs.MemFS {
 	t, fs := h.t, vfs.NewMem()
 	store := newTestStore(t, fs)
+	if h.hasUpload {
+		store.stageUpload(t)
+	}
 	for _, event := range h.events[:layout.logStart] {
 		store.applyEvent(t, event)
 	}

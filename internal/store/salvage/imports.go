@@ -105,6 +105,7 @@ func (r *replayer) applyImportedFiles(c *rangeCopy, position routing.Position, c
 		if _, isDamage := errors.AsType[*storage.SpanError](err); !isDamage && !errors.Is(err, apply.ErrUploadMissing) {
 			if !outcome.IsImportRefused {
 				maps.DeleteFunc(r.keys, func(key string, _ *loggedKey) bool { return span.Contains([]byte(key)) })
+				r.installedUploads = append(r.installedUploads, load)
 			}
 			return err
 		}
@@ -149,21 +150,58 @@ func removeRefusedUploads(commands []remainingCommand) {
 // log has a delete of its key, because the importer sends no key that was loaded or deleted when its run began.
 func (r *replayer) decideRemainingImport(command remainingCommand) ([]storage.Write, error) {
 	load, counter := command.Import, r.counters[command.position.RangeId]
-	switch {
-	case counter == nil || apply.RefusesRecords(counter.state.ImportHistory, load):
-		return nil, nil
-	case load.Files != nil:
-		r.addMissedImport(getUploadSpan(load))
-		r.advanceVersion(counter, version{base: load.MaxVersion}, verdictApplied)
+	if counter == nil || apply.RefusesRecords(counter.state.ImportHistory, load) {
 		return nil, nil
 	}
 	// If the entry that has opened a key precedes the log, then the range has recorded every logged delete of it.
 	opened := importhistory.ListSpans(load.Run, []*wire.ImportHistory{counter.state.ImportHistory}, importhistory.Open)
-	batch, _, err := r.decideImportedRecords(counter, load, func(key []byte) bool {
+	isSkipped := func(key []byte) bool {
 		logged := r.keys[string(key)]
 		return r.copies[0] != nil && load.Run.GetDropsWholeInputs() && logged != nil && logged.lastWrite != nil && !opened.Contains(key)
-	})
+	}
+	if load.Files != nil {
+		return nil, r.installRemainingUpload(counter, command, isSkipped)
+	}
+	batch, _, err := r.decideImportedRecords(counter, load, isSkipped)
 	return batch.Writes, err
+}
+
+// installRemainingUpload is applyImportedFiles for a range with damaged records. The range has refused the upload
+// if isSkipped accepts a key in its span.
+func (r *replayer) installRemainingUpload(counter *rangeCopy, command remainingCommand, isSkipped func(key []byte) bool) error {
+	load, span := command.Import, getUploadSpan(command.Import)
+	isMissed := r.machine.FindUpload(load.Files.UploadId) == nil
+	for key := range r.keys {
+		isMissed = isMissed || span.Contains([]byte(key)) && isSkipped([]byte(key))
+	}
+	defer r.advanceVersion(counter, version{base: load.MaxVersion}, verdictApplied)
+	if isMissed {
+		r.addMissedImport(span)
+		return nil
+	}
+	// If the true counter is too high for the upload, then the importer sends the same objects again.
+	lastVersion, _ := counter.lastVersion.getBounds()
+	c := newRangeCopy(&wire.RangeState{
+		Range: command.Change.Range.CloneVT(), AppliedPosition: command.position.Position - 1, LastVersion: lastVersion, ImportHistory: counter.state.ImportHistory,
+	})
+	c.state.Range.Generation = command.Change.BaseGeneration
+	if err := r.replaceRangeRecords(c.state); err != nil {
+		return err
+	}
+	err := r.applyImportedFiles(c, routing.Position(command.position.Position), command.Command)
+	counter.state.ImportHistory = c.state.ImportHistory
+	return err
+}
+
+// replaceRangeRecords lets an installation read the records of state, which a damaged file may cover.
+func (r *replayer) replaceRangeRecords(state *wire.RangeState) error {
+	localSpan := storage.Span{Start: []byte{keys.LocalPrefix}, End: []byte{keys.LocalPrefix + 1}}
+	if err := errors.Join(r.engine.Commit(storage.Batch{DeletedSpans: []storage.Span{localSpan}}), r.engine.Flush(storage.Urgent)); err != nil {
+		return err
+	}
+	batch := r.machine.NewBatch()
+	batch.CreateRange(state)
+	return batch.Commit()
 }
 
 // applyRemainingImport adds the records that command has created to the one of copies that has their key.

@@ -87,6 +87,34 @@ func TestRefusedUploadHidesNoLoggedImport(t *testing.T) {
 	})
 }
 
+func TestStagedUploadIsInstalledDespiteDamagedRangeRecords(t *testing.T) {
+	for name, test := range map[string]struct {
+		write    *wire.Write
+		expected map[string]uint64
+	}{
+		"installed":            {newPut("b", 1), map[string]uint64{"a": 1, "b": 1, "m1": 7, "m9": 2}},
+		"refused for a put":    {newPut("m5", 1), map[string]uint64{"a": 1, "m5": 1}},
+		"refused for a delete": {newDelete("m1"), map[string]uint64{"a": 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachLogFormat(t, func(t *testing.T, h *history) {
+				h.current.stageUpload(t)
+				upload := newMissedImport()
+				h.hasUpload, upload.Import.Run = true, newImportRun(0)
+				h.addWrites(newPut("a", 1), newDelete("m1"))
+				h.markImport(upload.Import.Run, importhistory.Open, "a")
+				h.addWrites(test.write)
+				h.addEvent(encodeKey("m1"), upload)
+				h.addWrites(withIfVersion(newPut("m9", 2), 100))
+				h.requireSalvagedAfterEachFlush(test.expected, 0, "", "a", "d", "ad")
+				for _, kinds := range []string{"a", "d"} {
+					h.requireSalvagedInEachOrder(test.expected, diskLayout{logEnd: 4}, diskLayout{3, 3, h.getEnd(), kinds})
+				}
+			})
+		})
+	}
+}
+
 func TestFencedImportCreatesNothing(t *testing.T) {
 	runWithEachLogFormat(t, func(t *testing.T, h *history) {
 		h.addWrites(newPut("a", 1))

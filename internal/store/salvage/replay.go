@@ -39,6 +39,8 @@ type replayer struct {
 	keys map[string]*loggedKey
 	// missedImports has the spans of the uploads that a range may have installed, and the state lacks.
 	missedImports []storage.Span
+	// installedUploads has the imports whose files the replay has installed.
+	installedUploads []*wire.Import
 	// estimate is nil unless the copies come from addEstimatedCopies.
 	estimate *stateEstimate
 	counters versionCounters

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -53,6 +54,8 @@ type Disk struct {
 	copies []*rangeCopy
 	// writes has the last write of each key that the log has changed, in key order.
 	writes []*zephyrv1.LoggedWrite
+	// installedUploads has the imports whose files the replay has installed. Their objects are not in writes.
+	installedUploads []*wire.Import
 }
 
 // Open replays the log.
@@ -122,6 +125,7 @@ func (d *Disk) load(ctx context.Context) error {
 			d.writes = append(d.writes, write)
 		}
 	}
+	d.installedUploads = r.installedUploads
 	return d.deleteDamagedGarbage()
 }
 
