@@ -1,5 +1,7 @@
 # The salvage of two disks without range records regressed keys (partly open)
 
+The order that this entry describes has since been [replaced](bug-salvage-undoes-deletes-of-intact-disk.md). The sections from "What stays unknown" on still apply.
+
 **Found by** reading the code during the fix in [bug-salvage-keeps-one-copy.md](bug-salvage-keeps-one-copy.md).
 
 **Symptom.** Two disks had lost table files with range records. One had a later put in its state, and the other an earlier put of that key in its log. In either order the result had the earlier value. The span was listed as incomplete.
@@ -26,11 +28,20 @@ The same test found an older loss. After a part without a position, a disk's log
 
 **What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. `TestTwoHistoriesLeaveTheSameDiskWithoutDescriptors` shows that both leave the same readable records and entries, once the deduplication records have expired. Dropping the other disk's object could lose its last copy, so salvage keeps it, and lists the span.
 
-**Open.** A delete on a disk without descriptors removes another copy's object only by a position in the same range, a logged generation or a version. So the object returns, in a listed span, if the delete is unconditional and flushed, and a split or merge that the log no longer has lies between the two copies. It also returns if the delete precedes the log, although the log shows that the store had the key's range (`TestKnownBugSalvageWithoutDescriptorsKeepsADeletedObject`). And if both disks are damaged, a logged delete may fail to prove that it follows an object in the other state. In 300 random histories, an object returned despite a logged delete in 9 with one disk without descriptors, and in about 25 with two. None lost an object. Finally, an old disk without descriptors and positions adds its logged puts to a copy that lacks their keys, even an intact one, if their range has since been merged or moved away. The clocks used to prevent most of that.
+**Open.** The span is listed in each case. The tests are in `internal/store/salvage/knownbugs_test.go`.
+
+| The disk has lost | Wrong result | `TestKnownBugSalvage…` |
+| --- | --- | --- |
+| Descriptors | An older copy's object returns if its delete precedes the log, even where the log shows that the store had the key's range. So does one that is older than the version which a flushed conditional delete names. | `WithoutDescriptorsKeepsADeletedObject` |
+| Descriptors and positions | A logged import of a key that existed is replayed after the key's flushed conditional delete, and creates it. Without tombstones, that also happens if the replica was destroyed. | `WithoutPositionsRepeatsAnImportAfterAFlushedDelete` |
+| Descriptors, positions and tombstones | Conditional writes are skipped. | `WithoutAnyRangeRecordSkipsAConditionalPut` |
+| Descriptors and positions, with a log before disk format 4 | A logged write is skipped unless a position or a version shows that it follows the other copy. | `SkipsUnorderedWritesOfDiskFormat3`, `OfTwoDamagedDisksOfFormat3KeepsAnOutdatedObject` |
 
 **Failed attempts.** The first gave a flushed delete the counter of the range that had its key after the logged splits and merges. It passed the fuzzer. But an independent model-run test then removed all 100 objects of an intact disk with it. A table of objects was damaged too, a key's first replayed write hid that damage, and the key then looked absent. That cause is fixed, since it also kept the first of two logged puts (`TestKeyOfADamagedFileStaysDamagedDuringTheReplay`). The inference was removed all the same: a log that has lost its end can hide a split, and each such mistake deletes data.
 
 The second inferred a range's span from the keys in its log, and took each absent key there for deleted. It removed the returning objects of three fuzzed histories. But it rests on the same complete log, and needed an exception for the objects that a restore had yet to load. It was never committed. `TestOlderDamagedDisksChangeNoObjectOfAnIntactOne` now checks random histories for this kind of loss.
+
+The third treated such an import like a put before a traceless delete, and skipped it. In 12,000 fuzzed salvages that removed 2 wrong objects and lost 4 right ones, because a refused delete of an old version looks the same. It was undone.
 
 **Cost.** Four fields in backup format 3.
 

@@ -1,5 +1,7 @@
 # The old deletes of a damaged disk removed another disk's imported objects
 
+The estimated versions and stored positions of this entry have since been [replaced](bug-salvage-undoes-deletes-of-intact-disk.md).
+
 **Found by** an independent model-run test of the salvage fixes, and by a model-written fuzzer.
 
 **Symptom.** A bucket was emptied, a store stopped, the range split, and the bucket was imported with its original `modified_at`. The salvage of an intact disk had 101 objects. Adding the stopped store's disk, whose range records were damaged, left one.

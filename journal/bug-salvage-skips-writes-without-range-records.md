@@ -34,6 +34,8 @@ An independent model-run test of this fix found another. A client's put made the
 
 A wrong assumption can shift the counter, and so change the outcome of later conditions. With lost descriptors, that left an outdated object in 8 of 3,000 random histories on six keys.
 
-The files of an import that the store had staged and not yet installed count as a missed import.
+Since disk format 4, [each entry has its leader's counter](bug-salvage-undoes-deletes-of-intact-disk.md), which shows the put that an `if_version` names.
+
+**Cost.** None for an intact disk.
 
 **Tests.** `TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord`, `TestSalvageWithoutRangeRecordsHasLoggedImports`, and those in `internal/store/salvage/rangerecords_test.go`, which try every flush point of a history. `TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite` expected a successful `if_absent` put to be missing, and now requires it.

@@ -579,9 +579,11 @@ type LoggedWrite struct {
 	// Set if the entry lacks its generation, so that the one in position is only a lower bound.
 	HasUnknownOrder bool `protobuf:"varint,5,opt,name=has_unknown_order,json=hasUnknownOrder,proto3" json:"has_unknown_order,omitempty"`
 	// One above the range's counter before the write, or 0 if it is unknown or not recorded.
-	NextVersion   uint64 `protobuf:"varint,6,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextVersion uint64 `protobuf:"varint,6,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
+	// If the entry lacks its counter: the times of the earlier puts of the key in the logs of the same disk.
+	EarlierPutTimes []int64 `protobuf:"varint,8,rep,packed,name=earlier_put_times,json=earlierPutTimes,proto3" json:"earlier_put_times,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LoggedWrite) Reset() {
@@ -654,6 +656,13 @@ func (x *LoggedWrite) GetNextVersion() uint64 {
 		return x.NextVersion
 	}
 	return 0
+}
+
+func (x *LoggedWrite) GetEarlierPutTimes() []int64 {
+	if x != nil {
+		return x.EarlierPutTimes
+	}
+	return nil
 }
 
 // RangePosition identifies a state of a range.
@@ -865,14 +874,15 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\"x\n" +
 	"\fLoggedWrites\x12.\n" +
 	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\x122\n" +
-	"\x15max_unordered_version\x18\x03 \x01(\x04R\x13maxUnorderedVersionJ\x04\b\x02\x10\x03\"\xeb\x01\n" +
+	"\x15max_unordered_version\x18\x03 \x01(\x04R\x13maxUnorderedVersionJ\x04\b\x02\x10\x03\"\x97\x02\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x124\n" +
 	"\bposition\x18\x03 \x01(\v2\x18.zephyr.v1.RangePositionR\bposition\x12)\n" +
 	"\x10unix_nanoseconds\x18\x04 \x01(\x03R\x0funixNanoseconds\x12*\n" +
 	"\x11has_unknown_order\x18\x05 \x01(\bR\x0fhasUnknownOrder\x12!\n" +
-	"\fnext_version\x18\x06 \x01(\x04R\vnextVersionJ\x04\b\a\x10\b\"\x89\x01\n" +
+	"\fnext_version\x18\x06 \x01(\x04R\vnextVersion\x12*\n" +
+	"\x11earlier_put_times\x18\b \x03(\x03R\x0fearlierPutTimesJ\x04\b\a\x10\b\"\x89\x01\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +

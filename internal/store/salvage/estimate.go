@@ -38,7 +38,7 @@ func (r *replayer) hasReplica(rangeID uint64) bool {
 	if applied := r.estimate.Applied[rangeID]; applied != nil {
 		return !applied.LacksKeys
 	}
-	return r.copies[rangeID] != nil || r.copies[0] != nil && r.estimate.LacksPositions && !r.estimate.LacksTombstones && r.estimate.Tombstones[rangeID] == 0
+	return r.copies[rangeID] != nil || r.copies[0] != nil && r.estimate.LacksPositions && !r.estimate.LacksTombstones && !r.estimate.isMerged(rangeID)
 }
 
 // addEstimatedCopies adds a copy for each descriptor. Without descriptors, or without both the position and the

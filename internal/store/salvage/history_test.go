@@ -30,7 +30,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
 
-const historyMemoryBytes = 1 << 20
+const historyMemoryBytes, historyReplicaID = 1 << 20, 2
 
 // history is the sequence of entries that the ranges of a cell commit. It builds the disk of a store from any prefix.
 type history struct {
@@ -38,6 +38,8 @@ type history struct {
 	events []historyEvent
 	// current has applied all events.
 	current *testStore
+	// builtDisks has the results of buildDisk, which takes longer than a salvage.
+	builtDisks map[diskLayout]*vfs.MemFS
 	// omitsGenerations makes the entries those of disk format 3, without Generation and LastVersion.
 	omitsGenerations bool
 	// maxUnappliedCount is the number of consecutive writes of a range that its leader proposes behind an unapplied one.
@@ -46,6 +48,8 @@ type history struct {
 	uncommittedCount int
 	// hasUpload gives each disk the files of newMissedImport.
 	hasUpload bool
+	// hasEarlierReplica gives each disk the tombstone of an earlier replica of the first range.
+	hasEarlierReplica bool
 }
 
 // historyEvent is an entry, or the removal of the store's replica if command is nil.
@@ -75,7 +79,7 @@ func newTestStore(t *testing.T, fs vfs.FS) *testStore {
 func (s *testStore) applyEvent(t *testing.T, event historyEvent) {
 	batch, absorbedID := s.machine.NewBatch(), event.command.GetChange().GetAbsorbed().GetRangeId()
 	if event.command == nil {
-		batch.DestroyRange(s.ranges[event.rangeID].Range, 1, true)
+		batch.DestroyRange(s.ranges[event.rangeID].Range, historyReplicaID, true)
 		delete(s.ranges, event.rangeID)
 	} else {
 		outcome, err := batch.Apply(s.ranges[event.rangeID], event.position, event.command, s.ranges[absorbedID], false)
@@ -100,7 +104,7 @@ func (s *testStore) stageUpload(t *testing.T) {
 }
 
 func newHistory(t *testing.T) *history {
-	h := &history{t: t, current: newTestStore(t, vfs.NewMem())}
+	h := &history{t: t, current: newTestStore(t, vfs.NewMem()), builtDisks: map[diskLayout]*vfs.MemFS{}}
 	t.Cleanup(func() { require.NoError(t, h.current.engine.Close()) })
 	return h
 }
@@ -220,9 +224,27 @@ type diskLayout struct {
 	damagedKinds string
 }
 
+func (h *history) copyDisk(layout diskLayout) *vfs.MemFS {
+	if h.builtDisks[layout] == nil {
+		h.builtDisks[layout] = h.buildDisk(layout)
+	}
+	fs := vfs.NewMem()
+	_, err := vfs.Clone(h.builtDisks[layout], fs, "/", "/")
+	require.NoError(h.t, err)
+	return fs
+}
+
 func (h *history) buildDisk(layout diskLayout) *vfs.MemFS {
 	t, fs := h.t, vfs.NewMem()
 	store := newTestStore(t, fs)
+	if h.hasEarlierReplica {
+		batch := store.machine.NewBatch()
+		batch.DestroyRange(newFirstRange(), historyReplicaID-1, true)
+		require.NoError(t, batch.Commit())
+		batch = store.machine.NewBatch()
+		batch.CreateRange(store.ranges[routing.FirstUserRangeID])
+		require.NoError(t, batch.Commit())
+	}
 	if h.hasUpload {
 		store.stageUpload(t)
 	}
@@ -231,7 +253,7 @@ func (h *history) buildDisk(layout diskLayout) *vfs.MemFS {
 	}
 	var batch raftlog.Batch
 	for rangeID, state := range store.ranges {
-		batch.Reset(raftlog.GroupID{RangeID: rangeID, ReplicaID: 1}, routing.Position(state.AppliedPosition))
+		batch.Reset(raftlog.GroupID{RangeID: rangeID, ReplicaID: historyReplicaID}, routing.Position(state.AppliedPosition))
 	}
 	for _, event := range h.events[layout.logStart:layout.stateEnd] {
 		store.applyEvent(t, event)
@@ -243,13 +265,13 @@ func (h *history) buildDisk(layout diskLayout) *vfs.MemFS {
 		}
 		encoded, err := event.command.MarshalVT()
 		require.NoError(t, err)
-		id := raftlog.GroupID{RangeID: event.rangeID, ReplicaID: 1}
+		id := raftlog.GroupID{RangeID: event.rangeID, ReplicaID: historyReplicaID}
 		batch.Append(id, []raft.Entry{{Position: event.position, Data: append([]byte{1}, encoded...)}})
 		if layout.logStart+index < layout.logEnd-h.uncommittedCount {
 			batch.SetHardState(id, raft.HardState{Commit: event.position.Index()})
 		}
 		for _, child := range event.command.Change.GetChildren() {
-			batch.Reset(raftlog.GroupID{RangeID: child.RangeId, ReplicaID: 1}, routing.InitialPosition)
+			batch.Reset(raftlog.GroupID{RangeID: child.RangeId, ReplicaID: historyReplicaID}, routing.InitialPosition)
 		}
 	}
 	log, _, err := raftlog.Open(fs, "/log", raftlog.Retention{})
@@ -287,7 +309,7 @@ func (h *history) salvageToRepository(layouts ...diskLayout) *backuptest.Reposit
 
 func (h *history) addDisks(files *backuptest.Repository, layouts ...diskLayout) *backuptest.Repository {
 	for _, layout := range layouts {
-		disk, err := Open(h.t.Context(), Config{FS: h.buildDisk(layout), Directory: "/", MemoryBytes: historyMemoryBytes, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler)})
+		disk, err := Open(h.t.Context(), Config{FS: h.copyDisk(layout), Directory: "/", MemoryBytes: historyMemoryBytes, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(h.t, err)
 		_, err = backupclient.BackUp(h.t.Context(), disk, files, backupclient.Options{Mode: backup.Partial, Progress: io.Discard})
 		require.NoError(h.t, errors.Join(err, disk.Close()))

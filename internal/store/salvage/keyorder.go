@@ -43,6 +43,9 @@ func isProvenLater(a, b *zephyrv1.LoggedWrite) bool {
 		return false
 	case b.Position != nil && precedesPosition(b, a.Position):
 		return true
+	// An import can give a later object the same time, so that lets no delete remove it.
+	case len(a.Value) > 0 && a.UnixNanoseconds != b.UnixNanoseconds && slices.Contains(a.EarlierPutTimes, b.UnixNanoseconds):
+		return true
 	}
 	// NextVersion also counts entries that were never committed, whose versions a later leader has issued again.
 	return len(b.Value) > 0 && (getMaxPutVersion(b) <= a.Position.LastVersion || getMaxPutVersion(b) < a.NextVersion && b.UnixNanoseconds < a.UnixNanoseconds)

@@ -2,6 +2,8 @@ package salvage
 
 import (
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // journal/bug-salvage-of-two-disks-without-range-records.md describes these bugs.
@@ -23,4 +25,28 @@ func TestKnownBugSalvageSkipsUnorderedWritesOfDiskFormat3(t *testing.T) {
 	h.splitRange("m")
 	h.addWrites(newDelete("x"), newPut("y", 1))
 	h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{logEnd: 1}, diskLayout{2, 3, 4, "ad"})
+}
+
+// Only the times show that the second put follows the object of the first disk.
+func TestKnownBugSalvageOfTwoDamagedDisksOfFormat3KeepsAnOutdatedObject(t *testing.T) {
+	h := newHistory(t)
+	h.omitsGenerations = true
+	h.addWrites(newPut("x", 1), newDelete("x"), newPut("x", 2))
+	h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{1, 1, 1, "d"}, diskLayout{2, 2, 3, "ad"})
+}
+
+// The state has no trace of the import and the delete, so the replay repeats both. It then refuses the delete.
+func TestKnownBugSalvageWithoutPositionsRepeatsAnImportAfterAFlushedDelete(t *testing.T) {
+	h := newHistory(t)
+	h.addWrites(newPut("x", 1), newPut("y", 1))
+	h.importRecords(newImportRun(0), "x")
+	h.addWrites(withIfVersion(newDelete("x"), 1))
+	require.Equal(t, map[string]uint64{"x": 7, "y": 1}, h.salvageDisks(diskLayout{2, 4, 4, "ad"}))
+}
+
+func TestKnownBugSalvageWithoutAnyRangeRecordSkipsAConditionalPut(t *testing.T) {
+	h := newHistory(t)
+	h.hasEarlierReplica = true // Otherwise there is no file of tombstones to damage.
+	h.addWrites(newPut("x", 1), withIfVersion(newPut("x", 2), 1))
+	require.Equal(t, map[string]uint64{"x": 1}, h.salvageDisks(diskLayout{1, 1, 2, "adt"}))
 }

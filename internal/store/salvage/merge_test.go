@@ -53,6 +53,23 @@ func TestGenerationOrdersTheWritesAfterAnUnloggedSplit(t *testing.T) {
 	}
 }
 
+func TestCounterOfAnEntryOrdersItAgainstAStateWithoutDescriptors(t *testing.T) {
+	h := newHistory(t)
+	h.addWrites(newPut("x", 1), newPut("x", 2), newDelete("x"))
+	h.importRecords(newImportRun(0), "x")
+	h.requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{1, 1, 1, "d"}, diskLayout{0, 0, 3, "ad"})
+	h.requireSalvagedInEachOrder(map[string]uint64{"x": 7}, diskLayout{4, 4, 4, "ad"}, diskLayout{0, 0, 2, "ad"})
+}
+
+func TestLoggedPutReplacesTheObjectOfAnEarlierEntry(t *testing.T) {
+	runWithEachLogFormat(t, func(_ *testing.T, h *history) {
+		h.addWrites(newPut("x", 1), newPut("x", 2), newDelete("x"), newPut("x", 3))
+		for _, kinds := range []string{"a", "ad"} {
+			h.requireSalvagedInEachOrder(map[string]uint64{"x": 3}, diskLayout{1, 1, 1, "d"}, diskLayout{0, 0, 4, kinds})
+		}
+	})
+}
+
 func TestEntriesShowWhichPutAConditionNames(t *testing.T) {
 	for maxUnappliedCount := range uint64(3) {
 		h := newHistory(t)

@@ -115,6 +115,15 @@ func TestStagedUploadIsInstalledDespiteDamagedRangeRecords(t *testing.T) {
 	}
 }
 
+func TestConditionsAreDecidedInARangeThatHasReturnedToTheStore(t *testing.T) {
+	runWithEachLogFormat(t, func(_ *testing.T, h *history) {
+		h.hasEarlierReplica = true
+		h.importRecords(newImportRun(0), "imported")
+		h.addWrites(withIfAbsent(newPut("lock", 1)))
+		h.requireSalvagedAfterEachFlush(map[string]uint64{"imported": 7, "lock": 1}, 0, "a", "d", "ad")
+	})
+}
+
 func TestFencedImportCreatesNothing(t *testing.T) {
 	runWithEachLogFormat(t, func(t *testing.T, h *history) {
 		h.addWrites(newPut("a", 1))

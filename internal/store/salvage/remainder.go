@@ -298,7 +298,10 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 	err = r.commitWrites(c, routing.Position(c.state.AppliedPosition), []*wire.Write{write}, command.UnixNanoseconds, position)
 	if err == nil && !write.AcknowledgesGarbage {
 		key := r.getLoggedKey(write.Key)
-		logged.Value, key.lastWrite = key.lastWrite.Value, logged
+		logged.Value, logged.EarlierPutTimes, key.lastWrite = key.lastWrite.Value, key.putTimes, logged
+		if command.Generation == 0 && !write.IsDelete {
+			key.putTimes = append(key.putTimes, command.UnixNanoseconds)
+		}
 	}
 	return err
 }
