@@ -45,6 +45,9 @@ func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, ad
 		if err := c.checkBlobs(ctx, adoption.DeletesMissing); err != nil {
 			return err
 		}
+		if err := c.markClaimsWithoutBlobs(ctx); err != nil {
+			return err
+		}
 		if err := c.replaceGeneration(ctx, generation.Version); err != nil {
 			return fmt.Errorf("replace the generation, which fails if a gateway writes to another directory: %w", err)
 		}
@@ -118,6 +121,21 @@ func (c *Catalog) checkBlobs(ctx context.Context, deletesMissing bool) error {
 	})
 	if err == nil && missingCount > 0 && !deletesMissing {
 		return fmt.Errorf("%d objects or parts have no bytes: %w", missingCount, ErrMissingBlobs)
+	}
+	return err
+}
+
+// markClaimsWithoutBlobs must precede the new generation, from which on a missing blob counts as collected.
+func (c *Catalog) markClaimsWithoutBlobs(ctx context.Context) error {
+	buckets, err := c.ListBuckets(ctx)
+	for index := 0; err == nil && index < len(buckets); index++ {
+		err = buckets[index].getUploads().visitRecords(ctx, func(_ keyspace, record *client.Object) error {
+			upload, err := buckets[index].decodeUpload(*record)
+			if err != nil || upload.Claim == nil {
+				return err
+			}
+			return upload.markLostBlob(ctx)
+		})
 	}
 	return err
 }

@@ -26,7 +26,7 @@ var errClaimUnresolved = errors.New("the outcome of an earlier completion of the
 // the whole request with its request ID, for which Zephyr records at most one write. Another process
 // cancels the claim by using that ID first, or else learns the result. It never applies the write, which
 // would undo what clients have written since the completion failed. After a success the upload ends, and
-// otherwise the claim is released. Nothing else changes a claimed record before claimLifetime.
+// otherwise the claim is released. Only an adoption changes a claimed record in another way.
 type claim struct {
 	Location []byte `json:"location"`
 	Size     uint64 `json:"size"`
@@ -37,6 +37,8 @@ type claim struct {
 	IsConditional bool      `json:"is_conditional"`
 	RequestID     string    `json:"request_id"`
 	FirstSentAt   time.Time `json:"first_sent_at"`
+	// IsBlobLost means that an adopted directory lacked the blob, so that its absence is no proof of the write.
+	IsBlobLost bool `json:"is_blob_lost,omitempty"`
 }
 
 // executeClaim sends the write of u.Claim and acts on its result. It returns
@@ -126,6 +128,9 @@ func (u *Upload) findClaimedObject(ctx context.Context) (bool, error) {
 			break
 		}
 	}
+	if u.Claim.IsBlobLost {
+		return false, nil
+	}
 	ctx, cancel := withTimeout(ctx) // The search may have outlasted the first timeout.
 	defer cancel()
 	if _, err := objects.catalog.verifyGeneration(ctx); err != nil {
@@ -133,6 +138,18 @@ func (u *Upload) findClaimedObject(ctx context.Context) (bool, error) {
 	}
 	isPresent, err := objects.catalog.hasBlob(u.Claim.Location)
 	return !isPresent && err == nil, err
+}
+
+// markLostBlob stores IsBlobLost if the blob of u.Claim is missing, and neither the key nor the garbage queue names it.
+func (u *Upload) markLostBlob(ctx context.Context) error {
+	if isPresent, err := u.bucket.catalog.hasBlob(u.Claim.Location); isPresent || err != nil {
+		return err
+	}
+	u.Claim.IsBlobLost = true
+	if isFound, err := u.findClaimedObject(ctx); isFound || err != nil {
+		return err
+	}
+	return u.writeRecord(ctx, u.Claim)
 }
 
 func (u *Upload) finishClaim(ctx context.Context) error {

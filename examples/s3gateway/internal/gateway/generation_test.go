@@ -3,12 +3,14 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +51,33 @@ func TestStaleCopyOfDirectoryIsRefusedUntilItIsAdopted(t *testing.T) {
 	f.requireStaleDirectory()
 	copied.startGateways()
 	require.Equal(t, []string{"before"}, copied.listV2("", "", 1000))
+}
+
+func TestAdoptedCopyKeepsTheUploadOfAnUnappliedCompletion(t *testing.T) {
+	ctx := t.Context()
+	f := &fixture{t: t, endpoint: startPrivateCluster(t), directory: t.TempDir(), bucket: new("clips")}
+	f.startGateways()
+	require.NoError(t, f.collector.CreateBucket(ctx, *f.bucket))
+	unapplied, deleted := f.crashCompletion("unapplied", false, time.Hour), f.crashCompletion("deleted", true, time.Hour)
+	copied := f.copyDirectory()
+	var removedCount int
+	for item, err := range f.dialZephyr().ListAll(ctx, client.ListRequest{Bucket: "_s3gateway_intents"}) {
+		require.NoError(t, err)
+		if item.Object.UserMetadata["upload-id"] != "" {
+			require.NoError(t, os.Remove(filepath.Join(copied.directory, item.Object.Key[:2], item.Object.Key)))
+			removedCount++
+		}
+	}
+	require.Equal(t, 2, removedCount, "the blobs of both completions")
+	require.Empty(t, getErrorCode(f.first.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: deleted.Key})))
+
+	_, err := catalog.AdoptDirectory(ctx, f.dialZephyr(), copied.directory, catalog.Adoption{})
+	require.NoError(t, err)
+	copied.startGateways()
+	copied.listBlobs() // This empties the garbage queue.
+	require.Equal(t, "NoSuchUpload", completeOperation.call(ctx, copied.first, *deleted))
+	require.Empty(t, completeOperation.call(ctx, copied.first, *unapplied))
+	require.Equal(t, "uploaded", copied.readObject("unapplied"))
 }
 
 func TestRunningGatewayChangesNothingOnceItsDirectoryIsStale(t *testing.T) {
