@@ -40,6 +40,6 @@ The remaining cases that were examined are [open or undecidable](bug-salvage-of-
 
 **No bug.** A fuzzed disk without descriptors lacked a put that the third release kept. The put's range had left that store, whose undamaged disk lacks it too. That release replayed the logs of destroyed replicas.
 
-**Cost.** About 4 to 15 bytes per log entry, in disk and wire format 4. Backup format 3 gains two fields and loses two. A span that both copies contribute to is merged in memory. With entries of earlier releases, salvage now skips some later writes that it used to guess right.
+**Cost.** About 4 to 15 bytes per log entry, in disk and wire format 4. Backup format 3 gains two fields and loses two. A span that both copies contribute to is merged in memory: on two cores, adding a disk of 1.5 million objects without descriptors to a backup took 9 s and 520 MiB, against 2 s and 360 MiB. With entries of earlier releases, salvage now skips some later writes that it used to guess right.
 
 **Tests.** Those in `internal/store/salvage/merge_test.go`, `TestSalvageOfAnOldDamagedDiskUndoesNoDelete` and `TestSalvageWithoutPositionsTakesTheCounterFromTheEntries`. `TestOlderDamagedDisksChangeNoObjectOfAnIntactOne` now also fails if an object returns, and runs with both kinds of entries.
