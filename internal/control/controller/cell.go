@@ -60,7 +60,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.caches = newCacheSet(c)
 	c.uplink = newUplink(c)
 	c.verifier = newVerifier(c)
-	c.migrations = &migrationLog{cell: c, spans: state.migrations}
+	c.migrations = &migrationLog{cell: c, spans: state.migrations, sources: map[uint64]*wire.Descriptor{}, isConfirming: map[uint64]bool{}}
 	c.recoveries = newRecoverySet(c, state.recoveries)
 	c.restores = &restoreVersionPublisher{cell: c}
 	c.metrics.isLeader.Set(1)
@@ -149,6 +149,8 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 		handleRetireNode(c, r, body.RetireNode.GetNodeId())
 	case *wire.Control_DeclareCellLost:
 		c.migrations.handleDeclareCellLost(r, body.DeclareCellLost.GetCell())
+	case *wire.Control_ConfirmMigration:
+		c.migrations.handleConfirm(r, body.ConfirmMigration)
 	case *wire.Control_Verify:
 		c.verifier.handleVerify(r, body.Verify)
 	case *wire.Control_Recover:

@@ -66,7 +66,7 @@ func (c *cellController) findDrainBlocker() string {
 	if c.directory.hasSpans(c.term.Cell) {
 		return "the directory still assigns keys to the cell"
 	}
-	return ""
+	return c.migrations.describeUnconfirmed(0)
 }
 
 // cellTarget is the drainTarget of the cell itself.

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -88,17 +87,11 @@ func (l *cleaner) cleanRange(rangeID uint64) (count int) {
 	if foreign != nil {
 		// The range is leaving this cell, or failed to arrive. Only its own cell knows the outcome.
 		lookup := &wire.LookupRange{Key: foreign.StartKey}
-		if !routing.IsSystem(foreign) && l.hasLocalVoter(foreign) { // Its stores in that cell may all be lost.
+		if !routing.IsSystem(foreign) && hasVoterInCell(foreign, c.term.Cell) { // Its stores in that cell may all be lost.
 			lookup.MigratingRange, lookup.RestoreVersion = foreign, c.members.record.RestoreVersion
 		}
 		c.uplink.lookUpRange(c.directory.findCell(foreign), lookup)
 		count++
 	}
 	return count
-}
-
-func (l *cleaner) hasLocalVoter(d *wire.Descriptor) bool {
-	return slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
-		return routing.IsVoter(replica) && routing.GetIssuingCell(replica.Store.Id) == l.cell.term.Cell
-	})
 }

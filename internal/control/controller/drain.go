@@ -202,7 +202,7 @@ func (t memberTarget) findObstacle() string {
 	if c.isAddressNeeded(n.Node.Address) {
 		return fmt.Sprintf("a range without a majority, or with an earlier ID of %s, may need its disk; or the root controller does not answer", n.getName())
 	}
-	return ""
+	return c.migrations.describeUnconfirmed(n.Id)
 }
 
 // isAddressNeeded reports whether a range may have a replica at address, under any ID. The disk of an

@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -120,4 +121,60 @@ func TestRevokedWitnessIsDrainedAndStaysSoWhenItReturns(t *testing.T) {
 	require.Equal(t, "drained", f.getStatus(1).DepartedNodes[0].State)
 	witness.Start()
 	f.waitUntil("its return", func() bool { return f.getNodeState(witness) == "drained" })
+}
+
+// holdVoterInJointConfiguration withholds the end of a migration of rangeID from one follower in cell 2.
+func (f *fixture) holdVoterInJointConfiguration(rangeID uint64) {
+	var follower *simulation.Node
+	f.Filter = func(packet *simloop.Packet) bool {
+		if route := f.Ranges.FindByID(rangeID); follower == nil && routing.GetIssuingCell(route.GetLeaderStoreId()) == 2 {
+			stores := f.GetNodes(2, simulation.RoleStore)
+			follower = stores[slices.IndexFunc(stores, func(n *simulation.Node) bool { return n.GetID() != route.LeaderStoreId })]
+		}
+		if batch := packet.Message.GetStoreBatch(); batch != nil && follower != nil && packet.To == follower.Address {
+			batch.Messages = slices.DeleteFunc(batch.Messages, func(message *wire.RaftMessage) bool { return message.RangeId == rangeID })
+		}
+		return true
+	}
+}
+
+// Such a voter needs the votes of the old stores, which they give even without their replicas.
+func TestCellDrainWaitsForANewVoterInTheJointConfiguration(t *testing.T) {
+	for name, rangeID := range map[string]uint64{"root range": 1, "user range": routing.FirstUserRangeID} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureWithTwoKnownCells(t)
+			f.RunFor(2 * time.Second)
+			f.holdVoterInJointConfiguration(rangeID)
+			require.Nil(t, f.sendDrain(1, &zephyrv1.DrainRequest{Cell: 1}).GetError())
+			for range 2 {
+				f.RunFor(20 * time.Second)
+				require.Len(t, f.listCells(), 2)
+				require.Contains(t, f.observeCellDrain(1).Obstacle, "cell 2 has yet to confirm")
+				f.restartController(1)
+			}
+			f.Filter = nil
+			f.waitUntil("the removal", func() bool { return len(f.listCells()) == 1 })
+		})
+	}
+}
+
+func TestStoreDrainWaitsForAVoterOfAnotherCellInTheJointConfiguration(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2, StoreCount: 5})
+	stores := f.GetNodes(1, simulation.RoleStore)
+	f.split(1, 1)
+	f.RunFor(5 * time.Second)
+	d := f.findRoute(rightKey).Range
+	oldVoter := f.FindNode(d.Replicas[0].Store.Id)
+	other := stores[slices.IndexFunc(stores, func(n *simulation.Node) bool { return routing.FindReplicaOnStore(d, n.GetID()) == nil })]
+	f.holdVoterInJointConfiguration(d.RangeId)
+	f.startMigration(2)
+	f.RunFor(5 * time.Second)
+	require.Nil(t, f.drain(other).GetError())
+	f.waitUntil("the drain of a store that was no voter", func() bool { return f.observeDrain(other).GetIsFinished() })
+	require.Nil(t, f.drain(oldVoter).GetError())
+	f.RunFor(20 * time.Second)
+	require.Contains(t, f.observeDrain(oldVoter).Obstacle, "cell 2 has yet to confirm")
+
+	f.Filter = nil
+	f.waitUntil("the drain", func() bool { return f.observeDrain(oldVoter).GetIsFinished() })
 }

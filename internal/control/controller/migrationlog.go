@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -9,22 +10,27 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/placement"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
 
 // migrationLog persists each outbound migration from before its start until its outcome is known.
 // While the root is down, nothing else tells a later controller that a range may live in another
-// cell, where the recovery of an outdated replica would destroy it.
+// cell, where the recovery of an outdated replica would destroy it. A finished migration stays until its
+// target confirms that no voter is left in the joint configuration, in which it needs the old stores.
 type migrationLog struct {
 	cell *cellController
 	// spans has, by range ID, the range's bounds and generation at the start, and the target cell.
 	spans map[uint64]*wire.Span
+	// sources has the descriptors at the start, but only for the migrations of this term.
+	sources      map[uint64]*wire.Descriptor
+	isConfirming map[uint64]bool
 }
 
 func (l *migrationLog) add(d *wire.Descriptor, targetCell uint32) {
 	span := newSpan(d)
 	span.Cell = targetCell
-	l.spans[d.RangeId] = span
+	l.spans[d.RangeId], l.sources[d.RangeId] = span, d
 	l.cell.storage.commit(newRecord(newNumberKey(migrationPrefix, d.RangeId), span))
 	if m := l.cell.members; l.isCellLost(targetCell) { // It has returned after all.
 		m.record.LostCells = slices.DeleteFunc(m.record.LostCells, func(cell uint32) bool { return cell == targetCell })
@@ -37,12 +43,86 @@ func (l *migrationLog) listRangeIDs() []uint64 { return slices.Sorted(maps.Keys(
 func (l *migrationLog) tick() {
 	var deletions []systemrange.Record
 	for _, rangeID := range l.listRangeIDs() {
-		if span := l.spans[rangeID]; l.isInDirectory(span) || l.hasFailed(span) {
-			delete(l.spans, rangeID)
-			deletions = append(deletions, systemrange.Record{Key: newNumberKey(migrationPrefix, rangeID)})
+		switch span := l.spans[rangeID]; {
+		case l.hasFailed(span):
+			deletions = append(deletions, l.removeSpan(rangeID))
+		case !l.hasLeft(span):
+		case l.isCellLost(span.Cell) || l.cell.directory.GetCell(span.Cell).GetState() == wire.CellState_CELL_STATE_REMOVED:
+			deletions = append(deletions, l.removeSpan(rangeID))
+		case !l.isConfirming[rangeID]:
+			l.requestConfirmation(rangeID, span)
 		}
 	}
 	l.cell.storage.commit(deletions...)
+}
+
+// removeSpan returns the deletion that the caller must commit.
+func (l *migrationLog) removeSpan(rangeID uint64) systemrange.Record {
+	delete(l.spans, rangeID)
+	delete(l.sources, rangeID)
+	return systemrange.Record{Key: newNumberKey(migrationPrefix, rangeID)}
+}
+
+func (l *migrationLog) requestConfirmation(rangeID uint64, span *wire.Span) {
+	c, source := l.cell, span.CloneVT()
+	source.Cell, l.isConfirming[rangeID] = c.term.Cell, true
+	control := &wire.Control{Cell: span.Cell, Body: &wire.Control_ConfirmMigration{ConfirmMigration: source}}
+	c.uplink.caller.Call(control, offerTimeout, func(reply *wire.Message) {
+		delete(l.isConfirming, rangeID)
+		if reply.GetError() == nil && l.spans[rangeID] == span {
+			c.storage.commit(l.removeSpan(rangeID))
+		}
+	})
+}
+
+// handleConfirm answers for the target. Keys that have moved on to another cell need no store of source.Cell.
+func (l *migrationLog) handleConfirm(r request, source *wire.Span) {
+	c := l.cell
+	isConfirmed := l.isInDirectory(source) && c.coverage.isCovered(source)
+	c.ranges.routes.Ascend(source.StartKey, func(route *wire.Route) bool {
+		d := route.Range
+		if !isConfirmed || !isSpanOverlapping(source, d) {
+			return false
+		}
+		if c.ranges.find(d.RangeId) != nil {
+			isConfirmed = c.members.isHeldByQuorum(d) && !slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
+				n := c.members.find(replica.Store.Id)
+				return n != nil && n.state != placement.Dead && hasVoterInCell(n.replicas[d.RangeId].descriptor, source.Cell)
+			})
+		}
+		isConfirmed = isConfirmed && (!routing.IsSystem(d) || !hasVoterInCell(d, source.Cell)) // The directory has no span for it.
+		return true
+	})
+	if isConfirmed {
+		r.send(&wire.Message{})
+	} else {
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "a voter may still need the stores of cell %d", source.Cell)
+	}
+}
+
+// hasVoterInCell accepts a nil d.
+func hasVoterInCell(d *wire.Descriptor, cell uint32) bool {
+	return slices.ContainsFunc(d.GetReplicas(), func(replica *wire.Replica) bool {
+		return routing.IsVoter(replica) && routing.GetIssuingCell(replica.Store.Id) == cell
+	})
+}
+
+// describeUnconfirmed returns why a range that has left may need the store with storeID, or any store if that is 0, or "".
+func (l *migrationLog) describeUnconfirmed(storeID uint32) string {
+	for _, rangeID := range l.listRangeIDs() {
+		span, source := l.spans[rangeID], l.sources[rangeID]
+		if l.hasLeft(span) && (storeID == 0 || source == nil || routing.FindReplicaOnStore(source, storeID) != nil) {
+			return fmt.Sprintf("cell %d has yet to confirm that all voters of range %d have finished its migration", span.Cell, rangeID)
+		}
+	}
+	return ""
+}
+
+func (l *migrationLog) hasLeft(span *wire.Span) bool {
+	if keys.IsSystem(span.StartKey) {
+		return !l.cell.mayHostRoot() || l.cell.ranges.routes.Find(span.StartKey).GetRange().GetCell() == span.Cell
+	}
+	return l.isInDirectory(span)
 }
 
 func (l *migrationLog) isInDirectory(span *wire.Span) bool {

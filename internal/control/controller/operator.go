@@ -248,9 +248,8 @@ func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.
 		}
 		if change.Generation = d.Generation; routing.IsSystem(d) {
 			change.Witnesses = nil
-		} else {
-			c.migrations.add(d, cell)
 		}
+		c.migrations.add(d, cell)
 		c.storage.runAfterCommits(func() {
 			c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {
 				if reply.GetError() == nil {

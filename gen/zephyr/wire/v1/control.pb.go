@@ -100,6 +100,7 @@ type Control struct {
 	//	*Control_DeclareCellLost
 	//	*Control_AddRecovery
 	//	*Control_RaiseRestoreVersion
+	//	*Control_ConfirmMigration
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -311,6 +312,15 @@ func (x *Control) GetRaiseRestoreVersion() uint64 {
 	return 0
 }
 
+func (x *Control) GetConfirmMigration() *Span {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ConfirmMigration); ok {
+			return x.ConfirmMigration
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -393,6 +403,12 @@ type Control_RaiseRestoreVersion struct {
 	RaiseRestoreVersion uint64 `protobuf:"varint,70,opt,name=raise_restore_version,json=raiseRestoreVersion,proto3,oneof"`
 }
 
+type Control_ConfirmMigration struct {
+	// The bounds, generation and cell of a range at the start of its migration to the called cell. Answered with
+	// a plain acknowledgement if no voter counts the votes of that cell's stores any more.
+	ConfirmMigration *Span `protobuf:"bytes,71,opt,name=confirm_migration,json=confirmMigration,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -428,6 +444,8 @@ func (*Control_DeclareCellLost) isControl_Body() {}
 func (*Control_AddRecovery) isControl_Body() {}
 
 func (*Control_RaiseRestoreVersion) isControl_Body() {}
+
+func (*Control_ConfirmMigration) isControl_Body() {}
 
 // AnnounceRoot tells a cell that does not report where the root controller runs.
 type AnnounceRoot struct {
@@ -3557,7 +3575,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xf7\b\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xbc\t\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -3584,7 +3602,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\x10 \x01(\v2\x1e.zephyr.wire.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12M\n" +
 	"\x11declare_cell_lost\x18\x11 \x01(\v2\x1f.zephyr.wire.v1.DeclareCellLostH\x00R\x0fdeclareCellLost\x129\n" +
 	"\fadd_recovery\x18\x12 \x01(\v2\x14.zephyr.wire.v1.SpanH\x00R\vaddRecovery\x124\n" +
-	"\x15raise_restore_version\x18F \x01(\x04H\x00R\x13raiseRestoreVersionB\x06\n" +
+	"\x15raise_restore_version\x18F \x01(\x04H\x00R\x13raiseRestoreVersion\x12C\n" +
+	"\x11confirm_migration\x18G \x01(\v2\x14.zephyr.wire.v1.SpanH\x00R\x10confirmMigrationB\x06\n" +
 	"\x04body\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x8c\a\n" +
@@ -3971,74 +3990,75 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	9,  // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
 	20, // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
 	41, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
-	8,  // 17: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	42, // 18: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	16, // 19: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	18, // 20: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	43, // 21: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	44, // 22: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	45, // 23: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	46, // 24: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	25, // 25: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	47, // 26: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	48, // 27: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	7,  // 28: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	49, // 29: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	10, // 30: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	0,  // 31: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 32: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	50, // 33: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	51, // 34: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	30, // 35: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	4,  // 36: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	12, // 37: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	14, // 38: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	52, // 39: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	27, // 40: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	11, // 41: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	4,  // 42: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	30, // 43: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	53, // 44: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	41, // 45: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	48, // 46: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	13, // 47: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	54, // 48: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	54, // 49: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	55, // 50: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	56, // 51: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	57, // 52: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	55, // 53: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	27, // 54: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	41, // 55: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	24, // 56: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	49, // 57: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	27, // 58: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	27, // 59: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	57, // 60: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	26, // 61: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	27, // 62: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	27, // 63: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	13, // 64: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	27, // 65: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	27, // 66: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	34, // 67: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	33, // 68: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	32, // 69: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	58, // 70: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	30, // 71: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	34, // 72: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	41, // 73: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	57, // 74: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	59, // 75: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	46, // 76: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	57, // 77: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	53, // 78: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	4,  // 79: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	41, // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
+	8,  // 18: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	42, // 19: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	16, // 20: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	18, // 21: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	43, // 22: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	44, // 23: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	45, // 24: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	46, // 25: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	25, // 26: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	47, // 27: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	48, // 28: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	7,  // 29: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	49, // 30: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	10, // 31: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	0,  // 32: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	0,  // 33: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	50, // 34: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	51, // 35: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	30, // 36: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	4,  // 37: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	12, // 38: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	14, // 39: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	52, // 40: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	27, // 41: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	11, // 42: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	4,  // 43: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	30, // 44: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	53, // 45: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	41, // 46: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	48, // 47: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	13, // 48: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	54, // 49: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	54, // 50: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	55, // 51: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	56, // 52: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	57, // 53: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	55, // 54: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	27, // 55: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	41, // 56: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	24, // 57: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	49, // 58: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	27, // 59: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	27, // 60: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	57, // 61: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	26, // 62: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	27, // 63: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 64: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	13, // 65: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	27, // 66: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 67: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	34, // 68: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	33, // 69: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	32, // 70: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	58, // 71: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	30, // 72: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	34, // 73: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	41, // 74: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	57, // 75: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	59, // 76: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	46, // 77: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	57, // 78: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	53, // 79: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	4,  // 80: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -4068,6 +4088,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_DeclareCellLost)(nil),
 		(*Control_AddRecovery)(nil),
 		(*Control_RaiseRestoreVersion)(nil),
+		(*Control_ConfirmMigration)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
