@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
 // cutOffDelay is how long a cache must have failed to reach a working store for that to count. A cache
@@ -65,6 +66,9 @@ func (s *cacheSet) updateReachability() {
 			return !store.isWorking() || !slices.Contains(cache.report.UnreachableStoreIds, store.Id)
 		})
 	}
+	for _, cache := range s.listCutOffFromSilentLeaders(serving) {
+		isBlamed[cache] = true
+	}
 	namedStores := slices.DeleteFunc(slices.Clone(c.members.nodes), func(store *node) bool {
 		_, failureCount := s.countSearches(store)
 		return len(listReporters(store))+failureCount == 0
@@ -93,6 +97,31 @@ func (s *cacheSet) updateReachability() {
 		}
 		cache.isCutOffFromStores = isCutOff
 	}
+}
+
+// listCutOffFromSilentLeaders returns those of serving that cannot reach a store which still leads ranges, although
+// the controller cannot reach it to move them. It leaves out a store that most caches name, because too few would remain.
+func (s *cacheSet) listCutOffFromSilentLeaders(serving []*cacheNode) (caches []*cacheNode) {
+	m := s.cell.members
+	for _, store := range m.nodes {
+		reporters := slices.DeleteFunc(slices.Clone(serving), func(cache *cacheNode) bool {
+			return store.isWorking() || !slices.Contains(cache.report.UnreachableStoreIds, store.Id)
+		})
+		if len(reporters) > 0 && 2*len(reporters) <= len(serving) && m.hasWorkingFollower(store.Id) {
+			caches = append(caches, reporters...)
+		}
+	}
+	return caches
+}
+
+// hasWorkingFollower reports whether a replica of a user range follows the store with leaderStoreID.
+func (m *membership) hasWorkingFollower(leaderStoreID uint32) bool {
+	return slices.ContainsFunc(m.cell.ranges.summaries, func(summary *placement.Range) bool {
+		return summary.Leader == leaderStoreID && !summary.IsSystem && slices.ContainsFunc(summary.Stores, func(id uint32) bool {
+			n := m.find(id)
+			return n != nil && n.hasCurrentReport() && n.replicas[summary.ID].leaderStoreID == leaderStoreID && !n.replicas[summary.ID].isStopped
+		})
+	})
 }
 
 // isUnfitToLead reports whether the ranges that a working store leads would take no write.

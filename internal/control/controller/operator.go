@@ -129,6 +129,8 @@ func (o *operator) startReconfiguration(record *rangeRecord, action placement.Ac
 		before, after = d.Witnesses, change.Witnesses
 	default:
 		change.LeaderStoreId = target.Leader
+		others := slices.DeleteFunc(slices.Clone(record.triedSuccessors), func(id uint32) bool { return id == target.Leader })
+		record.triedSuccessors = slices.Concat(others, []uint32{target.Leader})
 		before, after = o.resolveMembers(d, []uint32{action.Range.Leader}), o.resolveMembers(d, []uint32{target.Leader})
 	}
 	if after == nil {

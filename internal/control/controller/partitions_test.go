@@ -289,3 +289,60 @@ func TestCacheReturnsToItsOwnRouteIfForwardingFails(t *testing.T) {
 	f.partitionNodes(f.GetNodes(1, simulation.RoleCache), stores)
 	f.requireService(rightKey)
 }
+
+func (f *fixture) transferLeadership(key string, store *simulation.Node) {
+	f.waitUntil("the transfer", func() bool {
+		f.Call(func(done func(*wire.Message)) {
+			f.Operator.Reconfigure(f.findRoute(key), &wire.Reconfigure{LeaderStoreId: store.GetID()}, done)
+		})
+		return f.findRoute(key).LeaderStoreId == store.GetID()
+	})
+}
+
+// keepRangeAwake writes "key" so often that its followers elect nobody, and lets other try once per second.
+func (f *fixture) keepRangeAwake(duration time.Duration, writer, other *simulation.Client) {
+	const interval = 100 * time.Millisecond
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += interval {
+		writer.AttemptWrite(writer.NewWrite(simulation.Operation{Key: "key", Value: f.History.NewValue()}), func(*wire.Error) {})
+		if elapsed%time.Second == 0 {
+			other.Get("key", func(simulation.Value, *wire.Error) {})
+		}
+		f.RunFor(interval)
+	}
+}
+
+func TestHandOffTriesAnotherSuccessor(t *testing.T) {
+	t.Parallel()
+	for index := range 2 {
+		t.Run(fmt.Sprint("unreachable follower ", index), func(t *testing.T) {
+			f, stores := newFixtureWithStores(t, 6)
+			f.blockPlannedMoves()
+			f.moveRange("key", stores[3:]...)
+			f.transferLeadership("key", stores[3])
+			caches := f.GetNodes(1, simulation.RoleCache)
+			client := f.NewPinnedClient(caches[0])
+			f.partitionNodes(stores[3:4], []*simulation.Node{caches[0], stores[4+index]})
+			f.keepRangeAwake(20*time.Second, f.NewPinnedClient(caches[1]), client)
+			require.Equal(t, stores[5-index].GetID(), f.findRoute("key").LeaderStoreId)
+			require.NoError(t, client.PutAndWait("key"))
+		})
+	}
+}
+
+func TestCacheIsUnlistedForALeaderThatTheControllerCannotReachEither(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	f.blockPlannedMoves()
+	f.moveRange("key", stores[3:]...)
+	f.transferLeadership("key", stores[3])
+	caches := f.GetNodes(1, simulation.RoleCache)
+	f.partitionNodes(stores[3:4], slices.Concat(stores[:3], caches[:1]))
+	f.keepRangeAwake(20*time.Second, f.NewPinnedClient(caches[1]), f.NewPinnedClient(caches[0]))
+	require.Equal(t, stores[3].GetID(), f.findRoute("key").LeaderStoreId)
+	require.False(t, caches[0].IsReady())
+	require.True(t, caches[1].IsReady())
+
+	// No cache is at fault for a leader that has stopped, even if its range can elect no other.
+	stores[3].Kill()
+	stores[4].Kill()
+	f.waitUntil("the return of the cache", caches[0].IsReady)
+}

@@ -40,6 +40,8 @@ type rangeRecord struct {
 	failureCount int
 	// failedTargets is placement.Range.FailedTargets. It is replaced and never modified.
 	failedTargets []uint32
+	// triedSuccessors is placement.Range.TriedSuccessors. It is replaced and never modified.
+	triedSuccessors []uint32
 }
 
 func newRangeTable(c *cellController) *rangeTable {
@@ -71,7 +73,10 @@ func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
 		if newest := t.routes.FindByID(d.RangeId).GetRange(); newest.GetGeneration() == d.Generation {
 			d = newest // one copy serves all stores
 		}
-		store.replicas[d.RangeId] = reportedReplica{descriptor: d, isLeader: route.LeaderStoreId == store.Id, isStopped: slices.Contains(report.StoppedRangeIds, d.RangeId)}
+		store.replicas[d.RangeId] = reportedReplica{
+			descriptor: d, isLeader: route.LeaderStoreId == store.Id, leaderStoreID: route.LeaderStoreId,
+			isStopped: slices.Contains(report.StoppedRangeIds, d.RangeId),
+		}
 		t.cell.cleaner.enqueue(d.RangeId)
 		t.reviewReports(d.RangeId)
 	}
@@ -163,6 +168,9 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 	case record.route.LeaderStoreId != route.LeaderStoreId:
 		t.holdLoad(record)
 	}
+	if record.route.GetLeaderStoreId() != route.LeaderStoreId {
+		record.triedSuccessors = nil
+	}
 	record.route = route
 	t.refresh(record)
 }
@@ -200,7 +208,10 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 	if record.index < 0 {
 		return
 	}
-	summary := &placement.Range{ID: record.id, MovableAt: record.movableAt, MigratableAt: record.exportableAt, FailedTargets: record.failedTargets}
+	summary := &placement.Range{
+		ID: record.id, MovableAt: record.movableAt, MigratableAt: record.exportableAt,
+		FailedTargets: record.failedTargets, TriedSuccessors: record.triedSuccessors,
+	}
 	record.load.fillSummary(summary, t.cell.loop.Now(), t.cell.config.MergeMaxRate, t.cell.scheduler.getTotalUsage())
 	if record.route != nil {
 		d := record.route.Range

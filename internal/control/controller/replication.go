@@ -12,6 +12,8 @@ import (
 type reportedReplica struct {
 	descriptor          *wire.Descriptor
 	isLeader, isStopped bool
+	// leaderStoreID is 0 while the replica knows no leader. The route keeps the last one.
+	leaderStoreID uint32
 }
 
 // summarizeReports sets the fields of summary that follow from the reports of the range's stores.

@@ -18,7 +18,7 @@ func (p *planner) repairReplicas() {
 			urgency := p.getUrgency(r)
 			damaged[urgency] = append(damaged[urgency], r)
 		case r.IsSystem && p.getNode(r.Leader).IsCutOffFromCaches, !r.IsSystem && p.getNode(r.Leader).IsUnfitToLead:
-			if leader := p.pickLeader(r, r.Stores); leader != 0 {
+			if leader := p.pickSuccessor(r); leader != 0 {
 				p.addAction(Transfer, ForRepair, r, Placement{Stores: r.Stores, Leader: leader, Witnesses: r.Witnesses})
 			}
 		case p.sumConflicts(r.Stores) > achievableConflicts && !r.IsInconsistent:
@@ -33,6 +33,19 @@ func (p *planner) repairReplicas() {
 	for _, r := range conflicting {
 		p.diversifyRange(r)
 	}
+}
+
+// pickSuccessor returns the next store to which the leader of r should pass it, or 0. The stores take
+// turns, because the leader may be unable to reach the best one.
+func (p *planner) pickSuccessor(r *Range) uint32 {
+	untried := slices.DeleteFunc(slices.Clone(r.Stores), func(id uint32) bool { return slices.Contains(r.TriedSuccessors, id) })
+	successor := p.pickLeader(r, untried)
+	for index := 0; successor == 0 && index < len(r.TriedSuccessors); index++ {
+		if id := r.TriedSuccessors[index]; slices.Contains(r.Stores, id) {
+			successor = p.pickLeader(r, []uint32{id})
+		}
+	}
+	return successor
 }
 
 // getUrgency is higher with fewer working replicas, and then for a system range.
@@ -53,7 +66,7 @@ func (p *planner) repairRange(r *Range) {
 	target := r.Placement
 	if p.getNode(r.Leader).State == Draining {
 		// The reads leave a draining store at once, and it does not have to send the snapshot.
-		if target.Leader = p.pickLeader(r, r.Stores); target.Leader != 0 {
+		if target.Leader = p.pickSuccessor(r); target.Leader != 0 {
 			p.addAction(Transfer, ForDrain, r, target)
 			return
 		}

@@ -93,6 +93,8 @@ type Range struct {
 	OldStores, ForeignStores []uint32
 	// FailedTargets holds the stores to which a move of the range has failed since its last successful operation.
 	FailedTargets []uint32
+	// TriedSuccessors holds the stores to which Leader has been asked to pass the range, the latest last.
+	TriedSuccessors []uint32
 	// IsInconsistent means that the replicas differ. The range then moves only for a repair, because
 	// copies of the leader's replica would replace those that may be right.
 	IsInconsistent bool
