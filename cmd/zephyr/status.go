@@ -73,6 +73,9 @@ func printCell(writer io.Writer, cell *zephyrv1.CellStatus) (err error) {
 	for _, description := range cell.BlockedRevocations {
 		fmt.Fprintf(writer, "WAITING: %s\n", escapeMessage(description))
 	}
+	for _, description := range cell.StoreFaults {
+		fmt.Fprintf(writer, "FAULT: %s\n", escapeMessage(description))
+	}
 	return errors.Join(err, printNodes(writer, cell))
 }
 

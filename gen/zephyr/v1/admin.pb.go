@@ -134,6 +134,8 @@ type CellStatus struct {
 	// For each witness whose revocation lacks evidence, and each recovery whose revocation of the old
 	// replicas is unfinished, the reason and the operator's choice, in sentences.
 	BlockedRevocations []string `protobuf:"bytes,30,rep,name=blocked_revocations,json=blockedRevocations,proto3" json:"blocked_revocations,omitempty"`
+	// For each store that is up but can stop the writes of its ranges, the reason and the remedy, in sentences.
+	StoreFaults []string `protobuf:"bytes,70,rep,name=store_faults,json=storeFaults,proto3" json:"store_faults,omitempty"`
 	// The last nodes that have left the cell and have no successor. The state is "dead" for a witness or
 	// cache that has failed within the last ten dead timeouts, "drained" for a draining node that no range
 	// needs, and otherwise "removed".
@@ -287,6 +289,13 @@ func (x *CellStatus) GetIsDraining() bool {
 func (x *CellStatus) GetBlockedRevocations() []string {
 	if x != nil {
 		return x.BlockedRevocations
+	}
+	return nil
+}
+
+func (x *CellStatus) GetStoreFaults() []string {
+	if x != nil {
+		return x.StoreFaults
 	}
 	return nil
 }
@@ -1929,7 +1938,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xc8\x06\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xeb\x06\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -1953,7 +1962,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0eawaited_stores\x18\x0f \x03(\v2\x17.zephyr.v1.AwaitedStoreR\rawaitedStores\x12\x1f\n" +
 	"\vis_draining\x18\x10 \x01(\bR\n" +
 	"isDraining\x12/\n" +
-	"\x13blocked_revocations\x18\x1e \x03(\tR\x12blockedRevocations\x12<\n" +
+	"\x13blocked_revocations\x18\x1e \x03(\tR\x12blockedRevocations\x12!\n" +
+	"\fstore_faults\x18F \x03(\tR\vstoreFaults\x12<\n" +
 	"\x0edeparted_nodes\x18( \x03(\v2\x15.zephyr.v1.NodeStatusR\rdepartedNodes\"\xf8\x01\n" +
 	"\fAwaitedStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

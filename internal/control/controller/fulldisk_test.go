@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
 )
 
 func TestReplicasLeaveAStoreAtItsDiskReserveAndDoNotReturn(t *testing.T) {
@@ -28,4 +29,23 @@ func TestReplicasLeaveAStoreAtItsDiskReserveAndDoNotReturn(t *testing.T) {
 	availableBytes = 101 << 20
 	f.RunFor(20 * time.Second)
 	require.Zero(t, f.countRanges(full.GetID()))
+}
+
+func TestStatusNamesAStoreWithAFullDisk(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	full := f.GetNodes(1, simulation.RoleStore)[2]
+	f.Filter = func(packet *simloop.Packet) bool {
+		if report := packet.Message.GetControl().GetHeartbeat().GetStore(); report != nil {
+			report.IsDiskFull = packet.From == full.Address
+		}
+		return true
+	}
+	f.RunFor(2 * time.Second)
+	faults := f.getStatus(1).StoreFaults
+	require.Len(t, faults, 1)
+	require.Contains(t, faults[0], full.Name+" is full")
+
+	f.Filter = nil
+	f.RunFor(2 * time.Second)
+	require.Empty(t, f.getStatus(1).StoreFaults)
 }

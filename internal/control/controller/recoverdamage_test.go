@@ -171,6 +171,7 @@ func TestReturnedStoresKeepTheirReplicasUntilTheRecoveredRangeHasAMajority(t *te
 	f.StartAll()
 	f.RunFor(10 * time.Second)
 	require.Error(t, f.client.PutAndWait(rightKey), "the old majority must not serve")
+	require.Len(t, f.getStatus(1).StoreFaults, 2)
 	f.requireReplicasUntilMajority(rangeID, 2, stores[3:]...)
 	f.requireService(rightKey)
 }

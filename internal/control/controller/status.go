@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -18,10 +19,27 @@ func handleGetStatus(c *cellController, r request) {
 	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
 	status.IsDraining, status.DepartedNodes = !c.isInService(), c.members.listDepartedNodes(status.Nodes)
 	status.BlockedRevocations = append(c.members.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
+	status.StoreFaults = c.members.describeStoreFaults()
 	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete()
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
 		GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}},
 	}})
+}
+
+// describeStoreFaults returns CellStatus.StoreFaults.
+func (m *membership) describeStoreFaults() (descriptions []string) {
+	for _, n := range m.nodes {
+		if n.isWorking() && n.spaceFault.isActive {
+			descriptions = append(descriptions, fmt.Sprintf(
+				"The disk of %s is full, so its ranges may refuse puts. Delete objects, grow its file system or add a store.", n.getName()))
+		}
+		if n.isWorking() && m.isFenced(n.Id) {
+			descriptions = append(descriptions, fmt.Sprintf(
+				`%s serves no range as its leader, because it has a replica that "zephyr recover" has replaced. `+
+					"It keeps that until all its keys are in newer ranges with a majority.", n.getName()))
+		}
+	}
+	return descriptions
 }
 
 func newCellStatus(cell uint32, assessment *placement.Assessment) *zephyrv1.CellStatus {

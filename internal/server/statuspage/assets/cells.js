@@ -19,6 +19,7 @@ export function createProblemBadges(cells) {
     [sumField(cells, "leaderlessRangeCount"), "range", " without a leader", "critical"],
     [cells.flatMap((cell) => cell.awaitedStores).length, "awaited store", "", "critical"],
     [cells.flatMap((cell) => cell.blockedRevocations).length, "blocked revocation", "", "critical"],
+    [cells.flatMap((cell) => cell.storeFaults).length, "store fault", "", "critical"],
     [cells.filter(hasNoCache).length, "cell", " without a cache", "warning"],
     [sumField(cells, "underReplicatedRangeCount"), "under-replicated range", "", "warning"],
     [sumField(cells, "underWitnessedRangeCount"), "under-witnessed range", "", "warning"],

@@ -30,7 +30,7 @@ function renderHealth(report) {
 function renderAlerts(cells) {
   const messages = cells.flatMap((cell) => {
     const downNames = listDownNodes(cell).map((node) => node.name);
-    return [cell.error, downNames.length > 0 && `down: ${downNames.join(", ")}`, ...cell.awaitedStores.map((store) => store.advice), ...cell.blockedRevocations]
+    return [cell.error, downNames.length > 0 && `down: ${downNames.join(", ")}`, ...cell.awaitedStores.map((store) => store.advice), ...cell.blockedRevocations, ...cell.storeFaults]
       .filter(Boolean)
       .map((message) => `Cell ${cell.cell}: ${message}`);
   });
