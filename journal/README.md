@@ -121,9 +121,11 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [AckGarbage shed itself, and hid partial effects](bug-ack-garbage-sheds-itself.md)
 - [A store that was added to a full cell stayed empty](bug-added-store-stays-empty.md)
 - [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
+- [An adopted snapshot ended an upload without its object](bug-adoption-ends-unfinished-upload.md)
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bug-alarm-is-cleared-by-merge.md)
 - [One replica that awaited a snapshot blocked all checkpoints](bug-awaited-snapshot-blocks-checkpoints.md)
 - [A backup to a full destination exited with 4](bug-backup-exit-code.md)
+- [The garbage records of one key can come from several moments of a backup (open)](bug-backup-keeps-acknowledged-garbage.md)
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
 - [An unreadable sector in the log or the manifest was a crash loop](bug-bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
@@ -152,6 +154,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Differing `--witness-lease` values gave stale reads](bug-differing-leases.md)
 - [Stores used up their own disk reserve](bug-disk-reserve.md)
 - [The new limits took distance and pauses for queues](bug-distance-counts-as-queue.md)
+- [Two more paths deleted the last copy of a lost write](bug-diverged-replica-deleted.md)
+- [A drain released stores whose votes a migrated range still needed](bug-drain-ends-before-migration.md)
 - [`drain` ended too early or too late](bug-drain-ends-early-or-late.md)
 - [`drain` called a store drained that held 13 ranges](bug-drain-of-another-cells-node.md)
 - [`remove` failed when repeated, and drain orders were lost](bug-drain-orders-are-lost.md)
@@ -159,7 +163,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Errors during a backup](bug-errors-during-backup.md)
 - [An upgrade out of order revoked witnesses within their leases](bug-first-release-leases.md)
 - [Tests that failed by chance](bug-flaky-tests.md)
-- [A test of unread replies asserted speed under the race detector](bug-flaky-unread-objects.md)
+- [Clients that read no replies stalled the others on a slow cache](bug-flaky-unread-objects.md)
+- [One forgotten election after a skip lost acknowledged writes](bug-forgotten-vote-after-skip.md)
 - [A forwarded List could shed itself](bug-forwarded-list-sheds-itself.md)
 - [A founder with a disk from before `init` never rejoined](bug-founder-never-rejoins.md)
 - [A clock that was ahead causes a later write outage](bug-future-dates-refuse-writes.md)
@@ -168,6 +173,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A copy onto itself undid a later write](bug-gateway-copy-onto-itself.md)
 - [The gateway misjudged a damaged or unsynced directory](bug-gateway-damaged-directory.md)
 - [A gateway accepted an empty mount point as its directory](bug-gateway-empty-directory.md)
+- [The gateway exited when it ran out of file descriptors](bug-gateway-exits-without-descriptors.md)
 - [`100 Continue` revived an abandoned PUT](bug-gateway-expect-continue.md)
 - [The recovery of a failed complete undid a later write](bug-gateway-failed-complete.md)
 - [The gateway took a delay as proof that a write was lost](bug-gateway-late-commit.md)
@@ -183,6 +189,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The gateway stored bytes that it had not verified](bug-gateway-unverified-payload.md)
 - [The Go client delayed or refused calls without need](bug-go-client-delays.md)
 - [gRPC clients and proxies could not use some errors](bug-grpc-errors.md)
+- [The controller repeated an impossible hand-off without end](bug-hand-off-to-unreachable-store.md)
 - [A cold start of thousands of clients collapsed](bug-handshake-storm.md)
 - [A hash counted as identity](bug-hash-collisions.md)
 - [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
@@ -205,6 +212,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A lagging store verified its rolled-back peers](bug-lagging-store-verifies-peers.md)
 - [The last copy of a lost write was deleted without an alert](bug-last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bug-late-commit.md)
+- [A cache stayed ready although it could not reach a leader](bug-leader-cut-off-from-cache-and-controller.md)
 - [A store stayed declared as lost after its return](bug-loss-declared-during-return.md)
 - [Noise and pauses in the load caused migrations between cells](bug-migrations-settle-slowly.md)
 - [A move kept handing its range to a store without witnesses](bug-move-chooses-blocked-successor.md)
@@ -218,13 +226,14 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
 - [Observations on stores and overload](bug-overload-observations.md)
 - [One invalid import call kept every store from flushing](bug-oversized-imported-key.md)
+- [A partial backup skipped a healthy range that had just split](bug-partial-backup-skips-splitting-range.md)
 - [Partial partitions and a full disk stopped writes while `status` was healthy](bug-partial-partitions-count-as-health.md)
 - [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
-- [Quarantined data still blocks a rebuild just above the reserve (open)](bug-quarantine-blocks-rebuild.md)
+- [Quarantined data blocked a rebuild just above the reserve](bug-quarantine-blocks-rebuild.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bug-read-overload.md)
 - [`recover` ran beside a majority that no fence could reach](bug-recover-beside-running-majority.md)
 - [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
-- [`recover` finds no range whose new stores were lost at the end of a migration (open)](bug-recover-finds-no-migrating-range.md)
+- [`recover` found no range whose new stores were lost at the end of a migration](bug-recover-finds-no-migrating-range.md)
 - [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
 - [Stale reads after the recovery of a range that was migrating](bug-recover-leaves-foreign-witnesses.md)
 - [`recover` ignored merges and migrations that the survivor had missed](bug-recover-misses-merges-and-migrations.md)
@@ -255,11 +264,15 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage dropped writes whose outcome the log shows](bug-salvage-drops-decidable-writes.md)
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
+- [Salvage would have labelled quarantined data with a later cluster](bug-salvage-labels-quarantined-data.md)
 - [The salvage of two disks without range records regressed keys (partly open)](bug-salvage-of-two-disks-without-range-records.md)
 - [The old deletes of a damaged disk removed another disk's imported objects](bug-salvage-orders-imports-by-time.md)
 - [Salvage replaced an intact object with an older one across a split or a merge](bug-salvage-repeats-stored-write.md)
 - [A scan of salvage skipped the intact records before a damaged file](bug-salvage-scan-skips-records-before-damage.md)
+- [Salvage ignored staged import files if range records were damaged](bug-salvage-skips-staged-import.md)
+- [Salvage skipped the imports and conditional writes of a range that had returned to its store](bug-salvage-skips-writes-of-returned-range.md)
 - [Salvage skipped conditional writes and imports if range records were damaged](bug-salvage-skips-writes-without-range-records.md)
+- [An old damaged disk undid the deletes of an intact one](bug-salvage-undoes-deletes-of-intact-disk.md)
 - [Caches without enough CPU served almost nothing](bug-saturated-caches.md)
 - [One account's writes filled a Go client's window for all](bug-shared-client-window.md)
 - [A short rollback of all stores went unnoticed](bug-short-rollback-of-all-stores.md)
@@ -275,6 +288,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A crash during an import stopped a range for good](bug-staged-files-deleted-during-replay.md)
 - [All caches failed `/readyz` while the system range could not commit](bug-stalled-controller-unreadies-caches.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)
+- [`status` showed a healthy cell that took no put](bug-status-hides-full-disk.md)
 - [`status` hid the lost majority of a range in the last step of a move](bug-status-misses-old-voters.md)
 - [`status` and the status page misreported outages and load](bug-status-page.md)
 - [Three stopped clocks gave stale reads](bug-stopped-clocks.md)
