@@ -125,3 +125,22 @@ func TestFrozenRangeUnfreezesWithoutController(t *testing.T) {
 	require.NotNil(t, right)
 	require.Nil(t, right.FrozenFor)
 }
+
+// The controller runs on the store of the right leader, so it does not reach the left one either.
+func TestBrokenLinkBetweenTheLeadersLeavesNoRangeFrozen(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	s.putValue(rightKey)
+	leftLeader, rightLeader, _ := s.getReplicas(leftKey)
+	s.transferLeadership(s.getRoute(rightKey), rightLeader)
+	s.transferLeadership(s.getSystemRoute(), rightLeader)
+	s.RunFor(settleDelay)
+	s.freezeRightRange()
+	s.setLinkPartition(leftLeader, rightLeader, true)
+	s.controller.stop()
+	for range 20 { // An idle left range would elect another leader.
+		s.putValue(leftKey)
+		s.RunFor(500 * time.Millisecond)
+	}
+	s.requireWriteWithin(rightKey, time.Second)
+}

@@ -82,7 +82,13 @@ func (l *Leader) resumeAbandonedMerge() {
 	case left == nil:
 	case routing.IsMergeAborted(d, left.Range):
 		l.Unfreeze(rpc.IncomingCall{}, left.Range)
-	case l.frozenTicks%abandonedMergeTicks == 0 && isFrozenFor(d, left.Range):
+	case l.frozenTicks%abandonedMergeTicks != 0:
+	case !r.env.Peers.IsLive(left.LeaderStoreId):
+		// Only the left leader can end the merge, and any other voter may be the one that reaches it.
+		if successor := l.ChooseSuccessor(d.Replicas[r.env.Random.IntN(len(d.Replicas))].Store.Id); successor != nil {
+			l.TransferTo(successor)
+		}
+	case isFrozenFor(d, left.Range):
 		if leader := routing.FindReplicaOnStore(left.Range, left.LeaderStoreId); leader != nil {
 			r.outbox.add(SendRequest{leader.Store, &wire.StoreRequest{
 				RangeId: left.Range.RangeId, Operation: &wire.StoreRequest_CommitMerge{CommitMerge: &wire.CommitMerge{Right: d}},
