@@ -39,6 +39,15 @@ func (s *Store) checkDurablePosition(durablePosition *wire.DurableLogPosition, h
 	return isReached
 }
 
+// queryUnknownWitness compares the disk with the durable position that the sender of heartbeat holds, if that is a
+// witness of the cell which the disk does not list. It may have joined in a history that all stores have lost.
+func (s *Store) queryUnknownWitness(heartbeat *wire.Heartbeat) {
+	if node := heartbeat.GetNode(); node.GetRole() == wire.NodeRole_NODE_ROLE_WITNESS && node.Cell == s.config.Node.Cell && heartbeat.NodeId != 0 &&
+		!slices.Contains(s.config.Identity.Get().WitnessAddresses, node.Address) {
+		s.recovery.Probe(&wire.Member{Address: node.Address})
+	}
+}
+
 func (s *Store) tickRecovery() {
 	for _, wait := range s.listBlockingVoters() {
 		s.recovery.Probe(wait.Store)

@@ -174,6 +174,7 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 	case *wire.Message_EvidenceRequest:
 		s.handleEvidenceRequest(s.newCall(conn, message), body.EvidenceRequest)
 	case *wire.Message_Control:
+		s.queryUnknownWitness(body.Control.GetHeartbeat())
 		s.controllers.handleMessage(conn, message)
 	default:
 		rpc.Reply(conn, message, rpc.NewWrongRoleError("store", message))

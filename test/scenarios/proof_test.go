@@ -393,7 +393,7 @@ func (s *scenario) drainWitnesses(witnesses []*node) {
 
 // rollBackWitnessReplacement boots all stores from images that list only three witnesses, which were down from
 // before the images until after their drain. It reports whether any store keeps its ID, and undoes the rollback.
-func rollBackWitnessReplacement(t *testing.T, returnsBeforeWrite bool) (isUnnoticed bool) {
+func rollBackWitnessReplacement(t *testing.T, returnsBeforeWrite, stopsReplacements bool) (isUnnoticed bool) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	s.controller.stop()
 	stores, witnesses := s.GetNodes(1, simulation.RoleStore), s.GetNodes(1, simulation.RoleWitness)
@@ -418,6 +418,9 @@ func rollBackWitnessReplacement(t *testing.T, returnsBeforeWrite bool) (isUnnoti
 	messages := s.holdRaftMessages(func(raftMessage) bool { return true }) // No cache may learn of the older ranges.
 	restoreDisks(stores, older)
 	s.StartAll()
+	if stopsReplacements {
+		killNodes(added...)
+	}
 	s.RunFor(maxSkipDuration)
 	isUnnoticed = slices.ContainsFunc(stores, func(store *node) bool { return store.GetID() != 0 })
 	restoreDisks(nodes, current)
@@ -427,10 +430,14 @@ func rollBackWitnessReplacement(t *testing.T, returnsBeforeWrite bool) (isUnnoti
 }
 
 func TestDrainingWitnessesRevealARollback(t *testing.T) {
-	require.False(t, rollBackWitnessReplacement(t, true))
+	require.False(t, rollBackWitnessReplacement(t, true, true))
 }
 
-// The stores ask only the witnesses that their old disks list. See journal/bug-outdated-witness.md.
+func TestReplacementWitnessesRevealARollback(t *testing.T) {
+	require.False(t, rollBackWitnessReplacement(t, false, false))
+}
+
+// No running node knows of the lost write. See journal/bug-outdated-witness.md.
 func TestKnownBugReplacedWitnessesVerifyARolledBackCell(t *testing.T) {
-	require.True(t, rollBackWitnessReplacement(t, false))
+	require.True(t, rollBackWitnessReplacement(t, false, true))
 }

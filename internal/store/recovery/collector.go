@@ -122,7 +122,8 @@ func (c *Collector) Tick() {
 	}
 }
 
-// Probe finds out whether store is lost. The caller repeats it at every tick at which that matters.
+// Probe finds out whether store is lost, and checks the durable position that it holds. An ID of 0 means a witness.
+// The caller repeats it at every tick at which that matters.
 func (c *Collector) Probe(store *wire.Member) {
 	s := c.useSource(store)
 	s.isDue = s.isDue || c.tickCount%pollTicks == 0
