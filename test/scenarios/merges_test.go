@@ -118,7 +118,7 @@ func TestFrozenRangeUnfreezesWithoutController(t *testing.T) {
 	s.freezeWithoutController()
 	rightID, stores := s.getRangeID(rightKey), s.GetNodes(1, simulation.RoleStore)
 	s.RunFor(500 * time.Millisecond) // for the exchange of evidence
-	require.NotNil(t, s.inspectReplica(stores[0], rightID).GetRange().GetFrozenFor())
+	s.pollUntil("the freeze is applied again", func() bool { return s.inspectReplica(stores[0], rightID).GetRange().GetFrozenFor() != nil })
 	stores[1].Kill() // it cannot confirm the freeze, so the merge aborts
 	s.putValue(rightKey)
 	right := s.inspectReplica(stores[0], rightID).GetRange()
