@@ -80,6 +80,7 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 			response.Replicas = append(response.Replicas, evidence)
 			if request.From != nil {
 				s.recovery.AddContact(rangeID, request.From)
+				r.execute(r.HandleInquiry(request.From.Id))
 			}
 		case r != nil:
 		case !s.replicas.hasUnclaimedLog(rangeID):

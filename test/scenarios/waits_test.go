@@ -124,3 +124,18 @@ func (s *scenario) requireWaitBesideReturnedVoter() {
 	s.DeclareLost(second.GetID())
 	s.putValue(leftKey)
 }
+
+// The lagging store gets each range by the split of the one before it, while the survivor's campaigns back off.
+func TestMissedSplitsDelayNoElection(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	lost, _, lagging := s.getReplicas(leftKey)
+	lagging.Kill()
+	for _, suffix := range "abcdefgh" {
+		s.splitRange(splitKey + string(suffix))
+		s.putValue(rightKey)
+	}
+	lost.Wipe()
+	lost.Start()
+	lagging.Start()
+	s.requireWriteWithin(rightKey, maxSkipDuration)
+}

@@ -1,6 +1,11 @@
 package replica
 
-import "github.com/zephyrline/zephyr/internal/store/raft"
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/raft"
+)
 
 // ResetLeaderTimeout gives a leader the full timeout to contact the replica.
 func (r *Replica) ResetLeaderTimeout() { r.election.setTimeout(leaderTimeoutTicks, r.env.Random) }
@@ -9,6 +14,17 @@ func (r *Replica) ResetLeaderTimeout() { r.election.setTimeout(leaderTimeoutTick
 func (r *Replica) expectElection() {
 	r.election.setTimeout(r.election.getRetryTicks(), r.env.Random)
 	r.wake()
+}
+
+// HandleInquiry takes a request for evidence from the store with storeID. Its replica may have just come from a split, so
+// earlier campaigns say nothing about the next. Only the first request counts, because the store repeats it.
+func (r *Replica) HandleInquiry(storeID uint32) Actions {
+	index := slices.IndexFunc(r.GetDescriptor().Replicas, func(member *wire.Replica) bool { return member.Store.Id == storeID })
+	if index >= 0 && r.IsServing() && r.leaderID == 0 && r.election.failureCount > 0 && r.election.inquirers&(1<<index) == 0 {
+		r.election.inquirers |= 1 << index
+		r.handleMemberUp()
+	}
+	return r.getActions()
 }
 
 func (r *Replica) tickElection(hasWaitingRequests bool) {

@@ -36,6 +36,8 @@ type electionTimer struct {
 	ticksLeft    int
 	failureCount int
 	cause        electionCause
+	// inquirers has a bit for each index in the descriptor whose replica has asked for evidence.
+	inquirers uint32
 	// isLeaderQuiescent means that the leader has announced the end of its heartbeats.
 	isLeaderQuiescent bool
 	// hasIgnoredCandidate means that a vote request has arrived since the leader's last message.
