@@ -1,4 +1,4 @@
-# A cache stayed ready although it could not reach a leader
+# A leader that neither a cache nor the controller reached kept its ranges
 
 **Found by** an independent model-run test of partial partitions.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The controller took the silent store for dead, and ignored the caches' reports about it. So neither the store nor the cache was blamed.
 
-**Fix.** The controller cannot ask that store to hand off its ranges. It now unlists the caches that name such a store while a working replica still follows it, unless they are more than half of the cell's. A follower forgets a leader that has stopped, so a real crash unlists no cache.
+**Fix.** The reports count while a working replica follows the store. A follower forgets a leader that has stopped, so a real crash blames nobody. The controller sends the transfer to the successor, which forwards it to the leader. That precedes the range's repair, because only a leader that the controller reaches can carry out a move.
 
-**Cost.** The cache takes no clients until one of the two links returns. The ranges stay on their leader, so a client that knows only this cache still fails.
+**Wrong guess.** The first fix only unlisted the cache. Clients that knew no other still failed.
 
-**Test.** `TestCacheIsUnlistedForALeaderThatTheControllerCannotReachEither`.
+**Cost.** The controller counts a forwarded transfer as a failed operation if it takes over 0.7 s.
+
+**Test.** `TestLeaderThatNeitherACacheNorTheControllerReachesHandsOffItsRange`.

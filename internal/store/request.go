@@ -67,7 +67,20 @@ func (s *Store) handleReplicaRequest(c call, r *localReplica, request *wire.Stor
 	case *wire.StoreRequest_Recover:
 		s.handleRecover(c, r, operation.Recover)
 	default:
+		s.forwardTransfer(r, request.GetReconfigure())
 		s.awaitLeader(c, r, func(l *leadership) { s.handleLeaderRequest(c, l, request) })
+	}
+}
+
+// forwardTransfer sends change, which may be nil, to the leader if it only transfers the range to this
+// store. The controller calls a follower when it cannot reach the leader.
+func (s *Store) forwardTransfer(r *localReplica, change *wire.Reconfigure) {
+	if r.leader != nil || change.GetLeaderStoreId() != s.self.Id || len(change.GetStores())+len(change.GetWitnesses()) > 0 {
+		return
+	}
+	if leader := routing.FindReplica(r.GetDescriptor(), r.GetLeaderID()); leader != nil {
+		transfer := &wire.StoreRequest_Reconfigure{Reconfigure: change.CloneVT()}
+		s.calls.GetMember(leader.Store).Send(wrapStoreRequest(&wire.StoreRequest{RangeId: r.GetRangeID(), Operation: transfer}))
 	}
 }
 

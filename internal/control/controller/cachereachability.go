@@ -62,12 +62,14 @@ func (s *cacheSet) updateReachability() {
 	s.pruneSearches()
 	isBlamed := map[*cacheNode]bool{}
 	listReporters := func(store *node) []*cacheNode {
-		return slices.DeleteFunc(slices.Clone(serving), func(cache *cacheNode) bool {
-			return !store.isWorking() || !slices.Contains(cache.report.UnreachableStoreIds, store.Id)
+		reporters := slices.DeleteFunc(slices.Clone(serving), func(cache *cacheNode) bool {
+			return !slices.Contains(cache.report.UnreachableStoreIds, store.Id)
 		})
-	}
-	for _, cache := range s.listCutOffFromSilentLeaders(serving) {
-		isBlamed[cache] = true
+		// A store that the controller cannot reach may still lead ranges.
+		if len(reporters) == 0 || store.isWorking() || c.members.hasWorkingFollower(store.Id) {
+			return reporters
+		}
+		return nil
 	}
 	namedStores := slices.DeleteFunc(slices.Clone(c.members.nodes), func(store *node) bool {
 		_, failureCount := s.countSearches(store)
@@ -97,21 +99,6 @@ func (s *cacheSet) updateReachability() {
 		}
 		cache.isCutOffFromStores = isCutOff
 	}
-}
-
-// listCutOffFromSilentLeaders returns those of serving that cannot reach a store which still leads ranges, although
-// the controller cannot reach it to move them. It leaves out a store that most caches name, because too few would remain.
-func (s *cacheSet) listCutOffFromSilentLeaders(serving []*cacheNode) (caches []*cacheNode) {
-	m := s.cell.members
-	for _, store := range m.nodes {
-		reporters := slices.DeleteFunc(slices.Clone(serving), func(cache *cacheNode) bool {
-			return store.isWorking() || !slices.Contains(cache.report.UnreachableStoreIds, store.Id)
-		})
-		if len(reporters) > 0 && 2*len(reporters) <= len(serving) && m.hasWorkingFollower(store.Id) {
-			caches = append(caches, reporters...)
-		}
-	}
-	return caches
 }
 
 // hasWorkingFollower reports whether a replica of a user range follows the store with leaderStoreID.

@@ -329,20 +329,25 @@ func TestHandOffTriesAnotherSuccessor(t *testing.T) {
 	}
 }
 
-func TestCacheIsUnlistedForALeaderThatTheControllerCannotReachEither(t *testing.T) {
-	f, stores := newFixtureWithStores(t, 6)
-	f.blockPlannedMoves()
-	f.moveRange("key", stores[3:]...)
-	f.transferLeadership("key", stores[3])
-	caches := f.GetNodes(1, simulation.RoleCache)
-	f.partitionNodes(stores[3:4], slices.Concat(stores[:3], caches[:1]))
-	f.keepRangeAwake(20*time.Second, f.NewPinnedClient(caches[1]), f.NewPinnedClient(caches[0]))
-	require.Equal(t, stores[3].GetID(), f.findRoute("key").LeaderStoreId)
-	require.False(t, caches[0].IsReady())
-	require.True(t, caches[1].IsReady())
+func TestLeaderThatNeitherACacheNorTheControllerReachesHandsOffItsRange(t *testing.T) {
+	t.Parallel()
+	for state, delay := range map[string]time.Duration{"suspect": 0, "dead": 35 * time.Second} {
+		t.Run(state, func(t *testing.T) {
+			f := newFixture(t, simulation.Options{StoreCount: 6})
+			stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
+			f.blockPlannedMoves()
+			f.moveRange("key", stores[3:]...)
+			f.transferLeadership("key", stores[3])
+			client, writer := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
+			f.partitionNodes(stores[3:4], stores[:3])
+			f.keepRangeAwake(delay, writer, client)
+			require.Equal(t, stores[3].GetID(), f.findRoute("key").LeaderStoreId)
 
-	// No cache is at fault for a leader that has stopped, even if its range can elect no other.
-	stores[3].Kill()
-	stores[4].Kill()
-	f.waitUntil("the return of the cache", caches[0].IsReady)
+			f.partitionNodes(stores[3:4], caches[:1])
+			f.keepRangeAwake(20*time.Second, writer, client)
+			require.NotEqual(t, stores[3].GetID(), f.findRoute("key").LeaderStoreId)
+			require.NoError(t, client.PutAndWait("key"))
+			require.True(t, caches[0].IsReady())
+		})
+	}
 }

@@ -12,15 +12,15 @@ func (p *planner) repairReplicas() {
 	damaged := map[int][]*Range{} // by urgency
 	achievableConflicts := p.getAchievableConflicts()
 	for _, r := range p.Ranges {
-		switch {
+		switch leader := p.getNode(r.Leader); {
 		case !p.isAvailable(r) || !p.hasQuorum(r):
+		case leader.IsCutOffFromCaches && leader.State < Draining: // It would receive no request for a move.
+			p.handOffRange(r)
 		case len(r.Stores) < p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
 			urgency := p.getUrgency(r)
 			damaged[urgency] = append(damaged[urgency], r)
-		case r.IsSystem && p.getNode(r.Leader).IsCutOffFromCaches, !r.IsSystem && p.getNode(r.Leader).IsUnfitToLead:
-			if leader := p.pickSuccessor(r); leader != 0 {
-				p.addAction(Transfer, ForRepair, r, Placement{Stores: r.Stores, Leader: leader, Witnesses: r.Witnesses})
-			}
+		case r.IsSystem && leader.IsCutOffFromCaches, !r.IsSystem && leader.IsUnfitToLead:
+			p.handOffRange(r)
 		case p.sumConflicts(r.Stores) > achievableConflicts && !r.IsInconsistent:
 			conflicting = append(conflicting, r)
 		}
@@ -32,6 +32,12 @@ func (p *planner) repairReplicas() {
 	}
 	for _, r := range conflicting {
 		p.diversifyRange(r)
+	}
+}
+
+func (p *planner) handOffRange(r *Range) {
+	if leader := p.pickSuccessor(r); leader != 0 {
+		p.addAction(Transfer, ForRepair, r, Placement{Stores: r.Stores, Leader: leader, Witnesses: r.Witnesses})
 	}
 }
 
