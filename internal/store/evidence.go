@@ -9,6 +9,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
+	"github.com/zephyrline/zephyr/internal/witness"
 )
 
 // This file connects the store and its replicas to package recovery.
@@ -25,6 +26,7 @@ func (s *Store) newEvidenceCollector() *recovery.Collector {
 		GetControllerAddresses: s.link.GetControllerAddresses,
 		CountDownTicks:         s.peers.CountDownTicks,
 		IsWitnessRevoked:       s.peers.IsWitnessRevoked,
+		IsWitnessQuorum:        witness.IsQuorum,
 	})
 }
 

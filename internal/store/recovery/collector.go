@@ -34,6 +34,8 @@ type Config struct {
 	CountDownTicks func(storeID uint32) int
 	// IsWitnessRevoked reports whether the controller has ended a witness's ID.
 	IsWitnessRevoked func(witnessID uint32) bool
+	// IsWitnessQuorum reports whether an entry of a user range may commit with these counts of witnesses.
+	IsWitnessQuorum func(acknowledgedCount, revokedCount int) bool
 	// CheckDurablePosition receives a durable position of the store that the node at holderAddress has seen. It ends the
 	// store's ID and returns false if the disk has not reached it.
 	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool

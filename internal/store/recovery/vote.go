@@ -5,7 +5,6 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/witness"
 )
 
 // A skip covers the forgotten votes up to [SkippedTermCount] terms after the last committed entry. A vote in a
@@ -143,7 +142,7 @@ func (c *Collector) notifyWitnesses(v *heldVote, d *wire.Descriptor) (hasQuorum 
 			revokedCount++
 		}
 	}
-	return len(witnesses) == 0 || acknowledgedCount > 0 && (len(d.Witnesses) == 0 || witness.IsQuorum(acknowledgedCount, revokedCount))
+	return len(witnesses) == 0 || acknowledgedCount > 0 && (len(d.Witnesses) == 0 || c.config.IsWitnessQuorum(acknowledgedCount, revokedCount))
 }
 
 // listVoteWaits returns the silent voters that hold up a vote.
