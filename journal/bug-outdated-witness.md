@@ -19,11 +19,23 @@ to stop waiting for the two witnesses, as `zephyr remove` does, and is otherwise
 down. Waiting for every witness would narrow that to all witnesses, and no rule can close it. It would also make one lost witness
 stop a cell after each restart of all stores, so it was not chosen.
 
-A store also asks only the witnesses that its disk lists, as an independent model-run test showed. Suppose that they were down from before the images
-until after the rollback, and were replaced meanwhile. They then verify the cell, although their replacements know of the lost writes.
-`TestKnownBugReplacedWitnessesVerifyARolledBackCell` shows it. The stores and every witness that they know have the same disks as after a power loss at
-the time of the images, after which the cell must serve. So a report from a replacement could shorten the time of wrong answers, but not prevent them. It was not built.
+**Replaced witnesses.** A store also asked only the witnesses that its disk lists, as an independent model-run test showed. Suppose that they were down from before the images
+until after the rollback, and were replaced meanwhile. They then verified the cell, although their replacements knew of the lost writes. The controller refuses
+IDs that it has not issued, so nobody ever asked the replacements. On real processes the cell served old data for all 40 s of a run.
+
+A store now asks any witness of its cell that sends it a heartbeat and is not on its list. The same run then served no read. That is a race with the first election, so
+it bounds the wrong answers and does not rule them out. It exposes only the stores that the witness tries, which include those of the system range. If two concurrent `init` commands
+have founded one cell number twice, a witness of one that reaches a store of the other now quarantines that store.
+
+No rule can do without the replacements. Take two histories, in which the three old witnesses stop at time T:
+
+1. They are replaced, and a Put is acknowledged, as the guarantees require of a cell with three live witnesses. All nodes stop, and the stores are rolled back to T.
+2. All other nodes lose power at T.
+
+Then the stores and the old witnesses start. They have the same disks in both, and in the second they are the whole cell, undamaged, so they must serve. They cannot wait for
+replacements, which do not exist in that history. `TestKnownBugReplacedWitnessesVerifyARolledBackCell` runs the first. The second release promised to reveal every such
+rollback, [which no design can](bug-short-rollback-of-all-stores.md#no-complete-fix-exists).
 
 **Cost.** After a restart of all stores, a cell waits for a majority of its witnesses or for `zephyr remove`, which `status` names.
 
-**Tests.** `TestOutdatedWitnessVerifiesNoRolledBackCell` and `TestRestartedCellNeedsOnlyAMajorityOfItsWitnesses`.
+**Tests.** `TestOutdatedWitnessVerifiesNoRolledBackCell`, `TestReplacementWitnessesRevealARollback` and `TestRestartedCellNeedsOnlyAMajorityOfItsWitnesses`.

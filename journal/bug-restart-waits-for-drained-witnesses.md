@@ -16,7 +16,13 @@ witness with an ID, and a drained one keeps its ID until it has been silent for 
 | A store saves which witnesses are draining, and skips those that do not answer. | That record is rolled back with the disk, and the drain may have been cancelled since. | `TestCancelledDrainHidesNoRollback` |
 
 **Why the wait stays.** In the second history, the running nodes have the same disks as after the restart above, and half of the witnesses know of the lost
-writes. So while a drain can be cancelled, no rule of the stores can end the wait and keep that guarantee.
+writes. So while a drain can be cancelled, no rule of the stores can end the wait and keep that guarantee. With the drain finished at time T:
+
+1. All nodes stop at T. All but the three drained witnesses start.
+2. The drain is cancelled, and a Put is acknowledged, which the three save. All nodes stop. The others are rolled back to T, and start.
+
+The running nodes cannot tell the two apart, whatever they stored up to T. The guarantee forbids service in the second, so the first waits too. Only an order that removes a witness
+for good excludes the second history, and `zephyr remove` is that order.
 
 **Cost.** If half of a cell's witnesses are stopped less than about 20 s before all its stores, the cell waits until one of them starts or they are removed. `status` names them.
 

@@ -34,10 +34,36 @@ most witnesses crash within 250 ms and one save of them. `TestKnownBugCrashedWit
 | Announce an entry only once a majority has synced it, with their positions | Closes the first gap only. It adds a round trip to every write. Not built. |
 | Announce after the leader's own sync | Exposes only the leader, which then counts as one lost disk, and its peers serve. Not built. |
 | Save at once instead of after 250 ms | Leaves a shorter gap. Under load a witness would replace its file without a pause, often on a store's disk. Not built. |
-| Commit only once a majority of the witnesses has synced the stores' positions | Closes both. Every write waits for two fsyncs in series, and a cell without a majority of its witnesses cannot commit their revocation. Not built. |
+| Commit only once a majority of the witnesses has synced the stores' positions | Closes both. Every write waits for two fsyncs in series, and a cell without a majority of its witnesses cannot commit their revocation. See the prototype below. |
 
-The last option is the only complete one: a witness that has synced nothing between the stores' sync and the acknowledgement has the
-same disk in both cases above. It would stop cells under faults that the guarantees cover, for a fault of every disk at once.
+## No complete fix exists
+
+The second release assumed that at most a minority of a range's disks is rolled back. It also said, without a condition, that the witnesses reveal a rollback of
+all stores. That sentence contradicts two of its other promises: that writes resume with two of three witnesses lost, and that one lost witness costs nothing.
+
+1. Witnesses 1 and 2 crash at time T. A Put is then acknowledged, as the first promise requires. All other nodes stop, and the stores are rolled back to T.
+   The stores and witnesses 1 and 2 start.
+2. All nodes lose power at T. The stores and witnesses 1 and 2 start.
+
+Every node that runs has the same disk and the same memory in both histories, whatever the protocol, so the cell does the same in both. The second promise requires it to serve
+in the second. So it serves in the first, without the Put.
+
+## A partial fix exists, and is not in the product
+
+That argument does not cover witnesses that crash just after the acknowledgement. To reveal that rollback, a witness must sync something between the stores' sync
+and the acknowledgement. Otherwise its disk is that of an ordinary power loss before the stores' sync. So any fix puts two fsyncs in series into every write.
+
+A prototype did that. A store finished a sync only once a majority of the witnesses had saved its position, or the calls had failed or taken 500 ms.
+The rollback of the known-bug test was then revealed, the other scenarios passed, and the first history above still elected a leader. One client's sequential Puts on one machine, in alternating runs:
+
+| Build | Median in ms | p99 in ms |
+| --- | --- | --- |
+| Product | 4.2, 3.9, 4.3 | 9.7, 8.6, 9.7 |
+| Prototype | 10.0, 11.8, 11.1 | 21.5, 19.1, 24.3 |
+
+It was left out. It makes every write and election depend on the witnesses' disks, it has had no test under load or with slow disks, and the fault is outside the assumptions.
+
+## Cost and tests of the fix
 
 **Cost.** One message without a reply per sync and witness of the cell, so it grows with the product of stores and witnesses. An independent
 model-run test measured these cores at 1,000 Puts per second on 4 CPUs, in one run each:
