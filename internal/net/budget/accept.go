@@ -15,6 +15,8 @@ const (
 	handshakeBytes = 32 << 10
 	// handshakeStallTimeout is above the round trip between any two machines of a cluster.
 	handshakeStallTimeout = 250 * time.Millisecond
+	// maxFloodQueueTime is well below the time after which a dialer gives up.
+	maxFloodQueueTime = 500 * time.Millisecond
 	// maxUnsentBytes lets the kernel accept a full LIST page at once.
 	maxUnsentBytes = 256 << 10
 )
@@ -31,12 +33,17 @@ func NewForHandshakes(capacityBytes, maxConnectionCount int) *Budget {
 // ones meanwhile wait in the kernel, where they take no descriptor. An eviction fails the
 // connection's reads and writes, after which the caller closes it and the lease.
 func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TCPConn, *Lease, error) {
+	return b.AcceptWithExemption(ctx, listener, func(*net.TCPConn) bool { return false })
+}
+
+// AcceptWithExemption is like Accept, but never refuses a connection as part of a flood if isExempt accepts it.
+func (b *Budget) AcceptWithExemption(ctx context.Context, listener *net.TCPListener, isExempt func(*net.TCPConn) bool) (*net.TCPConn, *Lease, error) {
 	for ctx.Err() == nil {
 		tcp, err := acceptLiveConnection(listener)
 		if err != nil {
 			return nil, nil, err
 		}
-		if lease := b.waitForSlot(ctx, GetSourceAddress(tcp), func() { Interrupt(tcp) }); lease != nil {
+		if lease := b.admitHandshake(ctx, tcp, isExempt(tcp)); lease != nil {
 			lease.beginHandshake(inspectSocket(tcp))
 			return tcp, lease, nil
 		}
@@ -45,11 +52,28 @@ func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TC
 	return nil, nil, net.ErrClosed
 }
 
-// waitForSlot returns nil if ctx ends, or if no slot is free and address is flooding.
-func (b *Budget) waitForSlot(ctx context.Context, address netip.Addr, evict func()) *Lease {
+// admitHandshake returns nil for a connection that must be refused. A node that is short of CPU answers a
+// flood so slowly that it can always evict a handshake, so the time in the kernel's queue needs a limit of its own.
+// An eighth of the slots is still given out, because only a finished handshake ends the refusals.
+func (b *Budget) admitHandshake(ctx context.Context, tcp *net.TCPConn, isExempt bool) *Lease {
+	address := GetSourceAddress(tcp)
+	if !isExempt && b.isFlooding(address) && b.GetUsage().ConnectionCount > b.config.MaxConnectionCount/8 {
+		if age, _ := inspectSocket(tcp); age > maxFloodQueueTime {
+			b.refusalCount.Add(1)
+			return nil
+		}
+	}
+	return b.waitForSlot(ctx, address, isExempt, func() { Interrupt(tcp) })
+}
+
+// waitForSlot returns nil if ctx ends, or unless isExempt, if no slot is free and address is flooding.
+func (b *Budget) waitForSlot(ctx context.Context, address netip.Addr, isExempt bool, evict func()) *Lease {
 	for ctx.Err() == nil {
-		if lease, err := b.Open(address, handshakeBytes, evict); err == nil || b.isFlooding(address) {
+		if lease, err := b.Open(address, handshakeBytes, evict); err == nil {
+			lease.isExempt = isExempt
 			return lease
+		} else if !isExempt && b.isFlooding(address) {
+			return nil
 		}
 		select {
 		case <-ctx.Done():
@@ -63,7 +87,7 @@ func (b *Budget) waitForSlot(ctx context.Context, address netip.Addr, evict func
 // isFlooding reports whether address has stalled a whole budget of handshakes after their first record, and
 // finished none. The stalls of departed sources count for every address, so that changing it does not help.
 //
-// Nothing tells a replayed ClientHello from a real one before it is answered. If they all waited for a slot, the
+// Nothing tells a replayed ClientHello from a client's before it is answered. If they all waited for a slot, the
 // kernel's queue would outlast every dialer's timeout. A dialer that is refused at once tries again, and some
 // attempt gets a slot.
 func (b *Budget) isFlooding(address netip.Addr) bool {
@@ -96,7 +120,9 @@ func (b *Budget) getEvictionDelay() time.Duration {
 func (l *Lease) FinishHandshake() {
 	b := l.budget
 	b.mutex.Lock()
-	l.source.stallCount, b.departedStallCount = 0, 0
+	if !l.isExempt { // An exempt handshake also finishes during a flood.
+		l.source.stallCount, b.departedStallCount = 0, 0
+	}
 	now := time.Since(b.origin)
 	if timeout := 2 * (now - time.Duration(l.activeAt.Load())); timeout > b.extendedTimeout || now >= b.extensionEnd {
 		b.extendedTimeout, b.extensionEnd = timeout, now+timeout

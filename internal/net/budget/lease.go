@@ -22,6 +22,8 @@ type Lease struct {
 	fixedBytes  int
 	evict       func()
 	isProtected bool
+	// isExempt is set before AcceptWithExemption returns the lease.
+	isExempt bool
 	// These are guarded by budget.mutex. hasFirstRecord is set by Accept.
 	isEvicted, hasFirstRecord bool
 

@@ -50,7 +50,7 @@ func TestFloodOfStalledHandshakesIsRefusedWithoutWaiting(t *testing.T) {
 		runWithBudget(t, Config{MaxConnectionCount: slotCount}, func(f *fixture) {
 			floodAddress := secondAddress
 			acceptFrom := func(address netip.Addr) *Lease {
-				lease := f.waitForSlot(f.t.Context(), address, func() {})
+				lease := f.waitForSlot(f.t.Context(), address, false, func() {})
 				if lease != nil {
 					f.t.Cleanup(lease.Close)
 					lease.beginHandshake(time.Second, true)
@@ -86,6 +86,11 @@ func TestFloodOfStalledHandshakesIsRefusedWithoutWaiting(t *testing.T) {
 			require.Zero(f.t, time.Since(startedAt))
 			require.False(f.t, genuine.isEvicted)
 
+			exempt := f.waitForSlot(f.t.Context(), floodAddress, true, func() {})
+			require.NotNil(f.t, exempt)
+			exempt.FinishHandshake()
+			require.True(f.t, f.isFlooding(floodAddress))
+
 			time.Sleep(time.Second)
 			acceptFromFlood().FinishHandshake()
 			require.False(f.t, f.isFlooding(floodAddress))
@@ -119,14 +124,14 @@ func TestQueueTimeCountsUntilTheFirstRecordIsComplete(t *testing.T) {
 	}
 }
 
-// A ClientHello carries no credential, so a node's attempt gets a slot no sooner than any of a flood's.
+// Behind a NAT or proxy a node's token is invalid, so its attempt gets a slot no sooner than any of a flood's.
 func TestKnownBugFloodOfHandshakesHasNodesAtItsAddressRefused(t *testing.T) {
 	const slotCount, attemptCount = 4, 100
 	runWithBudget(t, Config{MaxConnectionCount: slotCount}, func(f *fixture) {
-		connectNode := func() *Lease { return f.waitForSlot(f.t.Context(), firstAddress, func() {}) }
+		connectNode := func() *Lease { return f.waitForSlot(f.t.Context(), firstAddress, false, func() {}) }
 		fillSlots := func() {
 			for range slotCount {
-				lease := f.waitForSlot(f.t.Context(), firstAddress, func() {})
+				lease := f.waitForSlot(f.t.Context(), firstAddress, false, func() {})
 				require.NotNil(f.t, lease)
 				f.t.Cleanup(lease.Close)
 				lease.beginHandshake(0, true)

@@ -1,8 +1,10 @@
 package certs
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"slices"
@@ -24,6 +26,8 @@ type keyMaterial struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	expiry      Expiry
+	// sourceTokenKey is the hash of the first certificate in ca.crt.
+	sourceTokenKey [sha256.Size]byte
 }
 
 // Expiry holds the ends of the validity periods in a certificate's chain.
@@ -53,6 +57,8 @@ func (f files) parse(role, host string) (_ *keyMaterial, err error) {
 	if !material.authorities.AppendCertsFromPEM([]byte(f.authorities.content)) {
 		return nil, fmt.Errorf("%s contains no PEM certificate", f.authorities.path)
 	}
+	firstAuthority, _ := pem.Decode([]byte(f.authorities.content))
+	material.sourceTokenKey = sha256.Sum256(firstAuthority.Bytes)
 	if strings.Contains(f.key.content, "BEGIN ENCRYPTED") || strings.Contains(f.key.content, "Proc-Type: 4,ENCRYPTED") {
 		return nil, fmt.Errorf("%s is encrypted, expected a key without a passphrase", f.key.path)
 	}

@@ -58,6 +58,9 @@ func (l *Loop) connect(ctx context.Context, address string, expected event.Ident
 	tlsConfig := l.config.Credentials.ClientConfig()
 	if tlsConfig != nil {
 		tlsConfig.ServerName, tlsConfig.NextProtos = host, []string{datagramProtocol}
+		if l.config.Address != "" { // ALPN is the only free text in a ClientHello of crypto/tls.
+			tlsConfig.NextProtos = append(tlsConfig.NextProtos, l.config.Credentials.ComputeSourceToken(tcp.LocalAddr().(*net.TCPAddr)))
+		}
 	}
 	own := preamble{identity: expected, address: l.config.Address, isClientOnly: l.config.IsClientOnly}
 	return handshake{tlsConfig: tlsConfig, own: own, isDialer: true}.perform(ctx, tcp.(*net.TCPConn))

@@ -31,9 +31,10 @@ const (
 
 // Listener accepts native connections and distributes them over loops.
 type Listener struct {
-	tcp       *net.TCPListener
-	tlsConfig *tls.Config // nil for plaintext
-	limits    Limits
+	tcp         *net.TCPListener
+	credentials *certs.Credentials // nil for plaintext
+	tlsConfig   *tls.Config        // nil for plaintext
+	limits      Limits
 
 	// ctx ends when Close is called, which aborts the handshakes in progress.
 	ctx        context.Context
@@ -51,7 +52,7 @@ func Listen(address string, credentials *certs.Credentials) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Listener{tcp: tcp.(*net.TCPListener), tlsConfig: credentials.ServerConfig()}
+	l := &Listener{tcp: tcp.(*net.TCPListener), credentials: credentials, tlsConfig: credentials.ServerConfig()}
 	l.limits.Handshakes = budget.NewForHandshakes(defaultHandshakeBytes, defaultHandshakeCount)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
@@ -91,7 +92,7 @@ func (l *Listener) Serve(loops []*Loop, handlers []event.Handler) {
 	l.goroutines.Go(func() {
 		for index := 0; ; index = (index + 1) % len(loops) {
 			loop, handler := loops[index], handlers[index]
-			tcp, lease, err := l.limits.Handshakes.Accept(l.ctx, l.tcp)
+			tcp, lease, err := l.limits.Handshakes.AcceptWithExemption(l.ctx, l.tcp, l.hasNodeToken)
 			if errors.Is(err, net.ErrClosed) {
 				return
 			} else if err != nil {
