@@ -38,6 +38,8 @@ The remaining cases that were examined are [open or undecidable](bug-salvage-of-
 
 **Wrong guesses.** The witness epoch, which old entries have too, cannot replace the generation: it restarts at 1 in the child of a split. And a draft took the replay's lower bound of the counter for a proof. A repeated import raises that bound, and the random test then lost an object of an intact disk.
 
+**Regressions.** An independent model-run test of this fix found two, each of which brought back 100 of 100 deleted objects. The 2^40 versions that `recover` adds to one range were taken for a restore, which now takes 2^48 (`TestRecoveryOfAnotherRangeLetsNoOldDiskUndoADelete`). And an outdated logged write hid the later garbage records of its key, besides its own (`TestEarlierLoggedDeleteHidesNoGarbageRecord`).
+
 **No bug.** A fuzzed disk without descriptors lacked a put that the third release kept. The put's range had left that store, whose undamaged disk lacks it too. That release replayed the logs of destroyed replicas.
 
 **Cost.** About 4 to 15 bytes per log entry, in disk and wire format 4. Backup format 3 gains two fields and loses two. A span that both copies contribute to is merged in memory: on two cores, adding a disk of 1.5 million objects without descriptors to a backup took 9 s and 520 MiB, against 2 s and 360 MiB. With entries of earlier releases, salvage now skips some later writes that it used to guess right.

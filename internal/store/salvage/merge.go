@@ -34,8 +34,8 @@ func (c spanCopy) mayFollow(position *zephyrv1.RangePosition) bool {
 	return c.maxUnorderedVersion > 0 || slices.ContainsFunc(c.writes, func(write *zephyrv1.LoggedWrite) bool { return !precedesPosition(write, position) })
 }
 
-// minRestoreVersionGap is the least by which the restore of any release raises the version counters.
-const minRestoreVersionGap = 1 << 40
+// minRestoreVersionGap is the least by which a restore raises the version counters. A recovery raises one by far less.
+const minRestoreVersionGap = 1 << 48
 
 type spanMerge struct {
 	base, other spanCopy
@@ -56,7 +56,7 @@ func mergeCopies(engine storage.Engine, base, other spanCopy) (merged spanCopy, 
 	}
 	m := &spanMerge{base: base, other: other, engine: engine, changes: map[string]*zephyrv1.LoggedWrite{}}
 	// A restore between the two states would have created objects with low versions.
-	if base.exact.RangeId != 0 && other.maxUnorderedVersion/minRestoreVersionGap <= base.exact.LastVersion/minRestoreVersionGap {
+	if base.exact.RangeId != 0 && (other.maxUnorderedVersion < minRestoreVersionGap || base.exact.LastVersion >= minRestoreVersionGap) {
 		m.includedVersion = base.exact.LastVersion
 	}
 	if err = base.visitRecords(commitRecord); err == nil {
@@ -147,11 +147,11 @@ func (m *spanMerge) isLaterThanBase(write, current *zephyrv1.LoggedWrite) bool {
 // addGarbage adds a garbage record of other unless base may have acknowledged it, and deletes the object that it outdates.
 func (m *spanMerge) addGarbage(garbageKey, garbageValue []byte) error {
 	key := keys.DecodeGarbageKey(garbageKey)
-	if write := findWrite(m.other.writes, key); write != nil && precedesPosition(write, m.base.exact) {
+	replaced, replacedAt := keys.DecodeGarbageValue(garbageValue)
+	if write := findWrite(m.other.writes, key); write != nil && precedesPosition(write, m.base.exact) && replacedAt.UnixNano() <= write.UnixNanoseconds {
 		return nil // The record may come from an entry that was never committed.
 	}
 	current, err := m.readBaseWrite(key)
-	replaced, _ := keys.DecodeGarbageValue(garbageValue)
 	isOutdated := len(current.GetValue()) > 0 && isSameOrLaterObject(replaced, current, m.other.getMaxTrueVersion())
 	if isOutdated && m.changes[string(key)] == nil {
 		m.changes[string(key)] = &zephyrv1.LoggedWrite{Key: key}

@@ -112,6 +112,22 @@ func TestCounterOfAnEarlierDiskHidesNoRestoredObject(t *testing.T) {
 	}
 }
 
+func TestRecoveryOfAnotherRangeLetsNoOldDiskUndoADelete(t *testing.T) {
+	const recoveredVersion = 1 << 40
+	h := newHistory(t)
+	h.splitRange("m")
+	h.addEvent(encodeKey("x"), &wire.Command{Import: &wire.Import{Generation: 2, MaxVersion: recoveredVersion}})
+	h.addWrites(newPut("x", 1), newPut("a", 1), newDelete("a"))
+	h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{logEnd: 5}, diskLayout{4, 4, 4, "d"})
+}
+
+func TestEarlierLoggedDeleteHidesNoGarbageRecord(t *testing.T) {
+	runWithEachLogFormat(t, func(_ *testing.T, h *history) {
+		h.addWrites(newPut("a", 1), newDelete("a"), newPut("a", 2), withEnqueuePrevious(withIfVersion(newDelete("a"), 2)))
+		h.requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{logEnd: 3}, diskLayout{0, 4, 4, "d"})
+	})
+}
+
 func TestCopiesAreMergedAcrossSeveralParts(t *testing.T) {
 	const objectCount = 300
 	h, expected := newHistory(t), map[string]uint64{}
