@@ -38,7 +38,7 @@ The remaining cases that were examined are [open or undecidable](bug-salvage-of-
 
 **Wrong guesses.** The witness epoch, which old entries have too, cannot replace the generation: it restarts at 1 in the child of a split. And a draft took the replay's lower bound of the counter for a proof. A repeated import raises that bound, and the random test then lost an object of an intact disk.
 
-**Regressions.** An independent model-run test of this fix found two, each of which brought back 100 of 100 deleted objects. The 2^40 versions that `recover` adds to one range were taken for a restore, which now takes 2^48 (`TestRecoveryOfAnotherRangeLetsNoOldDiskUndoADelete`). And an outdated logged write hid the later garbage records of its key, besides its own (`TestEarlierLoggedDeleteHidesNoGarbageRecord`).
+**Regressions.** An independent model-run test of this fix found three that brought back deleted objects. A restore by an earlier release counted as unfinished for good (`TestRestoreByAnEarlierReleaseLetsNoOldDiskUndoADelete`). The 2^40 versions that `recover` adds to one range were taken for a restore, which now takes 2^48 (`TestRecoveryOfAnotherRangeLetsNoOldDiskUndoADelete`). And an outdated logged write hid the later garbage records of its key, besides its own (`TestEarlierLoggedDeleteHidesNoGarbageRecord`).
 
 **No bug.** A fuzzed disk without descriptors lacked a put that the third release kept. The put's range had left that store, whose undamaged disk lacks it too. That release replayed the logs of destroyed replicas.
 

@@ -69,7 +69,8 @@ func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 
 // GetIncludedVersion returns a version below that of every object that the range creates after state.
 func GetIncludedVersion(state *wire.RangeState) uint64 {
-	if marker := state.ImportHistory.GetRestore(); marker != nil && !marker.IsComplete {
+	// The end of a restore raises the counter. Releases before disk format 4 do not set IsComplete.
+	if state.ImportHistory.GetRestore().GetVersion() == state.LastVersion {
 		return 0 // Restored objects keep their versions.
 	}
 	return state.LastVersion

@@ -112,6 +112,14 @@ func TestCounterOfAnEarlierDiskHidesNoRestoredObject(t *testing.T) {
 	}
 }
 
+func TestRestoreByAnEarlierReleaseLetsNoOldDiskUndoADelete(t *testing.T) {
+	const markerVersion = 1 << 40
+	h := newHistory(t)
+	h.addEvent(encodeKey("a"), &wire.Command{Import: &wire.Import{Generation: 1, Run: newImportRun(0), MaxVersion: markerVersion + 1, Restore: &wire.RestoreMarker{Version: markerVersion}}})
+	h.addWrites(newPut("a", 1), newDelete("a"))
+	h.requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{logEnd: 3}, diskLayout{2, 2, 2, "d"})
+}
+
 func TestRecoveryOfAnotherRangeLetsNoOldDiskUndoADelete(t *testing.T) {
 	const recoveredVersion = 1 << 40
 	h := newHistory(t)
