@@ -130,6 +130,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [An unreadable sector in the log or the manifest was a crash loop](bug-bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
 - [A store panicked at boot after the removal of a replica](bug-boot-panics-after-removal.md)
+- [One broken link kept a range frozen](bug-broken-link-keeps-range-frozen.md)
 - [The promise check tolerated failed imports, backups and restores](bug-bulk-commands-beside-faults.md)
 - [A restored object had no bytes, and a wrong clock shortened the retention](bug-bytes-freed-too-early.md)
 - [Caches that could not reach the store of the controller went unnoticed](bug-caches-cut-off-from-controller.md)
@@ -138,6 +139,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The backlog in Go clients outlasted a flood](bug-client-backlog-outlasts-flood.md)
 - [Errors outlasted a flood because two waits in the client added up](bug-client-waits-add-up.md)
 - [A Go client kept the routing of an isolated cache](bug-client-watches-isolated-cache.md)
+- [The simulation's collectors starved its own progress check](bug-collectors-starve-progress-check.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
 - [One sender could hold all connections](bug-connection-lockout.md)
 - [A connection to the wrong witness blocked writes for good](bug-connection-to-another-witness.md)
@@ -194,6 +196,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A hash counted as identity](bug-hash-collisions.md)
 - [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
 - [A JSON or gRPC client reached another cluster](bug-http-client-other-cluster.md)
+- [Floods of gRPC and JSON calls keep the goodput low](bug-http-floods.md)
 - [HTTP calls took a cache far past its memory](bug-http-memory.md)
 - [A store with a hung disk blocked the recovery of its peers](bug-hung-voter-blocks-recovery.md)
 - [Two idle cells kept 7 and 5 of 12 ranges, and a test accepted it](bug-idle-cells-stay-uneven.md)
@@ -212,9 +215,10 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A lagging store verified its rolled-back peers](bug-lagging-store-verifies-peers.md)
 - [The last copy of a lost write was deleted without an alert](bug-last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bug-late-commit.md)
-- [A cache stayed ready although it could not reach a leader](bug-leader-cut-off-from-cache-and-controller.md)
+- [A leader that neither a cache nor the controller reached kept its ranges](bug-leader-cut-off-from-cache-and-controller.md)
 - [A store stayed declared as lost after its return](bug-loss-declared-during-return.md)
 - [Noise and pauses in the load caused migrations between cells](bug-migrations-settle-slowly.md)
+- [Ranges whose splits a store had missed returned one at a time](bug-missed-splits-delay-elections.md)
 - [A move kept handing its range to a store without witnesses](bug-move-chooses-blocked-successor.md)
 - [Ranges waited for evidence that they did not need](bug-needless-evidence.md)
 - [A needless wait, and two wrong lines of `status`](bug-needless-waits-in-status.md)
