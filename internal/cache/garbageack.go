@@ -9,10 +9,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
-// An acknowledgement counts for at most 1/ackLimitDivisor of the request limit. At its full cost, a low limit would
-// refuse it beside any other request of its account, and would refuse all accounts while it runs.
-const ackLimitDivisor = 4
-
 // startAckGarbage starts a write for each entry. They are routed and retried like any other, and
 // those of one range share a log entry.
 func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
@@ -30,7 +26,7 @@ func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
 	for _, entry := range body.Entries {
 		totalCost, totalBytes = totalCost+admission.GetWriteCost(len(entry.Key)), totalBytes+operationBytes+len(entry.Key)
 	}
-	totalCost = min(totalCost, max(1, w.requestLimit.Get()/ackLimitDivisor))
+	totalCost = w.capCost(totalCost)
 	if !w.admitRequest(&r, account, totalCost, totalBytes-operationBytes) {
 		return
 	}

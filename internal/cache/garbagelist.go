@@ -33,8 +33,13 @@ func (w *worker) startListGarbage(r request, body *zephyrv1.ListGarbageRequest) 
 		return
 	}
 	maxEntries := min(cmp.Or(int(body.MaxEntries), keys.MaxListKeys), keys.MaxListKeys)
-	account, cost := w.hashAccount(body.Account, body.Bucket), listBaseCost+maxEntries/listItemsPerCost
+	account, cost := w.hashAccount(body.Account, body.Bucket), w.capCost(listBaseCost+maxEntries/listItemsPerCost)
+	if !r.tryAcquireCost(w.garbageLimiter, account, cost) {
+		w.sendReply(r, w.refuse(shedByCache), 0)
+		return
+	}
 	if !w.admitRequest(&r, account, cost, 2*keys.MaxPageBytes) { // The reply is a second copy.
+		w.garbageLimiter.Release(account, cost)
 		return
 	}
 	selection := &wire.GarbageScan{StartKey: start, EndKey: end, MaxReplacedUnixNanoseconds: math.MaxInt64, MaxAckBytes: keys.MaxAckBytes}
@@ -115,4 +120,4 @@ func (l *garbageList) finishPage(resumeKey []byte) {
 }
 
 // recycle implements task.
-func (l *garbageList) recycle() {}
+func (l *garbageList) recycle() { l.worker.garbageLimiter.Release(l.account, l.cost) }

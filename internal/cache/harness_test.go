@@ -94,7 +94,7 @@ func (h *harness) startCache(address string, cell uint32, config Config) *Cache 
 		require.Empty(h.t, w.poller.entries)
 		require.Zero(h.t, w.fetcher.fills.Len())
 		require.Zero(h.t, w.requestLimiter.GetTotalCost()+w.stallLimiter.GetTotalCost()+w.fetcher.fallbackLimiter.GetTotalCost())
-		require.Zero(h.t, w.accountStallLimiter.GetTotalCost())
+		require.Zero(h.t, w.accountStallLimiter.GetTotalCost()+w.garbageLimiter.GetTotalCost())
 		for _, store := range w.router.stores {
 			require.Zero(h.t, store.limiter.GetTotalCost()+store.writes.accounts.GetTotalCost())
 			require.Zero(h.t, store.peer.GetSilence(), "a call is still pending")

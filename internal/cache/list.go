@@ -49,7 +49,7 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 		return
 	}
 	maxItems := min(cmp.Or(int(body.GetMaxKeys()), keys.MaxListKeys), keys.MaxListKeys)
-	account, cost := w.hashAccount(body.Account, body.Bucket), listBaseCost+maxItems/listItemsPerCost
+	account, cost := w.hashAccount(body.Account, body.Bucket), w.capCost(listBaseCost+maxItems/listItemsPerCost)
 	if !w.admitRequest(&r, account, cost, 2*keys.EstimatePageBytes(body)) { // The reply is a second copy.
 		return
 	}

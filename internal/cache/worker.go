@@ -19,6 +19,8 @@ const (
 	onTimeTickCost = 1024
 	// accountStallDivisor gives the part of the request limit that accountStallLimiter has.
 	accountStallDivisor = 16
+	// One request counts for at most 1/maxCostDivisor of the request limit.
+	maxCostDivisor = 4
 )
 
 // worker is the part of a cache that belongs to one loop. It handles inbound connections, and
@@ -40,6 +42,9 @@ type worker struct {
 	requestLimit *admission.AdaptiveLimit
 	// requestLimiter admits requests up to requestLimit, fairly per account.
 	requestLimiter *admission.FairLimiter
+	// garbageLimiter admits pages of the garbage queue, fairly per account. It has half the capacity, because
+	// collectors page without a pause, and those of several accounts would otherwise keep requestLimiter full.
+	garbageLimiter *admission.FairLimiter
 	// stallLimiter admits operations older than stallAge, fairly per range. It has half the
 	// capacity, so that an unavailable range cannot fill requestLimiter and starve the others.
 	stallLimiter *admission.FairLimiter
@@ -64,6 +69,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 		requestLimit:   admission.NewAdaptiveLimit(config.MaxInFlightCost/minRequestLimitDivisor, config.MaxInFlightCost),
 		checker:        newChecker(loop, grants, config),
 		requestLimiter: admission.NewFairLimiter(config.MaxInFlightCost),
+		garbageLimiter: admission.NewFairLimiter(max(1, config.MaxInFlightCost/2)),
 		stallLimiter:   admission.NewFairLimiter(config.MaxInFlightCost / 2),
 
 		accountStallLimiter: admission.NewFairLimiter(config.MaxInFlightCost / accountStallDivisor),
@@ -79,6 +85,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 func (w *worker) adaptRequestLimit(tickScheduledAt, now time.Duration) {
 	w.requestLimit.RecordSuccess(tickScheduledAt, now, onTimeTickCost)
 	w.requestLimiter.SetCapacity(w.requestLimit.Get())
+	w.garbageLimiter.SetCapacity(max(1, w.requestLimit.Get()/2))
 	w.stallLimiter.SetCapacity(w.requestLimit.Get() / 2)
 	w.accountStallLimiter.SetCapacity(w.requestLimit.Get() / accountStallDivisor)
 }
@@ -148,7 +155,7 @@ func (w *worker) admitRequest(r *request, account uint32, cost, dataBytes int) b
 	case w.getClusterID() == 0:
 		// The request would wait for routes, and then run in whichever cluster the cache has joined.
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache has not found its cluster yet"), 0)
-	case !w.tryAcquireCost(r, account, cost):
+	case !r.tryAcquireCost(w.requestLimiter, account, cost):
 		w.sendReply(*r, w.refuse(shedByCache), 0)
 	case !r.client.TryReserve(r.reservedBytes):
 		w.requestLimiter.Release(account, cost)
@@ -161,12 +168,18 @@ func (w *worker) admitRequest(r *request, account uint32, cost, dataBytes int) b
 
 // tryAcquireCost refuses no request that two caches have admitted already. One of them may be this one, where
 // the request would compete with itself.
-func (w *worker) tryAcquireCost(r *request, account uint32, cost int) bool {
+func (r *request) tryAcquireCost(limiter *admission.FairLimiter, account uint32, cost int) bool {
 	if r.hopCount < 2 {
-		return w.requestLimiter.TryAcquire(account, cost)
+		return limiter.TryAcquire(account, cost)
 	}
-	w.requestLimiter.Acquire(account, cost)
+	limiter.Acquire(account, cost)
 	return true
+}
+
+// capCost returns the part of a request's cost that counts against the limits. At its full cost, a low limit would
+// refuse a large request beside any other of its account, and would refuse all accounts while it runs.
+func (w *worker) capCost(cost int) int {
+	return min(cost, max(1, w.requestLimit.Get()/maxCostDivisor))
 }
 
 func (w *worker) getClusterID() uint64 { return w.loop.GetIdentity().ClusterID }

@@ -59,7 +59,7 @@ func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 
 // admitWrite returns a write with its key and account set, or nil if the request was refused.
 func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyBytes int, returnsPrevious bool) *write {
-	account, cost := w.hashAccount(accountName, bucket), admission.GetWriteCost(len(key)+bodyBytes)
+	account, cost := w.hashAccount(accountName, bucket), w.capCost(admission.GetWriteCost(len(key)+bodyBytes))
 	dataBytes := len(key) + 2*bodyBytes // The connection to the store holds a second copy.
 	if returnsPrevious {
 		dataBytes += keys.MaxObjectBytes

@@ -43,15 +43,11 @@ func startCollectors(c *Cluster) (started collectors) {
 	return started
 }
 
-func (all collectors) stop() {
+// stopAndCheck follows the last write. Its passes reveal every object that no client has read.
+func (all collectors) stopAndCheck() error {
 	for _, c := range all {
 		c.isStopped = true
 	}
-}
-
-// stopAndCheck follows the last write. Its passes reveal every object that no client has read.
-func (all collectors) stopAndCheck() error {
-	all.stop()
 	for _, c := range all {
 		if err := c.waitForSuccess("a pass over the garbage", c.startPass); err != nil {
 			return err

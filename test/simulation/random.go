@@ -103,10 +103,6 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 	if err := changes.cancelDrains(); err != nil {
 		return err
 	}
-	if c.options.Cache.MaxInFlightCost != 0 {
-		// One page fills such a cache, so passes over hundreds of ranges are an overload, which must end like any fault.
-		c.After(10*time.Second, garbageCollectors.stop)
-	}
 	if err := clients.stopAndCheckProgress(); err != nil {
 		return err
 	}
