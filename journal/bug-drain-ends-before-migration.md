@@ -8,8 +8,10 @@
 
 **Fix.** The source's controller already persists each migration until the directory has it. It now keeps the record until the target confirms that a quorum holds each range of those keys, and that no voter on a store that is not dead reports a configuration with the source's stores. Such a report is durable, because a store syncs its commit index before it applies a change. A drain waits for the records, and the root range gets one too.
 
+A model-run test of this fix found drains that never ended. A range had split in another cell, and its left half had returned. The target also required a quorum for the old descriptor, which its table keeps for the other half. It now checks only the current descriptors of its own ranges.
+
 **Rejected.** Asking every cell at the end of each drain would let any cell's outage block it.
 
 **Cost.** One call per migration, repeated every 250 ms until it succeeds. If the target is down right after a migration, the drain of the range's old stores waits for it or for `zephyr remove --cell`. After a change of controller that holds for every store of the source.
 
-**Tests.** `TestCellDrainWaitsForANewVoterInTheJointConfiguration` and `TestStoreDrainWaitsForAVoterOfAnotherCellInTheJointConfiguration`.
+**Tests.** `TestCellDrainWaitsForANewVoterInTheJointConfiguration`, `TestDrainEndsAfterHalfOfARangeHasReturnedToItsCell` and `TestStoreDrainWaitsForAVoterOfAnotherCellInTheJointConfiguration`.

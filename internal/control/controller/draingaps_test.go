@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -176,5 +178,26 @@ func TestStoreDrainWaitsForAVoterOfAnotherCellInTheJointConfiguration(t *testing
 	require.Contains(t, f.observeDrain(oldVoter).Obstacle, "cell 2 has yet to confirm")
 
 	f.Filter = nil
+	f.waitUntil("the drain", func() bool { return f.observeDrain(oldVoter).GetIsFinished() })
+}
+
+// Cell 1 keeps the descriptor from before the split for the keys that stay in cell 2.
+func TestDrainEndsAfterHalfOfARangeHasReturnedToItsCell(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2, StoreCount: 4})
+	placeRange := func(key string, cell uint32) {
+		split := &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: key, Cell: cell}
+		f.waitUntil("the placement of "+key, func() bool {
+			f.call(&wire.Control{Cell: f.findRoute(key).Range.Cell, Body: &wire.Control_Split{Split: split}})
+			d := f.findRoute(key).Range
+			return d.Cell == cell && routing.IsSettled(d) && bytes.Equal(d.StartKey, keys.Encode(simulation.Bucket, key))
+		})
+		f.RunFor(3 * time.Second)
+	}
+	placeRange("z", 1)
+	placeRange("a", 2)
+	placeRange("m", 2)
+	oldVoter := f.FindNode(f.findRoute("a").Range.Replicas[0].Store.Id)
+	placeRange("a", 1)
+	require.Nil(t, f.drain(oldVoter).GetError())
 	f.waitUntil("the drain", func() bool { return f.observeDrain(oldVoter).GetIsFinished() })
 }

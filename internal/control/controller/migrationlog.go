@@ -84,7 +84,8 @@ func (l *migrationLog) handleConfirm(r request, source *wire.Span) {
 		if !isConfirmed || !isSpanOverlapping(source, d) {
 			return false
 		}
-		if c.ranges.find(d.RangeId) != nil {
+		// The table keeps a range's earlier descriptor for keys that were split off in another cell.
+		if record := c.ranges.find(d.RangeId); record != nil && record.route.Range.Generation == d.Generation {
 			isConfirmed = c.members.isHeldByQuorum(d) && !slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
 				n := c.members.find(replica.Store.Id)
 				return n != nil && n.state != placement.Dead && hasVoterInCell(n.replicas[d.RangeId].descriptor, source.Cell)
