@@ -40,6 +40,14 @@ The remaining cases that were examined are [open or undecidable](bug-salvage-of-
 
 **Regressions.** An independent model-run test of this fix found three that brought back deleted objects. A restore by an earlier release counted as unfinished for good (`TestRestoreByAnEarlierReleaseLetsNoOldDiskUndoADelete`). The 2^40 versions that `recover` adds to one range were taken for a restore, which now takes 2^48 (`TestRecoveryOfAnotherRangeLetsNoOldDiskUndoADelete`). And an outdated logged write hid the later garbage records of its key, besides its own (`TestEarlierLoggedDeleteHidesNoGarbageRecord`).
 
+The same test found three ways in which the uncommitted entries of a deposed leader replaced acknowledged objects. Only the last also showed in full before this fix.
+
+| Cause | Now | Test |
+| --- | --- | --- |
+| Those of an intact disk counted as objects of its state, and so were ordered by versions that the next leader had issued again. | They stay logged writes, also in a complete part. | `TestUncommittedEntriesOfAnIntactDiskReplaceNoCommittedObject` |
+| A delete without a generation removed any object that it followed. | Its disk must be the later one. | `TestUncommittedDeleteOfAMergedRangeRemovesNoObjectOfAnIntactDisk` |
+| The replay's counter and a later time counted as a proof. | Removed. | `TestUncommittedPutReplacesNoLaterImport` |
+
 **No bug.** A fuzzed disk without descriptors lacked a put that the third release kept. The put's range had left that store, whose undamaged disk lacks it too. That release replayed the logs of destroyed replicas.
 
 **Cost.** About 4 to 15 bytes per log entry, in disk and wire format 4. Backup format 3 gains two fields and loses two. A span that both copies contribute to is merged in memory: on two cores, adding a disk of 1.5 million objects without descriptors to a backup took 9 s and 520 MiB, against 2 s and 360 MiB. With entries of earlier releases, salvage now skips some later writes that it used to guess right.

@@ -367,7 +367,7 @@ type BackupPart struct {
 	// Set if the part is incomplete: a salvaged disk had reached this state or a later one, and the part
 	// may lack any write after its own state.
 	IncompleteUntil *RangePosition `protobuf:"bytes,12,opt,name=incomplete_until,json=incompleteUntil,proto3" json:"incomplete_until,omitempty"`
-	// The LoggedWrites that an incomplete part has beyond its own state. The other files include their effect.
+	// The LoggedWrites that a salvaged part has beyond its own state, or beyond a commit index. The other files include their effect.
 	LoggedWrites *BackupFile `protobuf:"bytes,13,opt,name=logged_writes,json=loggedWrites,proto3" json:"logged_writes,omitempty"`
 	// Set if an incomplete part has nothing but its logged writes, because a table file was damaged.
 	LacksState bool `protobuf:"varint,14,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
@@ -580,7 +580,7 @@ type LoggedWrite struct {
 	HasUnknownOrder bool `protobuf:"varint,5,opt,name=has_unknown_order,json=hasUnknownOrder,proto3" json:"has_unknown_order,omitempty"`
 	// One above the range's counter before the write, or 0 if it is unknown or not recorded.
 	NextVersion uint64 `protobuf:"varint,6,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
-	// If the entry lacks its counter: the times of the earlier puts of the key in the logs of the same disk.
+	// The times of the earlier puts of the key in the logs of the same disk.
 	EarlierPutTimes []int64 `protobuf:"varint,8,rep,packed,name=earlier_put_times,json=earlierPutTimes,proto3" json:"earlier_put_times,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -16,6 +16,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/apply"
@@ -116,7 +117,7 @@ func (e *partExport) exportReadableKeys(ctx context.Context) (*zephyrv1.BackupPa
 	replacesPrevious = replacesPrevious || e.request.Previous.LacksState
 	switch {
 	case replacesPrevious && incompleteUntil == nil:
-		return e.writePart(ctx, e.engine, e.source.state, e.own.exact)
+		return e.writePart(ctx, e.engine, e.source.state, e.getOwnCopy())
 	case replacesPrevious && !e.previous.mayFollow(e.own.exact):
 		return e.writeIncompletePart(ctx, e.engine, e.getOwnCopy(), incompleteUntil)
 	case replacesPrevious || e.own.maxUnorderedVersion > 0:
@@ -130,10 +131,14 @@ func (e *partExport) exportReadableKeys(ctx context.Context) (*zephyrv1.BackupPa
 	return e.writeMergedPart(ctx, e.getOwnCopy(), e.previous, incompleteUntil, nil)
 }
 
-// getOwnCopy returns own without the logged writes that belong to its state.
+// getOwnCopy returns own without the committed writes of its state. The others must keep their positions, because
+// their versions do not order them against the writes of the next leader.
 func (e *partExport) getOwnCopy() spanCopy {
 	own := e.own
-	own.writes = slices.DeleteFunc(slices.Clone(own.writes), func(write *zephyrv1.LoggedWrite) bool { return precedesPosition(write, own.exact) })
+	own.writes = slices.DeleteFunc(slices.Clone(own.writes), func(write *zephyrv1.LoggedWrite) bool {
+		commitIndex, isKnown := e.commitIndexes[write.Position.RangeId]
+		return precedesPosition(write, own.exact) && (!isKnown || routing.Position(write.Position.Position).Index() <= commitIndex)
+	})
 	return own
 }
 
@@ -229,18 +234,14 @@ func (e *partExport) writeMergedPart(
 func (e *partExport) writeIncompletePart(ctx context.Context, engine storage.Engine, content spanCopy, incompleteUntil *zephyrv1.RangePosition) (*zephyrv1.BackupPart, error) {
 	// A state without a position never counts as equal to that of the previous part.
 	state := &wire.RangeState{Range: e.source.state.Range, LastVersion: max(e.source.state.LastVersion, e.request.Previous.GetLastVersion())}
-	part, err := e.writePart(ctx, engine, state, content.exact)
-	if err != nil {
-		return nil, err
+	part, err := e.writePart(ctx, engine, state, content)
+	if err == nil {
+		part.IncompleteUntil = incompleteUntil
 	}
-	part.IncompleteUntil = incompleteUntil
-	objects, _ := backup.GetEngineSpans(part)
-	logged := &zephyrv1.LoggedWrites{Writes: selectWrites(content.writes, objects), MaxUnorderedVersion: content.maxUnorderedVersion}
-	return part, backup.WriteLoggedWrites(ctx, e.files, part, logged)
+	return part, err
 }
 
-// writePart exports engine, which has every write up to exact.
-func (e *partExport) writePart(ctx context.Context, engine storage.Engine, state *wire.RangeState, exact *zephyrv1.RangePosition) (*zephyrv1.BackupPart, error) {
+func (e *partExport) writePart(ctx context.Context, engine storage.Engine, state *wire.RangeState, content spanCopy) (*zephyrv1.BackupPart, error) {
 	view, err := engine.NewView(apply.GetSpans(state.Range)...)
 	if err != nil {
 		return nil, err
@@ -255,7 +256,10 @@ func (e *partExport) writePart(ctx context.Context, engine storage.Engine, state
 	if err != nil {
 		return nil, err
 	}
+	exact := content.exact
 	part.RangeId, part.Generation, part.Position = exact.RangeId, exact.Generation, exact.Position
 	part.SkippedVersionCount = part.LastVersion - min(part.LastVersion, exact.LastVersion)
-	return part, nil
+	objects, _ := backup.GetEngineSpans(part)
+	logged := &zephyrv1.LoggedWrites{Writes: selectWrites(content.writes, objects), MaxUnorderedVersion: content.maxUnorderedVersion}
+	return part, backup.WriteLoggedWrites(ctx, e.files, part, logged)
 }

@@ -47,8 +47,7 @@ func isProvenLater(a, b *zephyrv1.LoggedWrite) bool {
 	case len(a.Value) > 0 && a.UnixNanoseconds != b.UnixNanoseconds && slices.Contains(a.EarlierPutTimes, b.UnixNanoseconds):
 		return true
 	}
-	// NextVersion also counts entries that were never committed, whose versions a later leader has issued again.
-	return len(b.Value) > 0 && (getMaxPutVersion(b) <= a.Position.LastVersion || getMaxPutVersion(b) < a.NextVersion && b.UnixNanoseconds < a.UnixNanoseconds)
+	return len(b.Value) > 0 && getMaxPutVersion(b) <= a.Position.LastVersion
 }
 
 // isLaterWrite compares two writes of one key. Only a proof lets a logged write replace an object of a state. Two

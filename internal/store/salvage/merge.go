@@ -139,7 +139,9 @@ func (m *spanMerge) isLaterThanBase(write, current *zephyrv1.LoggedWrite) bool {
 		}
 	// The position of write decides nothing, so it takes a version to show that its copy is the later one.
 	case write.Position.LastVersion < m.includedVersion && !m.hasLaterObject:
-		return current != nil && isProvenLater(write, current)
+		// A write of an older disk can follow an object of the state too, if it was never committed.
+		mayBeOlder := write.Position.RangeId != 0 && (len(write.Value) == 0 || write.NextVersion != 0 && write.NextVersion <= m.includedVersion)
+		return current != nil && (current.Position != nil || !mayBeOlder) && isProvenLater(write, current)
 	}
 	return current == nil || isLaterWrite(write, current)
 }

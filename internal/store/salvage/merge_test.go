@@ -90,6 +90,39 @@ func TestUncommittedEntriesHideNoWriteOfTheNextLeader(t *testing.T) {
 	require.Contains(t, readSizes(t, deposed.addDisks(current.salvageToRepository(damaged), intact)), "acknowledged")
 }
 
+func TestUncommittedEntriesOfAnIntactDiskReplaceNoCommittedObject(t *testing.T) {
+	deposed, current := newHistory(t), newHistory(t)
+	deposed.addWrites(newPut("a", 1), newPut("b", 1))
+	deposed.uncommittedCount, deposed.maxUnappliedCount = 4, 4
+	deposed.addWrites(withEnqueuePrevious(newDelete("a")), newPut("x", 1), newPut("x", 1), newPut("b", 9))
+	current.addWrites(newPut("a", 1), newPut("b", 1), newPut("x", 2), newDelete("z"), newDelete("z"), newDelete("z"), newDelete("z"))
+	files := current.addDisks(deposed.salvageToRepository(diskLayout{logEnd: 6}), diskLayout{3, 3, 3, "d"})
+	require.EqualValues(t, 2, readSizes(t, files)["x"])
+	require.Equal(t, map[string]uint64{"a": 1, "b": 1, "x": 2}, readSizes(t, current.addDisks(files, diskLayout{logEnd: 7})))
+}
+
+func TestUncommittedPutReplacesNoLaterImport(t *testing.T) {
+	deposed, current := newHistory(t), newHistory(t)
+	deposed.maxUnappliedCount = 1
+	deposed.addWrites(newPut("y", 1), newPut("x", 1))
+	current.importRecords(newImportRun(0), "x")
+	require.EqualValues(t, 7, readSizes(t, current.addDisks(deposed.salvageToRepository(diskLayout{0, 0, 2, "d"}), diskLayout{1, 1, 1, "d"}))["x"])
+}
+
+func TestUncommittedDeleteOfAMergedRangeRemovesNoObjectOfAnIntactDisk(t *testing.T) {
+	runWithEachLogFormat(t, func(t *testing.T, deposed *history) {
+		current := newHistory(t)
+		for _, h := range []*history{deposed, current} {
+			h.splitRange("m")
+			h.addWrites(newPut("x", 1))
+		}
+		deposed.addWrites(newDelete("x"))
+		current.addWrites(newPut("y", 1))
+		current.mergeRanges("a")
+		require.Contains(t, readSizes(t, deposed.addDisks(current.salvageToRepository(diskLayout{logEnd: 5}), diskLayout{2, 2, 3, "d"})), "x")
+	})
+}
+
 func TestGarbageOfAnUncommittedDeleteRemovesNoObjectOfALaterDisk(t *testing.T) {
 	deposed, current := newHistory(t), newHistory(t)
 	deposed.addWrites(newPut("a", 1), withEnqueuePrevious(newDelete("a")))

@@ -33,6 +33,8 @@ type replayer struct {
 	// groups has the logs that no range has claimed.
 	groups map[raftlog.GroupID]*raftlog.IntactGroup
 	copies map[uint64]*rangeCopy
+	// commitIndexes has those of the logs that continue a state, by range ID.
+	commitIndexes map[uint64]uint64
 	// remainders has, for each log, the entries from the first that does not continue a state.
 	remainders []remainder
 	// keys has every key that the replay has written or failed to decide.
@@ -112,6 +114,7 @@ func (r *replayer) replayRange(ctx context.Context, c *rangeCopy) error {
 		return nil
 	}
 	delete(r.groups, id)
+	r.commitIndexes[id.RangeID] = log.Commit
 	newest, entries := c.state.Range, log.GetEntriesAfter(routing.Position(c.state.AppliedPosition))
 	c.hasLastEntry = len(entries) > 0 && !log.MayLackEnd
 	for ; len(entries) > 0; entries = entries[1:] {

@@ -54,6 +54,8 @@ type Disk struct {
 	copies []*rangeCopy
 	// writes has the last write of each key that the log has changed, in key order.
 	writes []*zephyrv1.LoggedWrite
+	// commitIndexes has those of the replayed logs, by range ID.
+	commitIndexes map[uint64]uint64
 	// installedUploads has the imports whose files the replay has installed. Their objects are not in writes.
 	installedUploads []*wire.Import
 }
@@ -71,7 +73,7 @@ func Open(ctx context.Context, config Config) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{config: config, engine: engine}
+	d := &Disk{config: config, engine: engine, commitIndexes: map[uint64]uint64{}}
 	if err := d.load(ctx); err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
@@ -89,6 +91,7 @@ func (d *Disk) load(ctx context.Context) error {
 		return err
 	}
 	r := &replayer{engine: d.engine, machine: machine, logger: d.config.Logger, groups: log.Groups, copies: map[uint64]*rangeCopy{}, keys: map[string]*loggedKey{}}
+	r.commitIndexes = d.commitIndexes
 	if err := r.replayLog(ctx, summary); err != nil {
 		return err
 	}
