@@ -37,7 +37,19 @@ Two independent tests do not pass reliably on a busy host. Its load average was 
 | [A cold start of 4,000 clients](bug-handshake-storm.md) at 50,000 calls per second | 11 | Three passed. In the others, 11 to 62% of the calls still failed after 22 s. |
 | The same with a ramp | 3 | Two passed. In one, 14% failed. |
 
-Both loads are at about this host's capacity. Without a burst, 4,000 puts per second keep the stores' CPU 98% busy, also on 07d79ff. But errors were more frequent after the burst or the cold start than without them, and **it is not established that the lack of CPU is the only cause.** After a burst, they came in waves about 4 s apart. Untested suspects are the compactions that the burst has deferred, and the expiry of the clients' limit for a saturated cache after 3 s.
+Both loads are at about this host's capacity. Without a burst, 4,000 puts per second keep the stores' CPU 98% busy, also on 07d79ff. But errors were more frequent after the burst or the cold start than without them, and **it is not established that the lack of CPU is the only cause.** After a burst, they came in waves about 4 s apart.
+
+**The writes fail without a burst too, once the engines stall them.** Two cells ran side by side for 48 s, at 3,600 puts of 4 KB per second, each with its three stores on one CPU. One had a burst from 15 to 18 s. This is a single pair of runs.
+
+| | With the burst | Without |
+| --- | --- | --- |
+| Use of the stores' CPU | 97 to 100% | 95 to 100% |
+| Failed in the first 14 s | None | None |
+| First rise of `zephyr_store_write_stalls_total` | 16 to 18 s | 36 to 38 s |
+| Failed from 24 to 34 s | None | None |
+| Failed from 34 to 48 s | 10% | 7% |
+
+In both cells `compaction_debt_bytes` rose while no put failed, and the waves of errors came with write stalls about 4 s apart. So this load exceeds what the CPU can compact, and a new cell hides that for half a minute. The errors of the burst itself ended within 6 s. The late refusals were those of the stores and of the caches' limit for a store, so the clients' limit for a saturated cache was a wrong guess. The cause of the failures after a cold start is still unknown.
 
 ## Unexplained failures
 
@@ -87,3 +99,5 @@ So this is the documented exception for a silent cache, and no further one. A ne
 | A tenant with many buckets can fill a fair limiter. | No bug. Shares are by `account`, which defaults to the bucket. |
 | With 4,000 TLS clients, errors outlasted a cache's restart by 8 s. | Not run again. It is [the cold start](bug-handshake-storm.md) of that cache's connections. |
 | A run with torn writes had few successes at its end. | Not reproduced or run again. Another test had saturated the same disk. |
+
+**Cost.** The linked entries state the costs of their fixes. A snapshot can need more chunks, which was not measured.

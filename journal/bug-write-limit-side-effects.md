@@ -16,6 +16,16 @@ Its first version had a regression, which an independent model-run test found. T
 
 In the simulation, four times the capacity of a link of 250 KB/s gets 32, 12 and 16 puts in its first seconds and then 30 or 31 in each, where it got 32, 12 and then none. On real processes with such a link, a quiet tenant got 107 of 119 puts through, and none of 53 before. That onset remains, because the evidence for the fall is the timeouts themselves.
 
+**Still open: a slow link whose rate is unsteady.** An independent test limits the link to 2 MB/s with a proxy that shares a Python process with 500 callers, so the proxy lacks CPU. Each row is one flood of 60 s:
+
+| Code | Callers | The link carried | The quiet tenant's puts that succeeded |
+| --- | --- | --- | --- |
+| Current | In the proxy's process | 147 KB/s | 17 of 45 |
+| Current | In another process | 1,666 KB/s | 348 of 348 |
+| 07d79ff | In another process | 1,746 KB/s | 0 of 52 |
+
+In the first row the quiet tenant got `unavailable` or `deadline_exceeded`, and never `resource_exhausted`. It started after 5 s, so this is more than the onset. The likely cause is that the proxy delays messages for longer than a write may wait, but those delays were not measured, and no test shows this case.
+
 **Cost.** An error has one more field. If every write takes over 800 ms for seconds on end, for whatever reason, a loop with over 192 KiB in flight at a store refuses writes that might have completed, until some time after that has ended.
 
 **Tests.** `TestLastingFloodOnAVerySlowLinkIsShedWithoutCollapse`, `TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood`, `admission.TestMinimumFallsOnlyWhileLateWorkKeepsCompleting`, `clientcore.TestWritesLeaveACacheThatShedsThemForItsOwnQueue`, `TestWritesToABlockedRangeShedNoneToAHealthyOne`.
