@@ -12,6 +12,6 @@
 
 **Second fix.** The restore did not wait for that commit, so the version still fell if no store that had applied the marker reached a controller. A leader now proposes the marker only after the controller of every cell has committed its version. Its own cell is not enough, because the source of a migration recovers a range whose target is lost. A cell that is founded later learns the version with the ranges that it gets.
 
-**Cost.** A restore needs the controller of every cell that is not declared lost, and waits up to 250 ms once for each leading store. The report, the heartbeat response and `Control` have one more field each.
+**Cost.** A restore needs the controller of every cell that is not declared lost, and waits up to 250 ms once for each leading store. A cell that is founded after `remove --cell` does not know of it, so the restore asks for that command again. The report, the heartbeat response and `Control` have one more field each.
 
 **Tests.** `TestRecoveryOutranksTheVersionsOfAMissedRestore` and `TestRestoreWaitsUntilEveryCellHasItsVersion`.

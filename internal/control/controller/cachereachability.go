@@ -55,7 +55,7 @@ func (s *cacheSet) countSearches(store *node) (searchCount, failureCount int) {
 
 // updateReachability assigns each lasting failure between a serving cache and a working store to one of
 // them. A store leads no range if most caches name it, or if they name no other, because that restores the
-// service of every cache. Otherwise the cache gets no clients.
+// service of every cache. Neither does one that the controller cannot reach either. Otherwise the cache gets no clients.
 func (s *cacheSet) updateReachability() {
 	c := s.cell
 	serving := slices.DeleteFunc(slices.Clone(s.caches), func(cache *cacheNode) bool { return !s.isServing(cache) })
@@ -73,12 +73,13 @@ func (s *cacheSet) updateReachability() {
 	}
 	namedStores := slices.DeleteFunc(slices.Clone(c.members.nodes), func(store *node) bool {
 		_, failureCount := s.countSearches(store)
-		return len(listReporters(store))+failureCount == 0
+		return !store.isWorking() || len(listReporters(store))+failureCount == 0
 	})
 	for _, store := range c.members.nodes {
 		reporters := listReporters(store)
 		searchCount, failureCount := s.countSearches(store)
-		isFaulty := 2*(len(reporters)+failureCount) > len(serving)+searchCount || slices.Equal(namedStores, []*node{store})
+		isFaulty := 2*(len(reporters)+failureCount) > len(serving)+searchCount || slices.Equal(namedStores, []*node{store}) ||
+			!store.isWorking() && len(reporters) > 0
 		if store.cacheFault.update(isFaulty, c.uptime); !store.cacheFault.isActive {
 			for _, cache := range reporters {
 				isBlamed[cache] = true

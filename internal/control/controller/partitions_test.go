@@ -351,3 +351,24 @@ func TestLeaderThatNeitherACacheNorTheControllerReachesHandsOffItsRange(t *testi
 		})
 	}
 }
+
+func TestSilentLeaderAndAnotherUnreachableStoreBothHandOffTheirRanges(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
+	f.blockPlannedMoves()
+	f.moveRange("key", stores[3:]...)
+	f.split(1, 1)
+	f.transferLeadership("key", stores[3])
+	f.transferLeadership("0", stores[4])
+	clients := []*simulation.Client{f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])}
+	f.partitionNodes(stores[3:4], slices.Concat(stores[:3], caches[:1]))
+	f.partitionNodes(stores[4:5], caches[1:])
+	for range 25 {
+		clients[1].Get("0", func(simulation.Value, *wire.Error) {})
+		f.keepRangeAwake(time.Second, clients[1], clients[0])
+	}
+	for _, client := range clients {
+		require.NoError(t, client.PutAndWait("0"))
+		require.NoError(t, client.PutAndWait("key"))
+	}
+}
