@@ -61,7 +61,31 @@ The rollback of the known-bug test was then revealed, the other scenarios passed
 | Product | 4.2, 3.9, 4.3 | 9.7, 8.6, 9.7 |
 | Prototype | 10.0, 11.8, 11.1 | 21.5, 19.1, 24.3 |
 
-It was left out. It makes every write and election depend on the witnesses' disks, it has had no test under load or with slow disks, and the fault is outside the assumptions.
+### The prototype breaks the promise about lost witnesses
+
+Both builds then ran alternately as real processes, three times each, with three stores, three witnesses and a cache on 3 CPUs of a shared machine. Beside an offered load of
+1,000 Puts per second, two clients timed their own Puts, retries included. Each fault lasted 4 s. For a slow disk, `strace` added 100 ms to each fsync.
+
+| Witnesses | Product, median in ms | Prototype, median in ms | Product, maximum in ms | Prototype, maximum in ms |
+| --- | --- | --- | --- | --- |
+| No fault | 5, 3, 10 | 25, 11, 35 | 17, 12, 39 | 49, 32, 344 |
+| 24 witnesses, no fault | 17, 19, 17 | 114, 133, 101 | 35, 54, 74 | 236, 266, 166 |
+| One slow disk | 6, 7, 7 | 25, 15, 25 | 17, 18, 17 | 65, 36, 63 |
+| One hung disk | 6, 6, 6 | 23, 15, 19 | 21, 20, 23 | 70, 31, 41 |
+| Three slow disks | 7, 4, 10 | 820, 804, 708 | 21, 14, 59 | 829, 2,897, 821 |
+| Three hung disks | 6, 6, 8 | 992, 510, 2,048 | 19, 19, 28 | 2,032, 938, 2,054 |
+| One paused | 5, 4, 7 | 14, 12, 16 | 14, 12, 21 | 51, 28, 38 |
+| One paused, one slow disk | 6, 4, 7 | 828, 816, 840 | 14, 15, 27 | 1,889, 826, 871 |
+| One killed, one hung disk | 5, 5, 8 | 523, 495, 516 | 13, 15, 24 | 535, 527, 531 |
+| Two paused | 4, 4, 9 | 18, 10, 14 | 707, 710, 695 | 709, 696, 704 |
+| Two cut off | 4, 4, 8 | 10, 22, 14 | 709, 718, 682 | 719, 733, 733 |
+| Two paused, one slow disk | 6, 7, 6 | 534, 3,515, 1,492 | 681, 714, 700 | 3,105, 3,516, 1,733 |
+
+No node crashed, and the last write of both clients was read back in every run. With fast disks the prototype costs only time. With one slow witness disk it breaks both
+halves of [the promise](../docs/guarantees.md#availability), which the product keeps. One lost witness raises the median from 25 ms to over 800 ms, and with two lost, a Put took over 3 s in two of three runs.
+
+So it stays out. It would turn an ordinary fault into a near outage, to reveal a rollback that is outside the assumptions. A shorter timeout would limit the
+delay, but a write that stops waiting is as unprotected as it is today.
 
 ## Cost and tests of the fix
 
