@@ -1,6 +1,6 @@
 # The old deletes of a damaged disk removed another disk's imported objects
 
-The estimated versions and stored positions of this entry have since been [replaced](bug-salvage-undoes-deletes-of-intact-disk.md).
+The order that this entry describes has since been [replaced](bug-salvage-undoes-deletes-of-intact-disk.md).
 
 **Found by** an independent model-run test of the salvage fixes, and by a model-written fuzzer.
 

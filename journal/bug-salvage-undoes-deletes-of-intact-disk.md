@@ -19,7 +19,7 @@
 | Logged | By its position in the same range, or else its generation | If its counter has reached the object's version |
 | Stored | If its version is above the counter of that position | By its version |
 
-The raised generations, the stored positions and the estimated versions are gone. The counters also decide nearly all conditions on a disk without positions.
+The raised generations and the estimated versions are gone. The counters also decide nearly all conditions on a disk without positions.
 
 The counter of a position includes only the entries that are known to be committed, because the next leader issues the other versions again. It proves nothing before or during a restore, whose objects keep their low versions.
 
@@ -30,9 +30,9 @@ An entry of an earlier release has no generation. It follows a position only in 
 | Wrong keys of 96,000 | Before | After | After, with entries of format 3 |
 | --- | --- | --- | --- |
 | Missing | 32 | 16 | 29 |
-| With another value | 410 | 71 | 422 |
-| Deleted, and present | 1,009 | 93 | 584 |
-| Of those, right before | | 3 | 55 |
+| With another value | 410 | 72 | 438 |
+| Deleted, and present | 1,009 | 95 | 792 |
+| Of those, right before | | 3 | 63 |
 
 The remaining cases that were examined are [open or undecidable](bug-salvage-of-two-disks-without-range-records.md).
 
@@ -46,10 +46,12 @@ The same test found three ways in which the uncommitted entries of a deposed lea
 | --- | --- | --- |
 | Those of an intact disk counted as objects of its state, and so were ordered by versions that the next leader had issued again. | They stay logged writes, also in a complete part. | `TestUncommittedEntriesOfAnIntactDiskReplaceNoCommittedObject` |
 | A delete without a generation removed any object that it followed. | Its disk must be the later one. | `TestUncommittedDeleteOfAMergedRangeRemovesNoObjectOfAnIntactDisk` |
-| The replay's counter and a later time counted as a proof. | Removed. | `TestUncommittedPutReplacesNoLaterImport` |
+| The replay's counter and a later time counted as a proof. | Only for puts of earlier releases, where the risk remains. | `TestUncommittedPutReplacesNoLaterImport` |
+
+Two more followed. A client's put during a restore made that count as finished (`TestPutDuringARestoreHidesNoRestoredObject`). And a disk without positions knows its counter only from its objects, so an older disk's deleted objects counted as later. That disk's counter at an earlier position of the same range now raises the bound (`TestOldDiskWithoutDescriptorsUndoesNoDeleteOfADiskWithoutPositions`). They still return if it has no such position.
 
 **No bug.** A fuzzed disk without descriptors lacked a put that the third release kept. The put's range had left that store, whose undamaged disk lacks it too. That release replayed the logs of destroyed replicas.
 
-**Cost.** About 4 to 15 bytes per log entry, in disk and wire format 4. Backup format 3 gains two fields and loses two. A span that both copies contribute to is merged in memory: on two cores, adding a disk of 1.5 million objects without descriptors to a backup took 9 s and 520 MiB, against 2 s and 360 MiB. With entries of earlier releases, salvage now skips some later writes that it used to guess right.
+**Cost.** About 4 to 15 bytes per log entry, in disk and wire format 4. Backup format 3 gains two fields and loses one. A span that both copies contribute to is merged in memory: on two cores, adding a disk of 1.5 million objects without descriptors to a backup took 9 s and 520 MiB, against 2 s and 360 MiB. With entries of earlier releases, salvage now skips some later writes that it used to guess right.
 
 **Tests.** Those in `internal/store/salvage/merge_test.go`, `TestSalvageOfAnOldDamagedDiskUndoesNoDelete` and `TestSalvageWithoutPositionsTakesTheCounterFromTheEntries`. `TestOlderDamagedDisksChangeNoObjectOfAnIntactOne` now also fails if an object returns, and runs with both kinds of entries.

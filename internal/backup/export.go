@@ -69,8 +69,9 @@ func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 
 // GetIncludedVersion returns a version below that of every object that the range creates after state.
 func GetIncludedVersion(state *wire.RangeState) uint64 {
-	// The end of a restore raises the counter. Releases before disk format 4 do not set IsComplete.
-	if state.ImportHistory.GetRestore().GetVersion() == state.LastVersion {
+	// Releases before disk format 4 set neither RestoreSequence nor IsComplete, and only raise the counter at the end.
+	history := state.ImportHistory
+	if history.GetRestore().GetVersion() == state.LastVersion || history.GetRestoreSequence() != 0 && history.Restore != nil && !history.Restore.IsComplete {
 		return 0 // Restored objects keep their versions.
 	}
 	return state.LastVersion

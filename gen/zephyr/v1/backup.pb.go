@@ -517,6 +517,8 @@ type LoggedWrites struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order, with one element per key.
 	Writes []*LoggedWrite `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	// The applied positions and counters on the disks without descriptors whose states the part includes.
+	StoredPositions []*RangePosition `protobuf:"bytes,2,rep,name=stored_positions,json=storedPositions,proto3" json:"stored_positions,omitempty"`
 	// The highest version among the records that come from states without a position, or 0 if the part has none.
 	MaxUnorderedVersion uint64 `protobuf:"varint,3,opt,name=max_unordered_version,json=maxUnorderedVersion,proto3" json:"max_unordered_version,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -556,6 +558,13 @@ func (*LoggedWrites) Descriptor() ([]byte, []int) {
 func (x *LoggedWrites) GetWrites() []*LoggedWrite {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *LoggedWrites) GetStoredPositions() []*RangePosition {
+	if x != nil {
+		return x.StoredPositions
 	}
 	return nil
 }
@@ -871,10 +880,11 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\rlogged_writes\x18\r \x01(\v2\x15.zephyr.v1.BackupFileR\floggedWrites\x12\x1f\n" +
 	"\vlacks_state\x18\x0e \x01(\bR\n" +
 	"lacksState\x122\n" +
-	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\"x\n" +
+	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\"\xb7\x01\n" +
 	"\fLoggedWrites\x12.\n" +
-	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\x122\n" +
-	"\x15max_unordered_version\x18\x03 \x01(\x04R\x13maxUnorderedVersionJ\x04\b\x02\x10\x03\"\x97\x02\n" +
+	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\x12C\n" +
+	"\x10stored_positions\x18\x02 \x03(\v2\x18.zephyr.v1.RangePositionR\x0fstoredPositions\x122\n" +
+	"\x15max_unordered_version\x18\x03 \x01(\x04R\x13maxUnorderedVersion\"\x97\x02\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x124\n" +
@@ -934,12 +944,13 @@ var file_zephyr_v1_backup_proto_depIdxs = []int32{
 	7,  // 7: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
 	8,  // 8: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
 	6,  // 9: zephyr.v1.LoggedWrites.writes:type_name -> zephyr.v1.LoggedWrite
-	7,  // 10: zephyr.v1.LoggedWrite.position:type_name -> zephyr.v1.RangePosition
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 10: zephyr.v1.LoggedWrites.stored_positions:type_name -> zephyr.v1.RangePosition
+	7,  // 11: zephyr.v1.LoggedWrite.position:type_name -> zephyr.v1.RangePosition
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_backup_proto_init() }

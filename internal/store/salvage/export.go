@@ -48,9 +48,9 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 	if err != nil {
 		return nil, err
 	}
-	e.own = spanCopy{exact: source.getLastExact(), writes: d.writes, visitRecords: e.visitOwn}
+	e.own = spanCopy{exact: source.getLastExact(), storedPositions: d.storedPositions, writes: d.writes, visitRecords: e.visitOwn}
 	e.previous = spanCopy{
-		exact: getExactPosition(request.Previous), maxUnorderedVersion: logged.MaxUnorderedVersion, writes: logged.Writes,
+		exact: getExactPosition(request.Previous), maxUnorderedVersion: logged.MaxUnorderedVersion, storedPositions: logged.StoredPositions, writes: logged.Writes,
 		visitRecords: func(visit func(key, value []byte) error) error { return e.visitPrevious(ctx, visit) },
 	}
 	for _, c := range []*spanCopy{&e.own, &e.previous} {
@@ -260,6 +260,6 @@ func (e *partExport) writePart(ctx context.Context, engine storage.Engine, state
 	part.RangeId, part.Generation, part.Position = exact.RangeId, exact.Generation, exact.Position
 	part.SkippedVersionCount = part.LastVersion - min(part.LastVersion, exact.LastVersion)
 	objects, _ := backup.GetEngineSpans(part)
-	logged := &zephyrv1.LoggedWrites{Writes: selectWrites(content.writes, objects), MaxUnorderedVersion: content.maxUnorderedVersion}
+	logged := &zephyrv1.LoggedWrites{Writes: selectWrites(content.writes, objects), MaxUnorderedVersion: content.maxUnorderedVersion, StoredPositions: content.storedPositions}
 	return part, backup.WriteLoggedWrites(ctx, e.files, part, logged)
 }

@@ -46,6 +46,8 @@ type history struct {
 	maxUnappliedCount uint64
 	// uncommittedCount is the number of last events of a log that lie beyond its commit index.
 	uncommittedCount int
+	// minTerm is the lowest term of the next entries.
+	minTerm uint64
 	// hasUpload gives each disk the files of newMissedImport.
 	hasUpload bool
 	// hasEarlierReplica gives each disk the tombstone of an earlier replica of the first range.
@@ -132,7 +134,8 @@ func (h *history) findRange(key []byte) *wire.Descriptor {
 
 func (h *history) addEvent(key []byte, command *wire.Command) {
 	rangeID := h.findRange(key).RangeId
-	event := historyEvent{rangeID, routing.Position(h.current.ranges[rangeID].AppliedPosition) + 1, command}
+	applied := routing.Position(h.current.ranges[rangeID].AppliedPosition)
+	event := historyEvent{rangeID, routing.NewPosition(max(applied.Term(), h.minTerm), applied.Index()+1), command}
 	if command != nil {
 		if command.UnixNanoseconds = int64(len(h.events)+1) * 1000; !h.omitsGenerations {
 			h.setProposerState(rangeID, command)

@@ -46,6 +46,9 @@ func isProvenLater(a, b *zephyrv1.LoggedWrite) bool {
 	// An import can give a later object the same time, so that lets no delete remove it.
 	case len(a.Value) > 0 && a.UnixNanoseconds != b.UnixNanoseconds && slices.Contains(a.EarlierPutTimes, b.UnixNanoseconds):
 		return true
+	// An entry without a counter has only that of the replay, which also counts entries that were never committed.
+	case a.HasUnknownOrder && len(a.Value) > 0 && len(b.Value) > 0 && getMaxPutVersion(b) < a.NextVersion && b.UnixNanoseconds < a.UnixNanoseconds:
+		return true
 	}
 	return len(b.Value) > 0 && getMaxPutVersion(b) <= a.Position.LastVersion
 }

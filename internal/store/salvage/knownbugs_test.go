@@ -51,13 +51,6 @@ func TestKnownBugSalvageWithoutAnyRangeRecordSkipsAConditionalPut(t *testing.T) 
 	require.Equal(t, map[string]uint64{"x": 1}, h.salvageDisks(diskLayout{1, 1, 2, "adt"}))
 }
 
-// The counter of the later disk is only known to have reached the versions of its objects.
-func TestKnownBugSalvageWithoutPositionsTakesADeletedObjectFromADiskWithoutDescriptors(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("a", 1), newPut("x", 1), newDelete("x"))
-	h.requireSalvagedInEachOrder(map[string]uint64{"a": 1, "x": 1}, diskLayout{2, 2, 2, "d"}, diskLayout{3, 3, 3, "a"})
-}
-
 func TestKnownBugSalvageWithoutDescriptorsKeepsOnlyTheLastConditionalDelete(t *testing.T) {
 	h := newHistory(t)
 	h.addWrites(newPut("x", 1), newPut("x", 2), withIfVersion(newDelete("x"), 2), withIfVersion(newDelete("x"), 1))

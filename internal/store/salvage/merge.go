@@ -20,6 +20,8 @@ type spanCopy struct {
 	exact *zephyrv1.RangePosition
 	// maxUnorderedVersion is the highest version among the records from states without a position, or 0 if it has none.
 	maxUnorderedVersion uint64
+	// storedPositions has the applied positions and counters that those states show.
+	storedPositions []*zephyrv1.RangePosition
 	// writes has the last logged write of each key after exact, in key order.
 	writes []*zephyrv1.LoggedWrite
 	// visitRecords visits the objects, which include the effect of writes, and then the garbage records.
@@ -59,6 +61,12 @@ func mergeCopies(engine storage.Engine, base, other spanCopy) (merged spanCopy, 
 	if base.exact.RangeId != 0 && (other.maxUnorderedVersion < minRestoreVersionGap || base.exact.LastVersion >= minRestoreVersionGap) {
 		m.includedVersion = base.exact.LastVersion
 	}
+	// The counter of base is a lower bound, and so is that of any earlier position in its range.
+	for _, stored := range other.storedPositions {
+		if m.includedVersion > 0 && stored.RangeId == base.exact.RangeId && stored.Position <= base.exact.Position {
+			m.includedVersion = max(m.includedVersion, stored.LastVersion)
+		}
+	}
 	if err = base.visitRecords(commitRecord); err == nil {
 		err = m.findChanges()
 	}
@@ -66,6 +74,7 @@ func mergeCopies(engine storage.Engine, base, other spanCopy) (merged spanCopy, 
 		return base, false, err
 	}
 	merged = spanCopy{exact: base.exact, maxUnorderedVersion: max(base.maxUnorderedVersion, other.maxUnorderedVersion)}
+	merged.storedPositions = slices.Concat(base.storedPositions, other.storedPositions)
 	merged.writes = slices.DeleteFunc(slices.Clone(base.writes), func(write *zephyrv1.LoggedWrite) bool { return m.changes[string(write.Key)] != nil })
 	for _, key := range slices.Sorted(maps.Keys(m.changes)) {
 		change := m.changes[key]

@@ -84,7 +84,9 @@ func TestUncommittedEntriesHideNoWriteOfTheNextLeader(t *testing.T) {
 	deposed, current := newHistory(t), newHistory(t)
 	deposed.addWrites(newPut("a", 1), newPut("uncommitted", 1))
 	deposed.uncommittedCount = 1
-	current.addWrites(newPut("a", 1), newPut("acknowledged", 1))
+	current.addWrites(newPut("a", 1))
+	current.minTerm = 2
+	current.addWrites(newPut("acknowledged", 1))
 	intact, damaged := diskLayout{logEnd: 2}, diskLayout{2, 2, 2, "d"}
 	require.Contains(t, readSizes(t, current.addDisks(deposed.salvageToRepository(intact), damaged)), "acknowledged")
 	require.Contains(t, readSizes(t, deposed.addDisks(current.salvageToRepository(damaged), intact)), "acknowledged")
@@ -95,10 +97,12 @@ func TestUncommittedEntriesOfAnIntactDiskReplaceNoCommittedObject(t *testing.T) 
 	deposed.addWrites(newPut("a", 1), newPut("b", 1))
 	deposed.uncommittedCount, deposed.maxUnappliedCount = 4, 4
 	deposed.addWrites(withEnqueuePrevious(newDelete("a")), newPut("x", 1), newPut("x", 1), newPut("b", 9))
-	current.addWrites(newPut("a", 1), newPut("b", 1), newPut("x", 2), newDelete("z"), newDelete("z"), newDelete("z"), newDelete("z"))
+	current.addWrites(newPut("a", 1), newPut("b", 1))
+	current.minTerm = 2
+	current.addWrites(newPut("x", 2))
 	files := current.addDisks(deposed.salvageToRepository(diskLayout{logEnd: 6}), diskLayout{3, 3, 3, "d"})
 	require.EqualValues(t, 2, readSizes(t, files)["x"])
-	require.Equal(t, map[string]uint64{"a": 1, "b": 1, "x": 2}, readSizes(t, current.addDisks(files, diskLayout{logEnd: 7})))
+	require.Equal(t, map[string]uint64{"a": 1, "b": 1, "x": 2}, readSizes(t, current.addDisks(files, diskLayout{logEnd: 3})))
 }
 
 func TestUncommittedPutReplacesNoLaterImport(t *testing.T) {
@@ -151,6 +155,25 @@ func TestRestoreByAnEarlierReleaseLetsNoOldDiskUndoADelete(t *testing.T) {
 	h.addEvent(encodeKey("a"), &wire.Command{Import: &wire.Import{Generation: 1, Run: newImportRun(0), MaxVersion: markerVersion + 1, Restore: &wire.RestoreMarker{Version: markerVersion}}})
 	h.addWrites(newPut("a", 1), newDelete("a"))
 	h.requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{logEnd: 3}, diskLayout{2, 2, 2, "d"})
+}
+
+func TestOldDiskWithoutDescriptorsUndoesNoDeleteOfADiskWithoutPositions(t *testing.T) {
+	runWithEachLogFormat(t, func(_ *testing.T, h *history) {
+		h.addWrites(newPut("a", 1), newPut("x", 1), newDelete("x"))
+		h.requireSalvagedInEachOrder(map[string]uint64{"a": 1}, diskLayout{2, 2, 2, "d"}, diskLayout{3, 3, 3, "a"})
+	})
+}
+
+func TestPutDuringARestoreHidesNoRestoredObject(t *testing.T) {
+	const markerVersion = 1 << 48
+	h, key := newHistory(t), encodeKey("restored")
+	h.addEvent(key, &wire.Command{Import: &wire.Import{Generation: 1, Run: newImportRun(0), FencesEarlierRuns: true}})
+	h.addEvent(key, &wire.Command{Import: &wire.Import{Generation: 1, Run: newImportRun(0), MaxVersion: markerVersion, Restore: &wire.RestoreMarker{Version: markerVersion}}})
+	h.addWrites(newPut("a", 1))
+	records := newImportEntry(1, "restored")
+	records.Import.KeepsVersions, records.Import.Run, records.Import.StartKey = true, newImportRun(0), key
+	h.addEvent(key, records)
+	h.requireSalvagedInEachOrder(map[string]uint64{"a": 1, "restored": 7}, diskLayout{logEnd: 3}, diskLayout{4, 4, 4, "d"})
 }
 
 func TestRecoveryOfAnotherRangeLetsNoOldDiskUndoADelete(t *testing.T) {

@@ -54,6 +54,8 @@ type Disk struct {
 	copies []*rangeCopy
 	// writes has the last write of each key that the log has changed, in key order.
 	writes []*zephyrv1.LoggedWrite
+	// storedPositions has the applied records of a disk without descriptors.
+	storedPositions []*zephyrv1.RangePosition
 	// commitIndexes has those of the replayed logs, by range ID.
 	commitIndexes map[uint64]uint64
 	// installedUploads has the imports whose files the replay has installed. Their objects are not in writes.
@@ -126,6 +128,12 @@ func (d *Disk) load(ctx context.Context) error {
 	for _, key := range slices.Sorted(maps.Keys(r.keys)) {
 		if write := r.keys[key].lastWrite; write != nil && !keys.IsGarbage(write.Key) {
 			d.writes = append(d.writes, write)
+		}
+	}
+	if r.copies[0] != nil {
+		for _, rangeID := range slices.Sorted(maps.Keys(r.estimate.Applied)) {
+			applied := r.estimate.Applied[rangeID]
+			d.storedPositions = append(d.storedPositions, &zephyrv1.RangePosition{RangeId: rangeID, Position: applied.AppliedPosition, LastVersion: applied.LastVersion})
 		}
 	}
 	d.installedUploads = r.installedUploads
