@@ -139,7 +139,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The backlog in Go clients outlasted a flood](bug-client-backlog-outlasts-flood.md)
 - [Errors outlasted a flood because two waits in the client added up](bug-client-waits-add-up.md)
 - [A Go client kept the routing of an isolated cache](bug-client-watches-isolated-cache.md)
-- [The simulation's collectors starved its own progress check](bug-collectors-starve-progress-check.md)
+- [Garbage collectors starved all other requests of a cache with a low limit](bug-collectors-starve-progress-check.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
 - [One sender could hold all connections](bug-connection-lockout.md)
 - [A connection to the wrong witness blocked writes for good](bug-connection-to-another-witness.md)
@@ -164,6 +164,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`drain` reported stores as drained that were still needed](bug-drain-without-evidence.md)
 - [Errors during a backup](bug-errors-during-backup.md)
 - [An upgrade out of order revoked witnesses within their leases](bug-first-release-leases.md)
+- [A scenario assumed that a replay takes at most 500 ms](bug-flaky-frozen-range-scenario.md)
 - [Tests that failed by chance](bug-flaky-tests.md)
 - [Clients that read no replies stalled the others on a slow cache](bug-flaky-unread-objects.md)
 - [One forgotten election after a skip lost acknowledged writes](bug-forgotten-vote-after-skip.md)
