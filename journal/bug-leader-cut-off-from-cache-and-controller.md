@@ -8,8 +8,8 @@
 
 **Fix.** The reports count while a working replica follows the store. A follower forgets a leader that has stopped, so a real crash blames nobody. The controller sends the transfer to the successor, which forwards it to the leader. That precedes the range's repair, because only a leader that the controller reaches can carry out a move.
 
-**Wrong guesses.** The first fix only unlisted the cache. Clients that knew no other still failed. The second counted the silent leader like a working store. A model-run test showed that another store which one cache missed was then no longer the only such store, so neither handed off. Now both do. If that other store is the only follower that the silent leader reaches, it has no successor, and its ranges still fail through the cache that misses it.
+**Wrong guesses.** The first fix only unlisted the cache. Clients that knew no other still failed. The second counted the silent leader like a working store. A model-run test showed that another store which one cache missed was then no longer the only such store, so neither handed off. Now both do. If that other store is the only follower that the silent leader reaches, it has no successor. The caches that miss it are then unlisted after another 5 s, unless they are more than half of all.
 
 **Cost.** The controller counts a forwarded transfer as a failed operation if it takes over 0.7 s.
 
-**Tests.** `TestSilentLeaderAndAnotherUnreachableStoreBothHandOffTheirRanges` and `TestLeaderThatNeitherACacheNorTheControllerReachesHandsOffItsRange`.
+**Tests.** `TestCacheIsUnlistedForASilentLeaderWithoutASuccessor`, `TestSilentLeaderAndAnotherUnreachableStoreBothHandOffTheirRanges` and `TestLeaderThatNeitherACacheNorTheControllerReachesHandsOffItsRange`.

@@ -80,7 +80,9 @@ func (s *cacheSet) updateReachability() {
 		searchCount, failureCount := s.countSearches(store)
 		isFaulty := 2*(len(reporters)+failureCount) > len(serving)+searchCount || slices.Equal(namedStores, []*node{store}) ||
 			!store.isWorking() && len(reporters) > 0
-		if store.cacheFault.update(isFaulty, c.uptime); !store.cacheFault.isActive {
+		// A silent leader may reach no successor. It has reporters only for as long as it leads.
+		isHandOffPending := store.isCutOffFromCaches && !store.isWorking() && 2*len(reporters) <= len(serving)
+		if store.cacheFault.update(isFaulty, c.uptime); !store.cacheFault.isActive || isHandOffPending {
 			for _, cache := range reporters {
 				isBlamed[cache] = true
 			}

@@ -348,6 +348,7 @@ func TestLeaderThatNeitherACacheNorTheControllerReachesHandsOffItsRange(t *testi
 			require.NotEqual(t, stores[3].GetID(), f.findRoute("key").LeaderStoreId)
 			require.NoError(t, client.PutAndWait("key"))
 			require.True(t, caches[0].IsReady())
+			require.True(t, caches[1].IsReady())
 		})
 	}
 }
@@ -371,4 +372,29 @@ func TestSilentLeaderAndAnotherUnreachableStoreBothHandOffTheirRanges(t *testing
 		require.NoError(t, client.PutAndWait("0"))
 		require.NoError(t, client.PutAndWait("key"))
 	}
+}
+
+func TestCacheIsUnlistedForASilentLeaderWithoutASuccessor(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
+	f.blockPlannedMoves()
+	f.moveRange("key", stores[3:]...)
+	f.split(1, 1)
+	f.transferLeadership("key", stores[3])
+	f.transferLeadership("0", stores[4])
+	clients := []*simulation.Client{f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])}
+	f.partitionNodes(stores[3:4], slices.Concat(stores[:3], stores[5:], caches[:1]))
+	f.partitionNodes(stores[4:5], caches[1:])
+	for range 25 {
+		clients[1].Get("0", func(simulation.Value, *wire.Error) {})
+		f.keepRangeAwake(time.Second, clients[1], clients[0])
+	}
+	require.Equal(t, stores[3].GetID(), f.findRoute("key").LeaderStoreId)
+	require.False(t, caches[0].IsReady())
+	require.True(t, caches[1].IsReady())
+
+	// No cache is at fault for a leader that has stopped, even if its range can elect no other.
+	stores[3].Kill()
+	stores[5].Kill()
+	f.waitUntil("the return of the cache", caches[0].IsReady)
 }
