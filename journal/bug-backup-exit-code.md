@@ -9,3 +9,5 @@
 **Fix.** Wire format 4 has a code for it, which the admin API returns as `aborted`. The command exits with 1.
 
 **Test.** `TestBackupThatAStoreCannotWriteExitsWithOne`. `TestBackupToS3AndAnInterruptedRestore` required 4 for a refused write, and now requires 1.
+
+**Cost.** A script that expected exit code 4 for a failed write now gets 1.

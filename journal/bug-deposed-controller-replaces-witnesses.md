@@ -12,3 +12,5 @@ So the fix is not in the revocation. The scheduler now carries out a plan only a
 committed. A plan that follows a change of the membership waits for one commit.
 
 `TestScriptDeposedControllerReplacesNoWitness` shows it, with the mutant `plan-runs-before-the-commit`.
+
+**Cost.** Only that wait. It was not timed.

@@ -20,3 +20,5 @@ Goodput did not fall, and the checker found no wrong answer. This is 200 times s
 **Cause and fix.** A closing store cancels its write to the repository, and reported that as a refusal, which the command does not retry. It now answers `unavailable`.
 
 **Test.** `TestExporterDiscardsAStoppedReplicaAndShedsAThirdPart`.
+
+**Cost.** The command retries a part of a store that is stopping, instead of failing at once.

@@ -8,3 +8,5 @@
 | `TestBackupRestoresIntoAClusterOfAnotherShape` | It had been made to run alone. | It runs beside the other clusters again. |
 | The simulation's import workload | Seeds with small ranges had 50 keys. | All have 1,500 again. Some reach hundreds of ranges, and take up to 50 s and 1.4 GB. All 571 seeds with imports up to 4,000 passed. |
 | The simulation's salvage check | It excused listed spans in all seeds with imports, and passed no cluster ID. | Only a disk that has lost data excuses a key. |
+
+**Cost.** Only tests changed, and some seeds take longer.

@@ -6,4 +6,4 @@
 | An independent model-run test of the recovery fixes | `status` said that writes wait for two witnesses, although no range had them. | It described every blocked revocation. It now requires a range with that witness and a second failed one. | `TestStatusNamesNoWaitForWitnessesThatNoRangeHas` |
 | The same test | The advice for an awaited store blamed a restart where there was none. | The sentence was fixed text, and now names no cause. | `TestStatusNamesTheAwaitedStoreAndRemoveNeedsNoController` |
 
-The first fix adds one message.
+The first fix costs one message.

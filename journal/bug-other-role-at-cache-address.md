@@ -13,3 +13,5 @@ The forwarding cache cannot translate the code itself, because the other cell ri
 The first fix left caches out. A model-run test of it started one at the address of the store that had run the controller, and `status` and `split` then failed for good, because their caller kept the address that had answered last.
 
 **Tests.** `TestOtherRoleAtTheAddressOfACacheCallsNoWriteInvalid` and `TestCallerLeavesACacheAtTheAddressOfTheLastController`.
+
+**Cost.** A call that reaches a node of the wrong role is retried, instead of failing at once.

@@ -9,3 +9,5 @@
 **Fix.** It first visits the keys between the last returned one and the damaged span.
 
 **Test.** `TestRecordsBeforeADamagedFileAreVisited`.
+
+**Cost.** One more scan before each damaged file, which was not timed.

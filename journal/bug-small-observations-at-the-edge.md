@@ -16,3 +16,5 @@ Independent model-run tests saw these once, or found them by reading. This entry
 | The keys `../../x` and `a/../../../x` get 400. | No bug: they are refused like `/`, and the README now says so. |
 | On a busy machine, the abort of an upload with 10,000 parts took 27 s. | No bug, only slow: the upload ends with the first write, and its parts are then deleted one by one. The collector finishes that after a crash. |
 | A comma inside a quoted ETag split it, so its middle could match. | Fixed, and shown by `TestConditionsMatchEachETagOfAList`. |
+
+**Cost.** The linked entries have theirs. The other two fixes add no call to the cluster, and were not timed.

@@ -33,6 +33,8 @@ Those include a message to each witness per sync, and the limits in the Go clien
 
 In the last two rows the median rose by 10% and 9%, without an error. The main workload's get p99 was 4.6, 6.1 and 6.0 ms, against 21, 3.5 and 3.4, so two runs missed the limit of 5 ms. The host kept the guest's CPUs waiting for 3 to 8 s in the new build's runs, and for 56, 1 and 1 s in the old one's. How much of the rise is due to that is unknown.
 
+Five later pairs of the main workload gave 27.4, 26.5, 25.5, 25.6 and 25.6 µs for `07d79ff`, and 27.3, 27.2, 27.2, 26.5 and 25.1 for `56c159d`, which also bounds an iteration's time for clients and has larger log entries. So the median rose by 6%. The new build met the latency limits in all five runs, and the old one in three.
+
 The failovers had no error in either build, and the slowest write took 426 ms against 422.
 
 When all witnesses restarted, `07d79ff` shed nothing and its slowest get took 46 to 80 ms. The new build shed 2,023, 0 and 24 requests, and took 152 to 240 ms. That looked like a regression, so the fault ran alone, 16 s after the start, where writes wait 3.3 s and the burst after it is larger. In four pairs, `07d79ff` then shed 20,637 to 32,323 requests and the new build 207 to 31,727, both within one second. So the burst after the return sheds in both. Why the whole workload differs was not found.
