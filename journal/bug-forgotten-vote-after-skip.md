@@ -32,3 +32,13 @@ All four were rejected on paper.
 reach the range's witnesses, where a commit needs that only of the leader. `status` names the silent voter. The wire format has one more field.
 
 **Tests.** `TestForgottenVotesAfterASkipLoseNoWrite` and `TestElectionAfterASkipNeedsWitnessesOrEveryVoter`.
+
+## The outage that the fix adds
+
+An independent model-run test of the fix showed that cost on real processes. It cut one follower off from two witnesses, killed the leader and restarted the other follower.
+The range accepted no write in the 15 s that the faults lasted, where it took 2.2 s before the fix. No write was lost.
+
+The cut-off follower's vote cannot count, because the two witnesses that have not heard of it are enough for a later proof. The other voter could relay its durable position to them,
+which is a change of the protocol that has not been tried. The fix stays, because the old bug lost writes, and this outage ends when one of the links or the leader returns.
+If the controller starts on the cut-off store, it also ends once that has revoked the two witnesses, after about 17 s in the simulation.
+`TestKnownBugElectionAfterASkipWaitsForAVoterWithOneWitness` shows it.

@@ -95,3 +95,25 @@ func TestElectionAfterASkipNeedsWitnessesOrEveryVoter(t *testing.T) {
 		})
 	}
 }
+
+// Only a voter itself tells the witnesses of its vote. See journal/bug-forgotten-vote-after-skip.md.
+func TestKnownBugElectionAfterASkipWaitsForAVoterWithOneWitness(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, skipping, voter := s.getReplicas(leftKey)
+	rangeID, latest := s.getRangeID(leftKey), s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	witnesses := s.GetNodes(1, simulation.RoleWitness)
+	s.setLinkPartition(voter, witnesses[0], true)
+	s.setLinkPartition(voter, witnesses[1], true)
+	leader.Kill()
+	restartNodes(skipping)
+	appends := s.observeRaftMessages(func(m raftMessage) bool {
+		return m.RangeId == rangeID && m.hasType(raft.MsgAppend) && m.Term > recovery.SkippedTermCount
+	})
+	s.RunFor(2 * maxSkipDuration) // Later, a controller on voter would revoke the two witnesses.
+	require.False(t, appends.hasMatched())
+
+	s.setLinkPartition(voter, witnesses[0], false)
+	require.True(t, s.RunUntil(appends.hasMatched, 2*maxSkipDuration))
+	require.Equal(t, latest, s.getValue(leftKey))
+}
