@@ -50,6 +50,8 @@ The same test found three ways in which the uncommitted entries of a deposed lea
 
 Two more followed. A client's put during a restore made that count as finished (`TestPutDuringARestoreHidesNoRestoredObject`). And a disk without positions knows its counter only from its objects, so an older disk's deleted objects counted as later. That disk's counter at an earlier position of the same range now raises the bound (`TestOldDiskWithoutDescriptorsUndoesNoDeleteOfADiskWithoutPositions`). They still return if it has no such position.
 
+A second such test found two in those fixes. The garbage record of an uncommitted put outlived its logged write, and removed the object of a third disk (`TestGarbageOfAnUncommittedPutDoesNotOutliveIt`). Both now go together, which can leak the bytes of a replaced object. And an import with the time of an earlier put was taken for that put (`TestOldPutReplacesNoImportWithTheTimeOfAnEarlierPut`). Times now count only for entries of earlier releases.
+
 **No bug.** A fuzzed disk without descriptors lacked a put that the third release kept. The put's range had left that store, whose undamaged disk lacks it too. That release replayed the logs of destroyed replicas.
 
 **Cost.** About 4 to 15 bytes per log entry, in disk and wire format 4. Backup format 3 gains two fields and loses one. A span that both copies contribute to is merged in memory: on two cores, adding a disk of 1.5 million objects without descriptors to a backup took 9 s and 520 MiB, against 2 s and 360 MiB. With entries of earlier releases, salvage now skips some later writes that it used to guess right.

@@ -589,7 +589,7 @@ type LoggedWrite struct {
 	HasUnknownOrder bool `protobuf:"varint,5,opt,name=has_unknown_order,json=hasUnknownOrder,proto3" json:"has_unknown_order,omitempty"`
 	// One above the range's counter before the write, or 0 if it is unknown or not recorded.
 	NextVersion uint64 `protobuf:"varint,6,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
-	// The times of the earlier puts of the key in the logs of the same disk.
+	// If the entry lacks its counter: the times of the earlier puts of the key in the logs of the same disk.
 	EarlierPutTimes []int64 `protobuf:"varint,8,rep,packed,name=earlier_put_times,json=earlierPutTimes,proto3" json:"earlier_put_times,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

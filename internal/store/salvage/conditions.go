@@ -32,7 +32,7 @@ type loggedKey struct {
 	isDamaged bool
 	// versions has those that the key may have had, and that later ones can be mistaken for.
 	versions []version
-	// putTimes has the times of the puts in the remainders.
+	// putTimes has the times of the puts whose entries lack a counter.
 	putTimes []int64
 }
 

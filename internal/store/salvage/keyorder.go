@@ -43,14 +43,15 @@ func isProvenLater(a, b *zephyrv1.LoggedWrite) bool {
 		return false
 	case b.Position != nil && precedesPosition(b, a.Position):
 		return true
-	// An import can give a later object the same time, so that lets no delete remove it.
-	case len(a.Value) > 0 && a.UnixNanoseconds != b.UnixNanoseconds && slices.Contains(a.EarlierPutTimes, b.UnixNanoseconds):
+	case len(b.Value) == 0:
+		return false
+	case getMaxPutVersion(b) <= a.Position.LastVersion:
 		return true
-	// An entry without a counter has only that of the replay, which also counts entries that were never committed.
-	case a.HasUnknownOrder && len(a.Value) > 0 && len(b.Value) > 0 && getMaxPutVersion(b) < a.NextVersion && b.UnixNanoseconds < a.UnixNanoseconds:
-		return true
+	// The remaining evidence is for entries without a counter. An import can defeat it, so it lets no delete apply.
+	case len(a.Value) == 0, a.NextVersion != 0 && getMaxPutVersion(b) >= a.NextVersion:
+		return false
 	}
-	return len(b.Value) > 0 && getMaxPutVersion(b) <= a.Position.LastVersion
+	return b.UnixNanoseconds < a.UnixNanoseconds && (a.HasUnknownOrder && a.NextVersion != 0 || slices.Contains(a.EarlierPutTimes, b.UnixNanoseconds))
 }
 
 // isLaterWrite compares two writes of one key. Only a proof lets a logged write replace an object of a state. Two

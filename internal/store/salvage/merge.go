@@ -107,6 +107,23 @@ func (m *spanMerge) findChanges() (err error) {
 			err = m.addWrite(write)
 		}
 	}
+	for _, write := range m.base.writes {
+		if change := m.changes[string(write.Key)]; err == nil && change != nil && change.Position == nil {
+			err = m.deleteReplayedGarbage(write.Key)
+		}
+	}
+	return err
+}
+
+// deleteReplayedGarbage deletes the garbage records of key whose versions come from the replay of base. Without
+// the logged write of key, a later merge would take those for true versions.
+func (m *spanMerge) deleteReplayedGarbage(key []byte) error {
+	_, err := visitIntactRecords(m.engine, getGarbageSpan(key), func(garbageKey, value []byte) bool {
+		if keys.GetVersion(value) > m.base.exact.LastVersion && m.changes[string(garbageKey)] == nil {
+			m.changes[string(garbageKey)] = &zephyrv1.LoggedWrite{Key: bytes.Clone(garbageKey)}
+		}
+		return true
+	})
 	return err
 }
 

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 // requireSalvagedInEachOrder salvages each rotation of layouts, forwards and backwards.
@@ -103,6 +105,24 @@ func TestUncommittedEntriesOfAnIntactDiskReplaceNoCommittedObject(t *testing.T) 
 	files := current.addDisks(deposed.salvageToRepository(diskLayout{logEnd: 6}), diskLayout{3, 3, 3, "d"})
 	require.EqualValues(t, 2, readSizes(t, files)["x"])
 	require.Equal(t, map[string]uint64{"a": 1, "b": 1, "x": 2}, readSizes(t, current.addDisks(files, diskLayout{logEnd: 3})))
+}
+
+func TestGarbageOfAnUncommittedPutDoesNotOutliveIt(t *testing.T) {
+	deposed, current := newHistory(t), newHistory(t)
+	deposed.uncommittedCount, deposed.maxUnappliedCount, current.minTerm = 2, 2, 2
+	deposed.addWrites(newPut("x", 1), withEnqueuePrevious(newPut("x", 1)))
+	current.addWrites(newPut("x", 2))
+	files := current.addDisks(deposed.salvageToRepository(diskLayout{logEnd: 2}), diskLayout{1, 1, 1, "d"}, diskLayout{logEnd: 1})
+	require.Equal(t, map[string]uint64{"x": 2}, readSizes(t, files))
+}
+
+func TestOldPutReplacesNoImportWithTheTimeOfAnEarlierPut(t *testing.T) {
+	runWithEachLogFormat(t, func(_ *testing.T, h *history) {
+		h.addWrites(newPut("x", 1), newPut("x", 2), newDelete("x"))
+		key, value := encodeKey("x"), keys.AppendValue(nil, 1, h.events[0].command.UnixNanoseconds, newPut("x", 1).Body)
+		h.addEvent(key, &wire.Command{Import: &wire.Import{Generation: 1, Records: protowire.AppendBytes(protowire.AppendBytes(nil, key), value), LastKey: key}})
+		h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{0, 0, 2, "d"}, diskLayout{4, 4, 4, "d"})
+	})
 }
 
 func TestUncommittedPutReplacesNoLaterImport(t *testing.T) {

@@ -299,7 +299,7 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 	if err == nil && !write.AcknowledgesGarbage {
 		key := r.getLoggedKey(write.Key)
 		logged.Value, logged.EarlierPutTimes, key.lastWrite = key.lastWrite.Value, key.putTimes, logged
-		if !write.IsDelete {
+		if command.Generation == 0 && !write.IsDelete {
 			key.putTimes = append(key.putTimes, command.UnixNanoseconds)
 		}
 	}
