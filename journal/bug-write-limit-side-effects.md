@@ -16,7 +16,7 @@ Its first version had a regression, which an independent model-run test found. T
 
 In the simulation, four times the capacity of a link of 250 KB/s gets 32, 12 and 16 puts in its first seconds and then 30 or 31 in each, where it got 32, 12 and then none. On real processes with such a link, a quiet tenant got 107 of 119 puts through, and none of 53 before. That onset remains, because the evidence for the fall is the timeouts themselves.
 
-**Still open: a slow link whose rate is unsteady.** An independent test limits the link to 2 MB/s with a proxy that shares a Python process with 500 callers, so the proxy lacks CPU. Each row is one flood of 60 s:
+**Still open: a burst on a very slow link.** An independent test limits the link to 2 MB/s with a proxy that shares a Python process with 500 callers, so the proxy lacks CPU. Each row is one flood of 60 s:
 
 | Code | Callers | The link carried | The quiet tenant's puts that succeeded |
 | --- | --- | --- | --- |
@@ -24,8 +24,27 @@ In the simulation, four times the capacity of a link of 250 KB/s gets 32, 12 and
 | Current | In another process | 1,666 KB/s | 348 of 348 |
 | 07d79ff | In another process | 1,746 KB/s | 0 of 52 |
 
-In the first row the quiet tenant got `unavailable` or `deadline_exceeded`, and never `resource_exhausted`. It started after 5 s, so this is more than the onset. The likely cause is that the proxy delays messages for longer than a write may wait, but those delays were not measured, and no test shows this case.
+In the first row the quiet tenant got `unavailable` or `deadline_exceeded`, and never `resource_exhausted`. It started after 5 s, so this is more than the onset.
+
+The simulation needs no unsteady rate for that, which was the first guess. Its links carry a constant 150 KB/s to each store, and sequential callers put 8 KB:
+
+| The flood | Sent in its first second | Longest delay on a link | The quiet tenant fails for about |
+| --- | --- | --- | --- |
+| 500 callers that start 10 ms apart | 0.5 MB | 2 s | 3 s |
+| 100 that start at once | 2.4 MB | 10 s | 14 s |
+| 200 at once | 4.8 MB | 21 s | 34 s |
+| 500 at once | 12 MB | 56 s | 90 s |
+
+**The cause** is that a `DelayLimit` limits nothing until slow work has completed. The whole first burst enters the connection, up to 8 MiB, and cannot be withdrawn when it expires. Every later write waits behind it. Two things prolong that. A batch of 64 KiB takes the link over 300 ms, so the leader seems unresponsive, and the cache sends the burst to a follower and then to the leader again. And after `writeGracePeriod` the queued writes no longer count, so others are admitted. Each of these experiments had 200 callers:
+
+| Change | The quiet tenant fails for about |
+| --- | --- |
+| At most 384 KiB are unanswered at a store | 4 s |
+| No write is sent again because of a silent leader | 15 s |
+| A grace period of 500 s | 25 s |
+
+None is a fix: the first would shed bursts on fast links too, and the second is how writes leave a paused leader. A fix would keep writes in the cache until the connection can take them, so that expired ones can be dropped. The delays of the real proxy were not measured, and most of its failures were `unavailable`, whereas the last one of each simulated flood was `deadline_exceeded`.
 
 **Cost.** An error has one more field. If every write takes over 800 ms for seconds on end, for whatever reason, a loop with over 192 KiB in flight at a store refuses writes that might have completed, until some time after that has ended.
 
-**Tests.** `TestLastingFloodOnAVerySlowLinkIsShedWithoutCollapse`, `TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood`, `admission.TestMinimumFallsOnlyWhileLateWorkKeepsCompleting`, `clientcore.TestWritesLeaveACacheThatShedsThemForItsOwnQueue`, `TestWritesToABlockedRangeShedNoneToAHealthyOne`.
+**Tests.** `TestLastingFloodOnAVerySlowLinkIsShedWithoutCollapse`, `TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood`, `TestKnownBugBurstOnAVerySlowLinkFailsAQuietTenantLongAfterTheOnset`, `admission.TestMinimumFallsOnlyWhileLateWorkKeepsCompleting`, `clientcore.TestWritesLeaveACacheThatShedsThemForItsOwnQueue`, `TestWritesToABlockedRangeShedNoneToAHealthyOne`.

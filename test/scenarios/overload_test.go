@@ -195,6 +195,44 @@ func TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood(t *testing.T) {
 	require.Less(t, float64(heavy.successCount), 2*0.7*capacity)
 }
 
+// The limit on writes is unset until slow ones have completed, so the whole first burst enters the connection. Every
+// later write waits behind it. The same callers are shed if they start one after another.
+func TestKnownBugBurstOnAVerySlowLinkFailsAQuietTenantLongAfterTheOnset(t *testing.T) {
+	const (
+		bytesPerSecond, callerCount    = 150_000, 200
+		callDelay                      = 200 * time.Millisecond
+		onsetDuration, checkedDuration = 8 * time.Second, 8 * time.Second
+	)
+	t.Parallel()
+	runFlood := func(t *testing.T, startInterval time.Duration) (heavy, quiet *tenant) {
+		s := newOverloadScenario(t)
+		s.limitLinks(s.GetNodes(1, simulation.RoleCache), s.GetNodes(1, simulation.RoleStore), bytesPerSecond)
+		heavy = &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), newRequest: func(index int) *wire.Message { return newLargePut(index % 50) }}
+		quiet = &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), rate: 2, newRequest: func(int) *wire.Message {
+			return &wire.Message{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{Bucket: "quiet", Key: "key"}}}
+		}}
+		var sendNext func()
+		sendNext = func() { heavy.sendRequest(func() { s.process.After(callDelay, sendNext) }) }
+		for index := range callerCount {
+			s.process.After(time.Duration(index)*startInterval, sendNext)
+		}
+		s.runTenants(onsetDuration, heavy)
+		s.runTenants(checkedDuration, heavy, quiet)
+		return heavy, quiet
+	}
+	t.Run("simultaneous start", func(t *testing.T) {
+		_, quiet := runFlood(t, 0)
+		require.Zero(t, quiet.successCount)
+		require.Contains(t, []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_DEADLINE_EXCEEDED}, quiet.lastFailure.GetCode())
+	})
+	t.Run("control with a gradual start", func(t *testing.T) {
+		heavy, quiet := runFlood(t, 10*time.Millisecond)
+		require.Greater(t, heavy.failureCount, heavy.successCount)
+		require.Positive(t, quiet.successCount)
+		require.Zero(t, quiet.failureCount, "%v", quiet.lastFailure)
+	})
+}
+
 func TestWritesToABlockedRangeShedNoneToAHealthyOne(t *testing.T) {
 	s := newOverloadScenario(t)
 	s.splitRange(splitKey)
