@@ -30,9 +30,9 @@ An entry of an earlier release has no generation. It follows a position only in 
 | Wrong keys of 96,000 | Before | After | After, with entries of format 3 |
 | --- | --- | --- | --- |
 | Missing | 32 | 16 | 29 |
-| With another value | 410 | 72 | 438 |
-| Deleted, and present | 1,009 | 95 | 792 |
-| Of those, right before | | 3 | 63 |
+| With another value | 410 | 75 | 438 |
+| Deleted, and present | 1,009 | 95 | 794 |
+| Of those, right before | | 4 | 63 |
 
 The remaining cases that were examined are [open or undecidable](bug-salvage-of-two-disks-without-range-records.md).
 
@@ -50,7 +50,7 @@ The same test found three ways in which the uncommitted entries of a deposed lea
 
 Two more followed. A client's put during a restore made that count as finished (`TestPutDuringARestoreHidesNoRestoredObject`). And a disk without positions knows its counter only from its objects, so an older disk's deleted objects counted as later. That disk's counter at an earlier position of the same range now raises the bound (`TestOldDiskWithoutDescriptorsUndoesNoDeleteOfADiskWithoutPositions`). They still return if it has no such position.
 
-A second such test found two in those fixes. The garbage record of an uncommitted put outlived its logged write, and removed the object of a third disk (`TestGarbageOfAnUncommittedPutDoesNotOutliveIt`). Both now go together, which can leak the bytes of a replaced object. And an import with the time of an earlier put was taken for that put (`TestOldPutReplacesNoImportWithTheTimeOfAnEarlierPut`). Times now count only for entries of earlier releases.
+A second such test found three in those fixes. A rejected delete of an earlier release still made the live object garbage (`TestUncommittedDeleteMakesNoObjectOfAnIntactDiskGarbage`). The garbage record of an uncommitted put outlived its logged write, and removed the object of a third disk (`TestGarbageOfAnUncommittedPutDoesNotOutliveIt`). Both now go together, which can leak the bytes of a replaced object. And an import with the time of an earlier put was taken for that put (`TestOldPutReplacesNoImportWithTheTimeOfAnEarlierPut`). Times now count only for entries of earlier releases.
 
 **No bug.** A fuzzed disk without descriptors lacked a put that the third release kept. The put's range had left that store, whose undamaged disk lacks it too. That release replayed the logs of destroyed replicas.
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 // journal/bug-salvage-of-two-disks-without-range-records.md describes these bugs.
@@ -55,4 +57,14 @@ func TestKnownBugSalvageWithoutDescriptorsKeepsOnlyTheLastConditionalDelete(t *t
 	h := newHistory(t)
 	h.addWrites(newPut("x", 1), newPut("x", 2), withIfVersion(newDelete("x"), 2), withIfVersion(newDelete("x"), 1))
 	h.requireSalvagedInEachOrder(map[string]uint64{"x": 2}, diskLayout{logEnd: 2}, diskLayout{0, 4, 4, "d"})
+}
+
+// A recovery of another range raises a counter as far as this restore.
+func TestKnownBugSalvageDropsAnObjectThatTheSecondReleaseHasRestored(t *testing.T) {
+	h, records := newHistory(t), newImportEntry(1, "restored")
+	h.addWrites(newPut("a", 1), newDelete("a"))
+	h.addEvent(encodeKey("restored"), &wire.Command{Import: &wire.Import{Generation: 1, MaxVersion: 1 << 40}})
+	records.Import.KeepsVersions = true
+	h.addEvent(encodeKey("restored"), records)
+	h.requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{logEnd: 2}, diskLayout{4, 4, 4, "d"})
 }

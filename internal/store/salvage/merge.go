@@ -166,17 +166,23 @@ func (m *spanMerge) isLaterThanBase(write, current *zephyrv1.LoggedWrite) bool {
 	// The position of write decides nothing, so it takes a version to show that its copy is the later one.
 	case write.Position.LastVersion < m.includedVersion && !m.hasLaterObject:
 		// A write of an older disk can follow an object of the state too, if it was never committed.
-		mayBeOlder := write.Position.RangeId != 0 && (len(write.Value) == 0 || write.NextVersion != 0 && write.NextVersion <= m.includedVersion)
+		mayBeOlder := write.Position.RangeId != 0 && (len(write.Value) == 0 || m.hasOlderCounter(write))
 		return current != nil && (current.Position != nil || !mayBeOlder) && isProvenLater(write, current)
 	}
 	return current == nil || isLaterWrite(write, current)
+}
+
+// hasOlderCounter reports whether base has issued the version that follows the logged write.
+func (m *spanMerge) hasOlderCounter(write *zephyrv1.LoggedWrite) bool {
+	return write.NextVersion != 0 && write.NextVersion <= m.includedVersion
 }
 
 // addGarbage adds a garbage record of other unless base may have acknowledged it, and deletes the object that it outdates.
 func (m *spanMerge) addGarbage(garbageKey, garbageValue []byte) error {
 	key := keys.DecodeGarbageKey(garbageKey)
 	replaced, replacedAt := keys.DecodeGarbageValue(garbageValue)
-	if write := findWrite(m.other.writes, key); write != nil && precedesPosition(write, m.base.exact) && replacedAt.UnixNano() <= write.UnixNanoseconds {
+	write := findWrite(m.other.writes, key)
+	if write != nil && (precedesPosition(write, m.base.exact) || m.hasOlderCounter(write)) && replacedAt.UnixNano() <= write.UnixNanoseconds {
 		return nil // The record may come from an entry that was never committed.
 	}
 	current, err := m.readBaseWrite(key)
@@ -186,7 +192,9 @@ func (m *spanMerge) addGarbage(garbageKey, garbageValue []byte) error {
 	}
 	replacedVersion := keys.GetVersion(replaced)
 	m.hasLaterObject = m.hasLaterObject || m.includedVersion < replacedVersion && replacedVersion <= m.other.maxUnorderedVersion
-	if isOutdated || replacedVersion > m.includedVersion {
+	// The bytes of an object that stays must not be collected.
+	isLive := len(current.GetValue()) > 0 && isSameObject(replaced, current.Value) && m.changes[string(key)] == nil && (write == nil || !m.isLaterThanBase(write, current))
+	if isOutdated || replacedVersion > m.includedVersion && !isLive {
 		m.changes[string(garbageKey)] = &zephyrv1.LoggedWrite{Key: bytes.Clone(garbageKey), Value: bytes.Clone(garbageValue)}
 	}
 	return err

@@ -125,6 +125,25 @@ func TestOldPutReplacesNoImportWithTheTimeOfAnEarlierPut(t *testing.T) {
 	})
 }
 
+func TestUncommittedDeleteMakesNoObjectOfAnIntactDiskGarbage(t *testing.T) {
+	runWithEachLogFormat(t, func(t *testing.T, deposed *history) {
+		current := newHistory(t)
+		deposed.addWrites(newPut("x", 1), withEnqueuePrevious(newDelete("x")))
+		current.addWrites(newPut("x", 1))
+		current.minTerm = 2
+		current.addWrites(newPut("y", 1))
+		current.splitRange("m")
+		for _, damaged := range []diskLayout{{0, 0, 2, "d"}, {1, 1, 2, "d"}, {0, 0, 2, "ad"}} {
+			files := deposed.addDisks(current.salvageToRepository(diskLayout{logEnd: 3}), damaged)
+			require.Equal(t, map[string]uint64{"x": 1, "y": 1}, readSizes(t, files), "%+v", damaged)
+			require.NoError(t, files.VisitBackup(0, func(key, _ []byte) error {
+				require.False(t, keys.IsGarbage(key), "%+v", damaged)
+				return nil
+			}))
+		}
+	})
+}
+
 func TestUncommittedPutReplacesNoLaterImport(t *testing.T) {
 	deposed, current := newHistory(t), newHistory(t)
 	deposed.maxUnappliedCount = 1
