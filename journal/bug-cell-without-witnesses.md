@@ -14,4 +14,6 @@ learns of it, and no voter is skipped. Later entries need only a majority. The c
 **Cost.** One entry for each range. The wait remains if the store fails before the last witness is revoked, which takes half of
 `--dead-timeout` in an idle cell.
 
-**Test.** `TestCellWithoutWitnessesSurvivesTheLossOfAStore`.
+**Test.** `TestCellWithoutWitnessesSurvivesTheLossOfAStore` for a user range, and `TestSystemRangeWithoutWitnessesSurvivesTheLossOfAStore`.
+The first also passes if a system range keeps its dead witnesses: it needs that range only after new witnesses have started at the same
+addresses, and a system range names its witnesses by address.
