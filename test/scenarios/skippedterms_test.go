@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -93,6 +94,25 @@ func TestElectionAfterASkipNeedsWitnessesOrEveryVoter(t *testing.T) {
 			require.True(t, s.RunUntil(appends.hasMatched, 2*maxSkipDuration))
 			silent.Process.Resume()
 		})
+	}
+}
+
+func TestStatusBlamesNoAnsweringWitnessForAHeldVote(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, skipping, voter := s.getReplicas(leftKey)
+	rangeID := s.getRangeID(leftKey)
+	s.RunFor(settleDelay)
+	for _, witness := range s.GetNodes(1, simulation.RoleWitness) {
+		s.SetLinkDelay(voter.Address, witness.Address, 50*time.Millisecond)
+	}
+	leader.Kill()
+	restartNodes(skipping)
+	appends := s.observeRaftMessages(func(m raftMessage) bool {
+		return m.RangeId == rangeID && m.hasType(raft.MsgAppend) && m.Term > recovery.SkippedTermCount
+	})
+	for deadline := s.Now() + 2*maxSkipDuration; !appends.hasMatched(); s.RunFor(10 * time.Millisecond) {
+		require.Less(t, s.Now(), deadline)
+		require.Empty(t, s.getWait(voter, leader).GetVeto())
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/queue"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -59,9 +60,11 @@ type Collector struct {
 	// callCount numbers the calls to all sources.
 	callCount uint64
 
-	// votes has at most one element per range that is not obsolete.
-	votes       []*heldVote
-	voteChecker *event.Trigger
+	// votes has the held votes by range ID.
+	votes map[uint64][]*heldVote
+	// voteChecker checks the votes of changedVoteRangeIDs, and the next tick those of answeredVoteRangeIDs.
+	changedVoteRangeIDs, answeredVoteRangeIDs queue.Unique[uint64]
+	voteChecker                               *event.Trigger
 
 	// round rises whenever a store answers from a boot that is new to the collector. Only the answers
 	// to the requests of the current round count: before it crashed, that store may have committed an
@@ -80,7 +83,8 @@ type Collector struct {
 // NewCollector returns a collector without inquiries.
 func NewCollector(loop event.Loop, config Config) *Collector {
 	c := &Collector{loop: loop, config: config, inquiries: map[uint64]*Inquiry{}, controllers: rpc.NewPool(loop), isAskingController: map[string]bool{}}
-	c.sender, c.voteChecker = event.NewTrigger(loop, c.sendCalls), event.NewTrigger(loop, c.checkVotes)
+	c.sender, c.voteChecker = event.NewTrigger(loop, c.sendCalls), event.NewTrigger(loop, c.checkChangedVotes)
+	c.votes = map[uint64][]*heldVote{}
 	c.offerDurablePosition()
 	return c
 }
@@ -107,7 +111,7 @@ func (c *Collector) Tick() {
 			i.advance(true)
 		}
 	}
-	c.tickVotes()
+	c.tickVotes(isPoll)
 	c.requestRecoveryList()
 	if isPoll {
 		c.offerDurablePosition()
@@ -253,12 +257,7 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 			i.record(s, evidence)
 		}
 	}
-	if s.storeID != 0 && !s.isLost {
-		c.recordTerms(s.storeID, response.Replicas)
-	}
-	if len(c.votes) > 0 {
-		c.voteChecker.Schedule()
-	}
+	c.recordVoteEvidence(s, request.RangeIds, response.Replicas)
 	for _, rangeID := range response.MissingRangeIds {
 		if i := c.inquiries[rangeID]; i != nil && !s.isLost {
 			i.replica.SendSnapshot(s.storeID)

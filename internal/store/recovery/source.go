@@ -23,6 +23,8 @@ type source struct {
 	hasVerifiedDisk bool
 	// positionCallNumber is that of the last answered call with a durable position, or 0.
 	positionCallNumber uint64
+	// votingRangeIDs are the ranges with a vote that waits for the next such answer.
+	votingRangeIDs queue.Unique[uint64]
 	// isEmptyWitness means that the last call was refused by a witness that has yet to join.
 	isEmptyWitness bool
 	// isLost means that the last answer came from another ID than storeID.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"maps"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -36,13 +37,15 @@ type heldVote struct {
 	answers answerList
 	// firstCallNumber is that of the first call after a quorum was known to have the term, or 0.
 	firstCallNumber uint64
+	// hasFailingWitness means that the last check found a witness without the position whose last call had failed.
+	hasFailingWitness bool
 }
 
 // HoldVote delivers vote once no rollback can hide it, unless it is obsolete by then.
 func (c *Collector) HoldVote(vote Vote) {
 	v := &heldVote{Vote: vote, answers: answerList{{c.config.GetIdentity().NodeId, vote.GetEvidence()}}}
-	c.votes = append(c.votes, v)
-	c.voteChecker.Schedule()
+	c.votes[v.RangeID] = append(c.votes[v.RangeID], v)
+	c.scheduleVoteCheck(v.RangeID)
 	c.requestTerms(v)
 }
 
@@ -67,14 +70,31 @@ func (c *Collector) requestTerms(v *heldVote) {
 	}
 }
 
-// recordTerms takes the evidence of the store with storeID.
-func (c *Collector) recordTerms(storeID uint32, replicas []*wire.ReplicaEvidence) {
-	for _, v := range c.votes {
-		index := slices.IndexFunc(replicas, func(evidence *wire.ReplicaEvidence) bool { return evidence.RangeId == v.RangeID })
-		if index < 0 || v.answers.find(storeID) != nil {
-			continue
+// recordVoteEvidence takes the answer of s to a call for rangeIDs, and has the votes checked that it can affect.
+func (c *Collector) recordVoteEvidence(s *source, rangeIDs []uint64, replicas []*wire.ReplicaEvidence) {
+	if s.storeID == 0 {
+		for _, rangeID := range s.votingRangeIDs.Pop(s.votingRangeIDs.Len()) {
+			c.scheduleVoteCheck(rangeID)
 		}
-		if evidence := replicas[index]; evidence.Term >= v.Term && evidence.IsSynced || v.isDestroyed(storeID, evidence.Tombstone) {
+		return
+	}
+	for _, rangeID := range rangeIDs {
+		if len(c.votes[rangeID]) > 0 {
+			c.scheduleVoteCheck(rangeID)
+			c.answeredVoteRangeIDs.Push(rangeID)
+		}
+	}
+	for _, evidence := range replicas {
+		if !s.isLost {
+			c.recordTerm(s.storeID, evidence)
+		}
+	}
+}
+
+// recordTerm takes the evidence of the store with storeID.
+func (c *Collector) recordTerm(storeID uint32, evidence *wire.ReplicaEvidence) {
+	for _, v := range c.votes[evidence.RangeId] {
+		if v.answers.find(storeID) == nil && (evidence.Term >= v.Term && evidence.IsSynced || v.isDestroyed(storeID, evidence.Tombstone)) {
 			if v.answers = append(v.answers, answer{storeID, evidence}); storeID == v.Candidate.Id {
 				c.requestTerms(v)
 			}
@@ -89,23 +109,41 @@ func (v *heldVote) isDestroyed(storeID, tombstone uint32) bool {
 	})
 }
 
-func (c *Collector) tickVotes() {
-	c.checkVotes()
-	for _, v := range c.votes {
-		c.requestTerms(v)
+// tickVotes asks again where an answer lacked the term. Only a poll visits all votes, which can be one per replica.
+func (c *Collector) tickVotes(isPoll bool) {
+	rangeIDs := c.answeredVoteRangeIDs.Pop(c.answeredVoteRangeIDs.Len())
+	if isPoll {
+		rangeIDs = slices.Sorted(maps.Keys(c.votes))
+	}
+	for _, rangeID := range rangeIDs {
+		c.checkVotes(rangeID)
+		for _, v := range c.votes[rangeID] {
+			c.requestTerms(v)
+		}
 	}
 }
 
-func (c *Collector) checkVotes() {
-	votes := c.votes
-	c.votes = nil
+func (c *Collector) scheduleVoteCheck(rangeID uint64) {
+	c.changedVoteRangeIDs.Push(rangeID)
+	c.voteChecker.Schedule()
+}
+
+func (c *Collector) checkChangedVotes() {
+	for _, rangeID := range c.changedVoteRangeIDs.Pop(c.changedVoteRangeIDs.Len()) {
+		c.checkVotes(rangeID)
+	}
+}
+
+func (c *Collector) checkVotes(rangeID uint64) {
+	votes := c.votes[rangeID]
+	delete(c.votes, rangeID)
 	for _, v := range votes {
 		switch {
 		case c.isClosed || v.IsObsolete():
 		case c.advanceVote(v):
 			v.Deliver()
 		default:
-			c.votes = append(c.votes, v)
+			c.votes[rangeID] = append(c.votes[rangeID], v)
 		}
 	}
 }
@@ -123,6 +161,7 @@ func (c *Collector) advanceVote(v *heldVote) (isSafe bool) {
 	if v.firstCallNumber == 0 {
 		v.firstCallNumber = c.callCount + 1
 	}
+	v.hasFailingWitness = false
 	isSafe = c.notifyWitnesses(v, candidate.Committed)
 	for _, d := range candidate.Uncommitted {
 		isSafe = c.notifyWitnesses(v, d) && isSafe
@@ -138,7 +177,11 @@ func (c *Collector) notifyWitnesses(v *heldVote, d *wire.Descriptor) (hasQuorum 
 		s := c.useSource(&wire.Member{Address: member.Address})
 		if s.positionCallNumber >= v.firstCallNumber {
 			acknowledgedCount++
-		} else if s.isDue = true; c.config.IsWitnessRevoked(member.Id) {
+			continue
+		}
+		s.isDue, v.hasFailingWitness = true, v.hasFailingWitness || s.isFailing
+		s.votingRangeIDs.Push(v.RangeID)
+		if c.config.IsWitnessRevoked(member.Id) {
 			revokedCount++
 		}
 	}
@@ -147,9 +190,10 @@ func (c *Collector) notifyWitnesses(v *heldVote, d *wire.Descriptor) (hasQuorum 
 
 // listVoteWaits returns the silent voters that hold up a vote.
 func (c *Collector) listVoteWaits() (waits []Wait) {
-	for _, v := range c.votes {
+	for _, rangeID := range slices.Sorted(maps.Keys(c.votes)) {
+		v := c.votes[rangeID][len(c.votes[rangeID])-1]
 		for _, store := range c.listMissingStores(v) {
-			if c.getStoreState(store) == storeTimedOut && store.Id != v.Candidate.Id {
+			if v.hasFailingWitness && c.getStoreState(store) == storeTimedOut && store.Id != v.Candidate.Id {
 				waits = append(waits, Wait{Store: store, Veto: "an election after a restart needs every voter while the range's witnesses do not answer"})
 			}
 		}

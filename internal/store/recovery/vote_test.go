@@ -1,0 +1,31 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+)
+
+func TestHoldingAVoteChecksNoVoteOfAnotherRange(t *testing.T) {
+	const rangeCount = 100
+	world := simloop.NewWorld(1)
+	collector := NewCollector(world.StartProcess("voter"), Config{
+		GetIdentity:        func() *wire.Identity { return &wire.Identity{NodeId: 1} },
+		GetDurablePosition: func() *wire.DurableLogPosition { return &wire.DurableLogPosition{} },
+		CountSilentTicks:   func(uint32) int { return 0 },
+	})
+	checkCount := 0
+	for rangeID := range uint64(rangeCount) {
+		collector.HoldVote(Vote{
+			RangeID: rangeID, Candidate: &wire.Member{Id: 2, Address: "candidate"},
+			GetEvidence: func() *wire.ReplicaEvidence { return &wire.ReplicaEvidence{} },
+			IsObsolete:  func() bool { checkCount++; return false },
+		})
+		world.RunFor(time.Millisecond)
+	}
+	require.Equal(t, rangeCount, checkCount)
+}
