@@ -196,6 +196,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A cold start of thousands of clients collapsed](bug-handshake-storm.md)
 - [A hash counted as identity](bug-hash-collisions.md)
 - [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
+- [Held votes took quadratic time](bug-held-votes-take-quadratic-time.md)
 - [A JSON or gRPC client reached another cluster](bug-http-client-other-cluster.md)
 - [Floods of gRPC and JSON calls keep the goodput low](bug-http-floods.md)
 - [HTTP calls took a cache far past its memory](bug-http-memory.md)
