@@ -49,7 +49,33 @@ Both loads are at about this host's capacity. Without a burst, 4,000 puts per se
 | Failed from 24 to 34 s | None | None |
 | Failed from 34 to 48 s | 10% | 7% |
 
-In both cells `compaction_debt_bytes` rose while no put failed, and the waves of errors came with write stalls about 4 s apart. So this load exceeds what the CPU can compact, and a new cell hides that for half a minute. The errors of the burst itself ended within 6 s. The late refusals were those of the stores and of the caches' limit for a store, so the clients' limit for a saturated cache was a wrong guess. The cause of the failures after a cold start is still unknown.
+In both cells `compaction_debt_bytes` rose while no put failed, and the waves of errors came with write stalls about 4 s apart. So this load exceeds what the CPU can compact, and a new cell hides that for half a minute. The errors of the burst itself ended within 6 s. The late refusals were those of the stores and of the caches' limit for a store, so the clients' limit for a saturated cache was a wrong guess.
+
+**Still open: a cold start leaves the caches in a second stable state.** The fleet simulation shows it with three one-core caches. All clients connect at once, and a ramp raises their rate over 20 s. These are the calls that failed from 22 to 32 s, in one run each:
+
+| Clients | Calls per second | After a cold start | After a ramp |
+| --- | --- | --- | --- |
+| 1,750 | 21,000 | None | None |
+| 2,000 | 15,000 | None | None |
+| 2,000 | 24,000 | 80% | None |
+| 2,200 | 20,000 | 97% | 89% |
+| 2,500 | 17,000 or 22,000 | Over 99% | Over 99% |
+| 3,000 | 18,000 | All | All |
+| 109, at caches with a sixteenth of the speed | 1,312 | 57% | None |
+
+The handshakes are only the trigger: in the third and the last row there was none after 22 s. They leave a queue that is longer than an attempt's 900 ms. Clients then repeat each attempt that times out, hedge it, and ping the silent cache, which keeps the queue that long. In the third row the caches got 320,000 attempts and 18,000 pings, against 241,000 and 2,000 after the ramp. The clients' limit for a saturated cache does not end that, probably because it never falls below four attempts per client and cache. These experiments with the last row each removed a part of the extra load:
+
+| Change | Failed |
+| --- | --- |
+| No pings for silence | 53% |
+| No `idleRetryTokens` | 50% |
+| No hedges | 45% |
+| Every attempt may take 4 s | 11% |
+| No hedges, and either no such pings or attempts of 4 s | None |
+| A `MaxSendInterval` of 500 ms | None |
+| No hedge to a cache that has reported saturation, and attempts of 4 s there | None |
+
+With the last, no call failed after a cold start of 2,000 clients at 24,000 per second, or of 2,200 at 20,000. It has not run on real processes, and is not a whole fix: 2,500 clients at 22,000 per second still failed 31% of their calls, and 3,000 clients 95%. The simulation also gives each client a core. In six real runs on 6 CPUs the load generator was itself over 1 s late, with and without a ramp, so this need not be the only cause there. `fleet.TestKnownBugColdStartNearTheCapacityKeepsFailingALoadThatARampServes` runs the scaled-down cell, because the full one needs minutes. Eight of eight seeds show the bug.
 
 ## Unexplained failures
 

@@ -62,7 +62,7 @@ func (f *fleet) startCell(id uint32) {
 	record := &wire.Cell{Id: id, Version: 1}
 	for zone := range zoneCount {
 		store := c.startMember("store", zone, 1, func(conn event.Conn, request *wire.Message) { c.serveStore(zone, conn, request) })
-		c.stores, c.witnesses = append(c.stores, store), append(c.witnesses, c.startMember("witness", zone, 1+zoneCount, serveCheck))
+		c.stores, c.witnesses = append(c.stores, store), append(c.witnesses, c.startMember("witness", zone, 1+zoneCount, c.serveWitness))
 		record.ControllerAddresses = append(record.ControllerAddresses, store.Address)
 		record.CacheAddresses = append(record.CacheAddresses, formatAddress("cache", id, zone))
 	}
@@ -79,6 +79,15 @@ func (c *modelCell) startMember(role string, zone, firstSerial int, handle simlo
 	process.SetIdentity(event.Identity{ClusterID: clusterID, NodeID: member.Id})
 	process.Listen(rpc.Serve(handle))
 	return member
+}
+
+// serveWitness redirects the heartbeat of a cache that has lost its controller, as a real witness does.
+func (c *modelCell) serveWitness(conn event.Conn, request *wire.Message) {
+	if request.GetCheckRequest() != nil {
+		serveCheck(conn, request)
+		return
+	}
+	rpc.Reply(conn, request, rpc.WrapError(&wire.Error{Code: wire.Code_CODE_UNAVAILABLE, RedirectAddresses: []string{c.stores[c.leaderZone].Address}}))
 }
 
 func serveCheck(conn event.Conn, request *wire.Message) {

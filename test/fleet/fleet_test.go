@@ -97,15 +97,20 @@ func TestCachesWithoutCPUForPacketsRecoverFromColdStartAndOverload(t *testing.T)
 	f.assertRecovery("the overload")
 }
 
-// newScaledDownCell is newOneCoreCell with an eighth of its clients, speed and limits, which simulates faster.
-func newScaledDownCell(t *testing.T) (f *fleet, capacity int) {
-	const divisor = 8
+// newScaledCell returns a cell of one-core caches with clientCount, their speed and their limits divided by divisor.
+func newScaledCell(t *testing.T, clientCount, divisor int) *fleet {
 	t.Parallel()
 	machine := oneCoreMachine
 	for _, cost := range []*time.Duration{&machine.PacketTime, &machine.KibibyteTime, &machine.HandshakeTime, &machine.IterationTime, &machine.MessageTime} {
-		*cost *= divisor
+		*cost *= time.Duration(divisor)
 	}
-	f = newFleet(t, fleetConfig{cellCount: 1, clientCount: 492 / divisor, rangeCount: 12, machine: machine, maxInFlightCost: 32 << 10 / divisor})
+	return newFleet(t, fleetConfig{cellCount: 1, clientCount: clientCount / divisor, rangeCount: 12, machine: machine, maxInFlightCost: 32 << 10 / divisor})
+}
+
+// newScaledDownCell is newOneCoreCell with an eighth of its clients, speed and limits, which simulates faster.
+func newScaledDownCell(t *testing.T) (f *fleet, capacity int) {
+	const divisor = 8
+	f = newScaledCell(t, 492, divisor)
 	f.rate = 15_000 / divisor
 	f.startClients(oneCoreMachine)
 	f.runPeriod("the cold start", 3*time.Second)
@@ -152,6 +157,35 @@ func TestKnownBugCallersWithoutALimitKeepGoodputLow(t *testing.T) {
 	}
 	f.runPeriod("four times the capacity", floodDuration)
 	assert.Less(t, successCount, capacity*7/10)
+}
+
+// The handshakes leave a queue that is longer than an attempt's timeout. Retries, hedges and pings then keep it that long.
+func TestKnownBugColdStartNearTheCapacityKeepsFailingALoadThatARampServes(t *testing.T) {
+	const (
+		divisor, fullClientCount = 16, 1750
+		rate                     = 21_000 / divisor
+		warmupSeconds            = 22
+		checkedSeconds           = 5
+	)
+	t.Parallel()
+	runLoad := func(t *testing.T, rampSeconds int) period {
+		f := newScaledCell(t, fullClientCount, divisor)
+		f.startClients(oneCoreMachine)
+		for second := range warmupSeconds {
+			f.rate = rate * min(second+1, rampSeconds+1) / (rampSeconds + 1)
+			f.world.RunFor(time.Second)
+		}
+		return f.runPeriod("after the warm-up", checkedSeconds*time.Second)
+	}
+	t.Run("cold start", func(t *testing.T) {
+		p := runLoad(t, 0)
+		assert.Greater(t, p.failureCount, (p.successCount+p.failureCount)/10)
+	})
+	t.Run("control with a ramp", func(t *testing.T) {
+		p := runLoad(t, 20)
+		assert.Zero(t, p.failureCount)
+		assert.InEpsilon(t, checkedSeconds*rate, p.successCount, 0.06)
+	})
 }
 
 func TestColdStartOverIdleLinksAndZoneLossWithASlowSurvivor(t *testing.T) {
