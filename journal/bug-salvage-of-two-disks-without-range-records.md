@@ -35,6 +35,7 @@ The same test found an older loss. After a part without a position, a disk's log
 | Descriptors | An older copy's object returns if its delete precedes the log, even where the log shows that the store had the key's range. So does one that is older than the version which a flushed conditional delete names. | `WithoutDescriptorsKeepsADeletedObject` |
 | Descriptors | Only one flushed delete of each key is kept, so a refused one hides the one that has applied. | `WithoutDescriptorsKeepsOnlyTheLastConditionalDelete` |
 | Descriptors | A copy from before a restore by the second release hides the restored objects with versions up to its counter. | `DropsAnObjectThatTheSecondReleaseHasRestored` |
+| Descriptors, with a log before disk format 4 | A delete with `enqueue_previous` that was never committed removes an intact disk's object, if uncommitted puts before it have raised the counter above that disk's. No fix has been tried. | `AppliesAnUncommittedDeleteOfDiskFormat3` |
 | Descriptors and positions | A logged import of a key that existed is replayed after the key's flushed conditional delete, and creates it. Without tombstones, that also happens if the replica was destroyed. | `WithoutPositionsRepeatsAnImportAfterAFlushedDelete` |
 | Descriptors, positions and tombstones | Conditional writes are skipped. | `WithoutAnyRangeRecordSkipsAConditionalPut` |
 | Descriptors and positions, with a log before disk format 4 | A logged write is skipped unless a position or a version shows that it follows the other copy. | `SkipsUnorderedWritesOfDiskFormat3`, `OfTwoDamagedDisksOfFormat3KeepsAnOutdatedObject` |

@@ -68,3 +68,16 @@ func TestKnownBugSalvageDropsAnObjectThatTheSecondReleaseHasRestored(t *testing.
 	h.addEvent(encodeKey("restored"), records)
 	h.requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{logEnd: 2}, diskLayout{4, 4, 4, "d"})
 }
+
+// The uncommitted puts raise the counter of the deposed leader above that of the intact disk.
+func TestKnownBugSalvageAppliesAnUncommittedDeleteOfDiskFormat3(t *testing.T) {
+	deposed, current := newHistory(t), newHistory(t)
+	deposed.omitsGenerations, deposed.uncommittedCount = true, 4
+	deposed.addWrites(newPut("x", 1), newPut("y", 1), newPut("y", 1), newPut("y", 1), withEnqueuePrevious(newDelete("x")))
+	current.addWrites(newPut("x", 1))
+	current.minTerm = 2
+	current.addWrites(newPut("y", 1))
+	current.splitRange("m")
+	files := deposed.addDisks(current.salvageToRepository(diskLayout{logEnd: 3}), diskLayout{1, 1, 5, "d"})
+	require.Equal(t, map[string]uint64{"y": 1}, readSizes(t, files))
+}

@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
@@ -142,6 +144,30 @@ func TestUncommittedDeleteMakesNoObjectOfAnIntactDiskGarbage(t *testing.T) {
 			}))
 		}
 	})
+}
+
+func TestUncommittedDeleteQueuesNoLocationThatALaterPutKeeps(t *testing.T) {
+	newLocatedPut := func(size uint64) *wire.Write {
+		return &wire.Write{Key: encodeKey("x"), Body: keys.AppendBody(nil, &zephyrv1.PutRequest{Size: size, Location: []byte("blob")})}
+	}
+	deposed, current := newHistory(t), newHistory(t)
+	deposed.uncommittedCount = 1
+	deposed.addWrites(newLocatedPut(1), withEnqueuePrevious(newDelete("x")))
+	current.addWrites(newLocatedPut(1))
+	current.minTerm = 2
+	current.addWrites(newPut("y", 1), newLocatedPut(2))
+	intact, damaged := diskLayout{logEnd: 2}, diskLayout{0, 0, 3, "d"}
+	for name, files := range map[string]*backuptest.Repository{
+		"deposed first": current.addDisks(deposed.salvageToRepository(intact), damaged),
+		"deposed last":  deposed.addDisks(current.salvageToRepository(damaged), intact),
+		"intact last":   current.addDisks(deposed.addDisks(current.salvageToRepository(damaged), diskLayout{0, 0, 2, "d"}), diskLayout{logEnd: 3}),
+	} {
+		require.Equal(t, map[string]uint64{"x": 2, "y": 1}, readSizes(t, files), name)
+		require.NoError(t, files.VisitBackup(0, func(key, _ []byte) error {
+			require.False(t, keys.IsGarbage(key), name)
+			return nil
+		}))
+	}
 }
 
 func TestUncommittedPutReplacesNoLaterImport(t *testing.T) {
