@@ -6,8 +6,8 @@
 
 **Cause.** Each new vote and each reply made the store check all held votes, which took 54% of its loop. The status named every held vote beside a silent voter, whatever the witnesses did.
 
-**Fix.** Votes are indexed by range. A reply has only the votes checked that wait for it, and all are visited four times per second. The status names a vote only if a call to one of its witnesses has failed. The same case then took 6.5 s, in one run on a loaded host.
+**Fix.** Votes are indexed by range. A reply has only the votes checked that wait for it, and all are visited four times per second. The status names a vote only if a call to one of its witnesses has failed.
 
-**Cost.** Two queues of range IDs, and one per witness.
+**Cost.** Two queues of range IDs, and one per witness. Holding the votes still costs time: side by side, the same test then measured 7.0, 7.5 and 8.6 s, against 4.4 to 4.9 s without held votes. The rest was not profiled.
 
 **Tests.** `TestHoldingAVoteChecksNoVoteOfAnotherRange` and `TestStatusBlamesNoAnsweringWitnessForAHeldVote`.

@@ -1,4 +1,4 @@
-# A salvage of several disks queued the location of a live object
+# A salvage queued the location of a live object
 
 **Found by** an independent model-run test of the fixes to salvage.
 
@@ -8,6 +8,8 @@
 
 **Fix.** After a merge, no key that it has changed keeps a garbage record with the location of its object. That is the rule by which a write decides whether to enqueue anything.
 
-**Cost.** One scan of the span's garbage records per merge that changes something. If the object that the merge has chosen is an outdated one, its bytes stay until it is deleted again.
+The same test then found no live location in the queue in 235 sequences of disks, but did with one disk: a flipped bit had destroyed the log record that overwrote the deletes. So the rule also applies after a replay past a lost entry.
 
-**Test.** `TestUncommittedDeleteQueuesNoLocationThatALaterPutKeeps`.
+**Cost.** One scan of the span's garbage records per merge that changes something, and one of all garbage records after such a replay. If the object that the merge has chosen is an outdated one, its bytes stay until it is deleted again.
+
+**Tests.** `TestUncommittedDeleteQueuesNoLocationThatALaterPutKeeps` and `TestReplayPastALostEntryQueuesNoLiveLocation`.

@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"slices"
 
@@ -87,32 +86,9 @@ func mergeCopies(engine storage.Engine, base, other spanCopy) (merged spanCopy, 
 		}
 	}
 	slices.SortFunc(merged.writes, func(a, b *zephyrv1.LoggedWrite) int { return bytes.Compare(a.Key, b.Key) })
-	return merged, true, m.deleteLiveGarbage()
-}
-
-// deleteLiveGarbage deletes each garbage record that the merge has put beside an object with the same location. The
-// write that made such a record was never committed, or a later one has reused the location.
-func (m *spanMerge) deleteLiveGarbage() error {
-	var batch storage.Batch
-	var readError error
-	span := storage.Span{Start: []byte(keys.GarbageStart), End: []byte(keys.GarbageEnd)}
-	_, err := visitIntactRecords(m.engine, span, func(garbageKey, garbageValue []byte) bool {
-		key := keys.DecodeGarbageKey(garbageKey)
-		if m.changes[string(key)] == nil && m.changes[string(garbageKey)] == nil {
-			return true
-		}
-		var current []byte
-		current, _, readError = readValue(m.engine, key)
-		replaced, _ := keys.DecodeGarbageValue(garbageValue)
-		if location := keys.GetLocation(replaced); len(location) > 0 && bytes.Equal(location, keys.GetLocation(current)) {
-			batch.Writes = append(batch.Writes, storage.Write{Key: bytes.Clone(garbageKey), IsDelete: true})
-		}
-		return readError == nil
+	return merged, true, deleteLiveGarbage(engine, func(key, garbageKey []byte) bool {
+		return m.changes[string(key)] != nil || m.changes[string(garbageKey)] != nil
 	})
-	if err = errors.Join(err, readError); err != nil {
-		return err
-	}
-	return m.engine.Commit(batch)
 }
 
 func (m *spanMerge) findChanges() (err error) {

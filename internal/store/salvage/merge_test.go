@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
@@ -147,9 +146,6 @@ func TestUncommittedDeleteMakesNoObjectOfAnIntactDiskGarbage(t *testing.T) {
 }
 
 func TestUncommittedDeleteQueuesNoLocationThatALaterPutKeeps(t *testing.T) {
-	newLocatedPut := func(size uint64) *wire.Write {
-		return &wire.Write{Key: encodeKey("x"), Body: keys.AppendBody(nil, &zephyrv1.PutRequest{Size: size, Location: []byte("blob")})}
-	}
 	deposed, current := newHistory(t), newHistory(t)
 	deposed.uncommittedCount = 1
 	deposed.addWrites(newLocatedPut(1), withEnqueuePrevious(newDelete("x")))

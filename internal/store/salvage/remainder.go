@@ -194,7 +194,10 @@ func (r *replayer) applyRemainders(ctx context.Context) error {
 	for _, c := range copies {
 		c.skipVersions() // A restored cluster must start above the versions of the lost entries.
 	}
-	return err
+	if err != nil || len(commands) == 0 {
+		return err
+	}
+	return deleteLiveGarbage(r.engine, func(key, _ []byte) bool { return r.keys[string(key)] != nil && findCopy(copies, key) != nil })
 }
 
 // findCopy returns the one of copies, which are in key order, that has the object or garbage record with key, or nil.

@@ -31,6 +31,11 @@ func newPut(key string, size uint64) *wire.Write {
 	return &wire.Write{Key: keys.Encode("bucket", key), Body: keys.AppendBody(nil, &zephyrv1.PutRequest{Size: size})}
 }
 
+// newLocatedPut puts x, always with the same location.
+func newLocatedPut(size uint64) *wire.Write {
+	return &wire.Write{Key: encodeKey("x"), Body: keys.AppendBody(nil, &zephyrv1.PutRequest{Size: size, Location: []byte("blob")})}
+}
+
 func newDelete(key string) *wire.Write {
 	return &wire.Write{Key: keys.Encode("bucket", key), IsDelete: true}
 }
@@ -123,6 +128,13 @@ func TestOutdatedValueIsNotEnqueuedAfterALostEntry(t *testing.T) {
 	outdated.EnqueuePrevious, current.EnqueuePrevious = true, true
 	_, garbage := salvageLog(t, newEntry(newPut("outdated", 1)), lostEntry, newEntry(newPut("current", 1), outdated, current))
 	require.Equal(t, []string{"bucket/current"}, garbage)
+}
+
+// The lost record has overwritten the delete, which was never committed.
+func TestReplayPastALostEntryQueuesNoLiveLocation(t *testing.T) {
+	sizes, garbage := salvageLog(t, newEntry(newLocatedPut(1)), newEntry(withEnqueuePrevious(newDelete("x"))), lostEntry, newEntry(newLocatedPut(2)))
+	require.Equal(t, map[string]uint64{"x": 2}, sizes)
+	require.Empty(t, garbage)
 }
 
 func newSecondGeneration() *wire.Change {
