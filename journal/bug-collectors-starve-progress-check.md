@@ -22,6 +22,8 @@ On real processes with `--max-in-flight 64`, 21 ranges and four collectors, one 
 
 Collectors still compete with each other, and each got about a quarter of the pages. Lists have no limiter of their own, so four full pages of several accounts can fill a limit of up to 264.
 
+**Open.** The limiter knows only what is in flight, so a quiet account gains nothing when a few pages fill it. In a model-run test of the fix, one got 0 of 18 garbage pages beside 16 collectors at a limit of 64, and had 59 of 63 requests shed beside one listing account at a limit of 4. The default limit is 32,768. `TestKnownBugPagesOfManyCollectorsShedThatOfAQuietAccount` shows the first case.
+
 **Cost.** Garbage pages get half of the limit. A limit below 264 admits more work than before. Five seeds of the simulation that have a limit of 4 logged 133 refusals instead of 168.
 
 **Tests.** `TestGarbagePagesLeaveCapacityToOtherRequests` and `TestRequestLargerThanTheLimitLeavesCapacityToOthers`. Seed 28 passes, but the fix changes its trace. It also passed in a build

@@ -35,6 +35,23 @@ func TestGarbagePagesLeaveCapacityToOtherRequests(t *testing.T) {
 	}
 }
 
+// See journal/bug-collectors-starve-progress-check.md.
+func TestKnownBugPagesOfManyCollectorsShedThatOfAQuietAccount(t *testing.T) {
+	h := newHarness(t, Config{MaxInFlightCost: 64})
+	h.warmKey("a")
+	h.holdMessages(func(message *wire.Message) bool { return message.GetReadRequest().GetScan().GetGarbage() != nil })
+	startPage := func(account string) *call {
+		request := &zephyrv1.ListGarbageRequest{Bucket: testBucket, Account: account}
+		return h.submitTo(h.cache, &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: request}})
+	}
+	for index := range 16 {
+		startPage(fmt.Sprint("collector", index))
+	}
+	quiet := startPage("quiet")
+	h.world.RunFor(time.Millisecond)
+	require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, quiet.reply.GetError().GetCode())
+}
+
 func TestRequestLargerThanTheLimitLeavesCapacityToOthers(t *testing.T) {
 	for name, request := range map[string]*wire.Message{
 		"list": {Body: &wire.Message_List{List: &zephyrv1.ListRequest{Bucket: testBucket}}},
