@@ -273,7 +273,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage would have labelled quarantined data with a later cluster](bug-salvage-labels-quarantined-data.md)
 - [The salvage of two disks without range records regressed keys (partly open)](bug-salvage-of-two-disks-without-range-records.md)
 - [The old deletes of a damaged disk removed another disk's imported objects](bug-salvage-orders-imports-by-time.md)
-- [A salvage of several disks queued the location of a live object](bug-salvage-queues-live-location.md)
+- [A salvage queued the location of a live object](bug-salvage-queues-live-location.md)
 - [Salvage replaced an intact object with an older one across a split or a merge](bug-salvage-repeats-stored-write.md)
 - [A scan of salvage skipped the intact records before a damaged file](bug-salvage-scan-skips-records-before-damage.md)
 - [Salvage ignored staged import files if range records were damaged](bug-salvage-skips-staged-import.md)
