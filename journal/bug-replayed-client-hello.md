@@ -55,3 +55,7 @@ A dialer without a token whose own address floods, or that dials during a flood 
 ## Tests
 
 `TestFloodOfStalledHandshakesIsRefusedWithoutWaiting`. It replaces the test of the first fix, and also requires that no flood evicts a real handshake. `member.TestStartingNodeFindsClusterOverHandshakesThatOutlastAProbe`, `transport.TestOnlyTheSocketOfANodeHasItsToken`, `transport.TestLongQueueOfAFloodIsRefusedExceptForNodes`.
+
+## Independent checks of the queue limit
+
+With 6,000 flooding sockets per store, a model-run test saw five restarted caches serve after 2.6 to 4.9 s. Another dialed 2,000 Go clients at once at a cache that was paused 80% of the time. Of those, 55, 173, 329 and 98 completed a put, against 242, 421, 562 and 78 on a build without the limit and several other fixes. With 1,000 clients all succeeded in both. Whether the limit causes that difference is unknown.
