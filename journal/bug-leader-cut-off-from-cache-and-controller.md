@@ -10,7 +10,7 @@
 
 **Wrong guesses.** The first fix only unlisted the cache. Clients that knew no other still failed. The second counted the silent leader like a working store. A model-run test showed that another store which one cache missed was then no longer the only such store, so neither handed off. Now both do. If that other store is the only follower that the silent leader reaches, it has no successor. The caches that miss it are then unlisted after another 5 s, unless they are more than half of all.
 
-**Open.** With four or five broken links, a model-run test still saw ready caches fail 2 to 5 of 12 keys, as before the fix. `TestKnownBugCacheMissesASilentLeaderAndStaysReady` shows that symptom with more broken links: the controller reaches no follower of the leader, and so ignores the cache's report. The cause of the cases with four or five links was not found; in a similar simulated one, the leader handed off. No fix has been tried.
+**Remainder.** With four or five broken links, a model-run test still saw ready caches fail 2 to 5 of 12 keys. [A later entry](bug-ready-cache-fails-ranges.md) has the causes, one of which was that limit of half.
 
 **Cost.** The controller counts a forwarded transfer as a failed operation if it takes over 0.7 s.
 

@@ -62,6 +62,7 @@ func newMembership(workers []*worker, config *Config) *membership {
 		ClusterID:       config.ClusterID,
 		Logger:          config.Logger,
 		FillHeartbeat:   m.fillHeartbeat,
+		OnResponse:      m.probeStores,
 		OnClusterFound:  m.bindWorkers,
 		OnRoutingUpdate: m.distributeUpdate,
 

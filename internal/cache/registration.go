@@ -44,7 +44,13 @@ func newRegistration(workers []*worker, config member.LinkConfig, onFirstGrant f
 			addReport(heartbeat, isFirst)
 		}
 	}
-	config.OnResponse = r.handleResponse
+	observeResponse := config.OnResponse
+	config.OnResponse = func(response *wire.HeartbeatResponse, sentSinceBoot time.Duration, sentWallTime time.Time) {
+		r.handleResponse(response, sentSinceBoot, sentWallTime)
+		if observeResponse != nil {
+			observeResponse(response, sentSinceBoot, sentWallTime)
+		}
+	}
 	r.link = member.NewLink(r.loop, config)
 	return r
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
@@ -54,19 +55,23 @@ func (s *cacheSet) countSearches(store *node) (searchCount, failureCount int) {
 }
 
 // updateReachability assigns each lasting failure between a serving cache and a working store to one of
-// them. A store leads no range if most caches name it, or if they name no other, because that restores the
-// service of every cache. Neither does one that the controller cannot reach either. Otherwise the cache gets no clients.
+// them. A store leads no range if most caches name it, if they name no other, or if every cache names one, because that
+// restores their service. Neither does one that the controller cannot reach either. Otherwise, and while the store
+// fails to hand off a range, the cache gets no clients.
 func (s *cacheSet) updateReachability() {
 	c := s.cell
 	serving := slices.DeleteFunc(slices.Clone(s.caches), func(cache *cacheNode) bool { return !s.isServing(cache) })
 	s.pruneSearches()
+	s.probedStores = c.members.listUnobservedStores()
 	isBlamed := map[*cacheNode]bool{}
+	mayLead := func(store *node) bool {
+		return c.members.hasWorkingFollower(store.Id) ||
+			slices.ContainsFunc(serving, func(cache *cacheNode) bool { return slices.Contains(cache.report.ReachableStoreIds, store.Id) })
+	}
 	listReporters := func(store *node) []*cacheNode {
-		reporters := slices.DeleteFunc(slices.Clone(serving), func(cache *cacheNode) bool {
-			return !slices.Contains(cache.report.UnreachableStoreIds, store.Id)
-		})
+		reporters := slices.DeleteFunc(slices.Clone(serving), func(cache *cacheNode) bool { return !cache.missesStore(store) })
 		// A store that the controller cannot reach may still lead ranges.
-		if len(reporters) == 0 || store.isWorking() || c.members.hasWorkingFollower(store.Id) {
+		if len(reporters) == 0 || store.isWorking() || mayLead(store) {
 			return reporters
 		}
 		return nil
@@ -75,13 +80,18 @@ func (s *cacheSet) updateReachability() {
 		_, failureCount := s.countSearches(store)
 		return !store.isWorking() || len(listReporters(store))+failureCount == 0
 	})
+	hasConnectedCache := slices.ContainsFunc(serving, func(cache *cacheNode) bool { return !slices.ContainsFunc(namedStores, cache.missesStore) })
+	hasConnectedStore := slices.ContainsFunc(c.members.nodes, func(n *node) bool {
+		return n.isStore() && n.state == placement.Live && !slices.Contains(namedStores, n)
+	})
+	areNamedStoresFaulty := len(namedStores) == 1 || !hasConnectedCache && hasConnectedStore
 	for _, store := range c.members.nodes {
 		reporters := listReporters(store)
 		searchCount, failureCount := s.countSearches(store)
-		isFaulty := 2*(len(reporters)+failureCount) > len(serving)+searchCount || slices.Equal(namedStores, []*node{store}) ||
+		isFaulty := 2*(len(reporters)+failureCount) > len(serving)+searchCount || areNamedStoresFaulty && slices.Contains(namedStores, store) ||
 			!store.isWorking() && len(reporters) > 0
-		// A silent leader may reach no successor. It has reporters only for as long as it leads.
-		isHandOffPending := store.isCutOffFromCaches && !store.isWorking() && 2*len(reporters) <= len(serving)
+		// A leader may reach no successor, or be out of the controller's reach.
+		isHandOffPending := store.isCutOffFromCaches && mayLead(store)
 		if store.cacheFault.update(isFaulty, c.uptime); !store.cacheFault.isActive || isHandOffPending {
 			for _, cache := range reporters {
 				isBlamed[cache] = true
@@ -102,6 +112,27 @@ func (s *cacheSet) updateReachability() {
 		}
 		cache.isCutOffFromStores = isCutOff
 	}
+}
+
+func (n *cacheNode) missesStore(store *node) bool {
+	return slices.Contains(n.report.UnreachableStoreIds, store.Id)
+}
+
+// listUnobservedStores returns the stores that do not work, and belong to a user range without a working majority.
+// They may serve it among themselves, so only a cache can tell whether they are running.
+func (m *membership) listUnobservedStores() (stores []*wire.Member) {
+	isWorking := func(id uint32) bool {
+		n := m.find(id)
+		return n != nil && n.isWorking()
+	}
+	for _, n := range m.nodes {
+		if n.isStore() && !n.isWorking() && slices.ContainsFunc(m.cell.ranges.summaries, func(summary *placement.Range) bool {
+			return !summary.IsSystem && slices.Contains(summary.Stores, n.Id) && placement.AssessRange(summary, len(summary.Stores), isWorking).IsUnavailable
+		}) {
+			stores = append(stores, n.getMember())
+		}
+	}
+	return stores
 }
 
 // hasWorkingFollower reports whether a replica of a user range follows the store with leaderStoreID.

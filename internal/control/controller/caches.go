@@ -17,6 +17,8 @@ type cacheSet struct {
 	published *wire.Cell
 	// searches has, by address, the caches that stores have redirected since their last heartbeat here.
 	searches map[string]*controllerSearch
+	// probedStores is from listUnobservedStores. It is replaced and never modified.
+	probedStores []*wire.Member
 }
 
 type cacheNode struct {

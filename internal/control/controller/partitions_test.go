@@ -398,22 +398,3 @@ func TestCacheIsUnlistedForASilentLeaderWithoutASuccessor(t *testing.T) {
 	stores[5].Kill()
 	f.waitUntil("the return of the cache", caches[0].IsReady)
 }
-
-// See journal/bug-leader-cut-off-from-cache-and-controller.md.
-func TestKnownBugCacheMissesASilentLeaderAndStaysReady(t *testing.T) {
-	f := newFixture(t, simulation.Options{StoreCount: 6})
-	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
-	f.blockPlannedMoves()
-	f.moveRange("key", stores[3:]...)
-	f.transferLeadership("key", stores[3])
-	cutOff, connected := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
-	f.partitionNodes(stores[3:5], slices.Concat(stores[:3], stores[5:]))
-	f.partitionNodes(stores[3:4], caches[:1])
-	f.keepRangeAwake(25*time.Second, connected, cutOff)
-	var failure *wire.Error
-	cutOff.AttemptWrite(cutOff.NewWrite(simulation.Operation{Key: "key", Value: f.History.NewValue()}), func(err *wire.Error) { failure = err })
-	f.RunFor(5 * time.Second)
-	require.NotNil(t, failure)
-	require.True(t, caches[0].IsReady())
-	require.NoError(t, connected.PutAndWait("key"))
-}

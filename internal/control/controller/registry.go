@@ -76,7 +76,11 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		m.save()
 	}
 	m.finishConfirmedRevocations()
-	c.grantLease(r, &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: m.getCacheRoster(), Members: m.listNodesSince(heartbeat.ConfirmedRosterVersion)})
+	response := &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: m.getCacheRoster(), Members: m.listNodesSince(heartbeat.ConfirmedRosterVersion)}
+	if heartbeat.Cache != nil {
+		response.ProbedStores = c.caches.probedStores
+	}
+	c.grantLease(r, response)
 }
 
 // find returns the registration of a cache process, or nil.

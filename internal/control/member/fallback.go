@@ -23,8 +23,10 @@ type fallback struct {
 	// answeringAddress is the last store that answered during the current search, or "".
 	answeringAddress string
 	roundCount       int
-	// Until controllerKnownUntil, the cell counts as having a controller, because a store has named one that the node cannot reach.
+	// Until controllerKnownUntil, the cell counts as having a controller, because a store has named one that the node
+	// cannot reach, or a witness reaches one.
 	controllerKnownUntil time.Duration
+	nextWitnessQueryAt   time.Duration
 }
 
 // recordStoreAnswer takes the address of a store that has redirected a heartbeat, or "" for the controller.
@@ -44,6 +46,29 @@ func (l *Link) recordRedirect(routes []*wire.Route) {
 	leader := routing.FindReplicaOnStore(routes[0].Range, routes[0].LeaderStoreId)
 	if peer := l.peers[leader.GetStore().GetAddress()]; peer != nil && peer.GetLastError() != nil {
 		l.fallback.controllerKnownUntil = l.loop.Now() + 2*fallbackDelay
+	}
+}
+
+// queryWitnesses finds out whether the cell of a cache has a controller. The stores that the cache still
+// reaches name none if they are cut off from it too.
+func (l *Link) queryWitnesses() {
+	f, now := &l.fallback, l.loop.Now()
+	isUnreachable := func(address string) bool { return l.peers[address] != nil && l.peers[address].GetLastError() != nil }
+	if l.config.OnIsolationChange == nil || now < max(f.nextWitnessQueryAt, l.search.startedAt+fallbackDelay) ||
+		!slices.ContainsFunc(l.GetControllerAddresses(), isUnreachable) {
+		return
+	}
+	f.nextWitnessQueryAt = now + heartbeatTimeout
+	query := &wire.Control{Cell: l.config.Node.Cell, Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{}}}
+	for _, node := range l.members {
+		if node.Role != wire.NodeRole_NODE_ROLE_WITNESS {
+			continue
+		}
+		l.surveyPeers.Get(node.Address).Call(&wire.Message{Body: &wire.Message_Control{Control: query}}, heartbeatTimeout, func(reply *wire.Message) {
+			if reply.GetError().GetReachesController() {
+				f.controllerKnownUntil = l.loop.Now() + 2*fallbackDelay
+			}
+		})
 	}
 }
 
@@ -92,6 +117,6 @@ func (l *Link) getSeedsWithFallback() []string {
 func (l *Link) NewRedirect() *wire.Message {
 	return rpc.WrapError(&wire.Error{
 		Code: wire.Code_CODE_UNAVAILABLE, Message: l.config.Node.Address + " is a " + FormatRole(l.config.Node.Role) + ", not a store",
-		RedirectAddresses: l.GetControllerAddresses(),
+		RedirectAddresses: l.GetControllerAddresses(), ReachesController: l.search == nil,
 	})
 }

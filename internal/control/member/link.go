@@ -74,7 +74,8 @@ type Link struct {
 	address string
 	// peers holds the heartbeat connections. A response closes all but its own.
 	peers map[string]*rpc.Peer
-	// surveyPeers has connections from the first probe of the join addresses until a cluster is found.
+	// surveyPeers has connections from the first probe of the join addresses until a cluster is found, and
+	// those of queryWitnesses until the controller is.
 	surveyPeers *rpc.Pool
 	// search is nil while heartbeats succeed.
 	search   *search
@@ -228,6 +229,7 @@ func (l *Link) sendHeartbeat() {
 		}
 		l.recordStoreAnswer("")
 		l.closePeersExcept(l.address)
+		l.surveyPeers.Close()
 		l.saveIdentity(identity.Incarnation, response, func() {
 			l.bindLoop()
 			if l.config.OnResponse != nil && l.getIdentity().Incarnation == identity.Incarnation {
@@ -262,6 +264,7 @@ func (l *Link) handleFailure(failure *wire.Error) {
 	} else {
 		l.recordSilence()
 	}
+	l.queryWitnesses()
 	var delay time.Duration
 	l.address, delay = l.search.advance(now, failure.GetRedirectAddresses(), l.getSeedsWithFallback)
 	if delay > 0 {

@@ -19,7 +19,7 @@ func (p *planner) repairReplicas() {
 		case len(r.Stores) < p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
 			urgency := p.getUrgency(r)
 			damaged[urgency] = append(damaged[urgency], r)
-		case r.IsSystem && leader.IsCutOffFromCaches, !r.IsSystem && leader.IsUnfitToLead:
+		case p.needsHandOff(r):
 			p.handOffRange(r)
 		case p.sumConflicts(r.Stores) > achievableConflicts && !r.IsInconsistent:
 			conflicting = append(conflicting, r)
@@ -27,12 +27,19 @@ func (p *planner) repairReplicas() {
 	}
 	for _, urgency := range slices.Backward(slices.Sorted(maps.Keys(damaged))) {
 		for _, r := range damaged[urgency] {
-			p.repairRange(r)
+			if p.repairRange(r); p.isAvailable(r) && p.needsHandOff(r) { // The repair may never find a store.
+				p.handOffRange(r)
+			}
 		}
 	}
 	for _, r := range conflicting {
 		p.diversifyRange(r)
 	}
+}
+
+func (p *planner) needsHandOff(r *Range) bool {
+	leader := p.getNode(r.Leader)
+	return r.IsSystem && leader.IsCutOffFromCaches || !r.IsSystem && leader.IsUnfitToLead
 }
 
 func (p *planner) handOffRange(r *Range) {

@@ -1219,8 +1219,10 @@ type HeartbeatResponse struct {
 	RestoreVersion uint64 `protobuf:"varint,70,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	// For a store: a range needs another replica, for which neither this store nor any other has the space.
 	LacksRepairSpace bool `protobuf:"varint,71,opt,name=lacks_repair_space,json=lacksRepairSpace,proto3" json:"lacks_repair_space,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a cache of the cell: the stores to ping for CacheReport.reachable_store_ids.
+	ProbedStores  []*Member `protobuf:"bytes,80,rep,name=probed_stores,json=probedStores,proto3" json:"probed_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1398,6 +1400,13 @@ func (x *HeartbeatResponse) GetLacksRepairSpace() bool {
 		return x.LacksRepairSpace
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetProbedStores() []*Member {
+	if x != nil {
+		return x.ProbedStores
+	}
+	return nil
 }
 
 // ListRecoveries is sent by a store that has booted. Only a member of the cell gets an answer.
@@ -1598,8 +1607,10 @@ type StoreReport struct {
 	RestoreVersion uint64 `protobuf:"varint,64,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	// The RestoreMarker.version of an import that has begun to wait for HeartbeatResponse.restore_version.
 	AwaitedRestoreVersion uint64 `protobuf:"varint,70,opt,name=awaited_restore_version,json=awaitedRestoreVersion,proto3" json:"awaited_restore_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A replica, which may be in quarantined data, has committed entries that its range has lost.
+	HasDivergedReplica bool `protobuf:"varint,80,opt,name=has_diverged_replica,json=hasDivergedReplica,proto3" json:"has_diverged_replica,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1793,6 +1804,13 @@ func (x *StoreReport) GetAwaitedRestoreVersion() uint64 {
 	return 0
 }
 
+func (x *StoreReport) GetHasDivergedReplica() bool {
+	if x != nil {
+		return x.HasDivergedReplica
+	}
+	return false
+}
+
 type RangeLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -1886,8 +1904,10 @@ type CacheReport struct {
 	Buckets          []*v1.NamedLoad `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// The stores of the cell to which the last connection of one of the cache's loops has failed. Ascending.
 	UnreachableStoreIds []uint32 `protobuf:"varint,20,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Those of HeartbeatResponse.probed_stores that have answered their last ping.
+	ReachableStoreIds []uint32 `protobuf:"varint,21,rep,packed,name=reachable_store_ids,json=reachableStoreIds,proto3" json:"reachable_store_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CacheReport) Reset() {
@@ -1986,6 +2006,13 @@ func (x *CacheReport) GetBuckets() []*v1.NamedLoad {
 func (x *CacheReport) GetUnreachableStoreIds() []uint32 {
 	if x != nil {
 		return x.UnreachableStoreIds
+	}
+	return nil
+}
+
+func (x *CacheReport) GetReachableStoreIds() []uint32 {
+	if x != nil {
+		return x.ReachableStoreIds
 	}
 	return nil
 }
@@ -3666,7 +3693,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\"\x0e\n" +
-	"\fRosterChange\"\xed\a\n" +
+	"\fRosterChange\"\xaa\b\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3692,7 +3719,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\x12E\n" +
 	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\x12'\n" +
 	"\x0frestore_version\x18F \x01(\x04R\x0erestoreVersion\x12,\n" +
-	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\"+\n" +
+	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\x12;\n" +
+	"\rprobed_stores\x18P \x03(\v2\x16.zephyr.wire.v1.MemberR\fprobedStores\"+\n" +
 	"\x0eListRecoveries\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\":\n" +
 	"\fRecoveryList\x12*\n" +
@@ -3700,7 +3728,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe6\a\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x98\b\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -3729,7 +3757,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10sole_blocker_ids\x18> \x03(\rR\x0esoleBlockerIds\x12<\n" +
 	"\x1aredirected_cache_addresses\x18? \x03(\tR\x18redirectedCacheAddresses\x12'\n" +
 	"\x0frestore_version\x18@ \x01(\x04R\x0erestoreVersion\x126\n" +
-	"\x17awaited_restore_version\x18F \x01(\x04R\x15awaitedRestoreVersion\"\xba\x01\n" +
+	"\x17awaited_restore_version\x18F \x01(\x04R\x15awaitedRestoreVersion\x120\n" +
+	"\x14has_diverged_replica\x18P \x01(\bR\x12hasDivergedReplica\"\xba\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -3737,7 +3766,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
-	"scan_share\x18\x05 \x01(\x01R\tscanShare\"\xb5\x03\n" +
+	"scan_share\x18\x05 \x01(\x01R\tscanShare\"\xe5\x03\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
@@ -3749,7 +3778,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x12lookups_per_second\x18\a \x01(\x01R\x10lookupsPerSecond\x120\n" +
 	"\baccounts\x18\b \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
 	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x122\n" +
-	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\"\x1d\n" +
+	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\x12.\n" +
+	"\x13reachable_store_ids\x18\x15 \x03(\rR\x11reachableStoreIds\"\x1d\n" +
 	"\tListCells\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"y\n" +
 	"\x11ListCellsResponse\x12\x14\n" +
@@ -4019,46 +4049,47 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	4,  // 43: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
 	30, // 44: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
 	53, // 45: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	41, // 46: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	48, // 47: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	13, // 48: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	54, // 49: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	54, // 50: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	55, // 51: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	56, // 52: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	57, // 53: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	55, // 54: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	27, // 55: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	41, // 56: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	24, // 57: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	49, // 58: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	27, // 59: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	27, // 60: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	57, // 61: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	26, // 62: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	27, // 63: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	27, // 64: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	13, // 65: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	27, // 66: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	27, // 67: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	34, // 68: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	33, // 69: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	32, // 70: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	58, // 71: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	30, // 72: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	34, // 73: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	41, // 74: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	57, // 75: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	59, // 76: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	46, // 77: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	57, // 78: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	53, // 79: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	4,  // 80: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	53, // 46: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
+	41, // 47: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	48, // 48: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	13, // 49: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	54, // 50: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	54, // 51: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	55, // 52: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	56, // 53: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	57, // 54: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	55, // 55: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	27, // 56: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	41, // 57: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	24, // 58: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	49, // 59: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	27, // 60: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	27, // 61: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	57, // 62: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	26, // 63: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	27, // 64: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 65: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	13, // 66: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	27, // 67: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 68: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	34, // 69: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	33, // 70: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	32, // 71: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	58, // 72: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	30, // 73: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	34, // 74: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	41, // 75: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	57, // 76: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	59, // 77: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	46, // 78: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	57, // 79: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	53, // 80: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	4,  // 81: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
