@@ -64,6 +64,7 @@ func (s *Store) handleLivenessChange(storeID uint32, isLive bool) {
 	for _, r := range s.replicas.list() {
 		r.execute(r.HandleLivenessChange(storeID, isLive))
 	}
+	s.sender.HandleLivenessChange()
 	s.replicas.changed.Signal()
 }
 

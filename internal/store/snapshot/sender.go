@@ -26,6 +26,8 @@ const (
 	// one waits for a running one to end.
 	maxRetainedMemTables = 3
 	maxQueuedSnapshots   = 256
+	// maxQueuedQuorumSnapshots replaces maxQueuedSnapshots for a transfer that a range needs for its quorum.
+	maxQueuedQuorumSnapshots = 2 * maxQueuedSnapshots
 	// windowChunks is the number of chunks that may be unanswered. Reading, sending and writing overlap,
 	// so a transfer runs at the speed of the slowest.
 	windowChunks = 4
@@ -74,9 +76,12 @@ type Sender struct {
 	queued, running []*outgoingTransfer
 	// delivered has the transfers that have succeeded within catchUpPeriod.
 	delivered []*outgoingTransfer
-	// failed has the transfers that wait for retryDelay. They hold no slot, because a store refuses the
-	// children of a split until it has the parent, which may be queued behind them.
-	failed map[transferKey]bool
+	// pending has the transfers that are queued, running, or waiting for retryDelay. The last hold no slot, because a
+	// store refuses the children of a split until it has the parent, which may be queued behind them.
+	pending map[transferKey]bool
+	// quorumTransfer is the running transfer in the additional slot for ranges without a quorum, or nil. The other
+	// slots may be held for callTimeout by a hung disk, or for longer by large ranges.
+	quorumTransfer *outgoingTransfer
 }
 
 type transferKey struct {
@@ -115,7 +120,7 @@ type outgoingTransfer struct {
 
 // NewSender returns a sender without transfers.
 func NewSender(loop event.Loop, config SenderConfig) *Sender {
-	return &Sender{loop: loop, config: config, throttle: newThrottle(loop, config.CPUCount), failed: map[transferKey]bool{}}
+	return &Sender{loop: loop, config: config, throttle: newThrottle(loop, config.CPUCount), pending: map[transferKey]bool{}}
 }
 
 // Send copies the state of source to its range's member with replicaID, unless that is in progress.
@@ -128,17 +133,21 @@ func (s *Sender) Send(source Source, replicaID uint32) {
 		return isSame(other) && other.phase != sendReused && other.lastIndex >= source.GetLog().GetBase().Index()
 	})
 	switch {
-	case s.failed[transferKey{source, replicaID}] || slices.ContainsFunc(s.queued, isSame) || slices.ContainsFunc(s.running, isSame):
+	case s.pending[transferKey{source, replicaID}]:
 	case reusableIndex >= 0:
 		s.delivered[reusableIndex].phase = sendReused
 		source.ReportSnapshot(replicaID, true)
-	case target == nil || len(s.queued) >= maxQueuedSnapshots:
+	case target == nil || len(s.queued) >= maxQueuedQuorumSnapshots || len(s.queued) >= maxQueuedSnapshots && !s.isNeededForQuorum(source, target):
 		source.ReportSnapshot(replicaID, false)
 	default:
 		s.queued = append(s.queued, &outgoingTransfer{source: source, target: target})
+		s.pending[transferKey{source, replicaID}] = true
 		s.startTransfers()
 	}
 }
+
+// HandleLivenessChange follows a change of SenderConfig.IsLive, after which a range may need a queued transfer for its quorum.
+func (s *Sender) HandleLivenessChange() { s.startTransfers() }
 
 // GetTruncationLimit returns the highest index that the log of source can forget without wasting a transfer.
 func (s *Sender) GetTruncationLimit(source Source) uint64 {
@@ -164,24 +173,68 @@ func canStartTransfer(runningCount, retainedMemTableCount int) bool {
 
 func (s *Sender) startTransfers() {
 	for len(s.queued) > 0 && canStartTransfer(len(s.running), s.config.Engine.GetStatus().RetainedMemTableCount) {
-		transfer := s.queued[0]
-		s.queued = slices.Delete(s.queued, 0, 1)
-		if transfer.source.IsStopped() || !s.config.IsLive(transfer.target.Store.Id) {
-			transfer.source.ReportSnapshot(transfer.target.Id, false)
-		} else {
-			s.running = append(s.running, transfer)
-			s.sendOffer(transfer)
-		}
+		s.startQueuedTransfer(0)
 	}
+	s.startQuorumTransfer()
+}
+
+// startQuorumTransfer gives the additional slot to the first queued transfer that isNeededForQuorum. If the slot
+// has a transfer that is not needed any more, it aborts that one, whose end repeats the call.
+func (s *Sender) startQuorumTransfer() {
+	isNeeded := func(t *outgoingTransfer) bool { return s.isNeededForQuorum(t.source, t.target) }
+	switch index := slices.IndexFunc(s.queued, isNeeded); {
+	case index < 0:
+	case s.quorumTransfer == nil:
+		s.quorumTransfer = s.queued[index]
+		s.startQueuedTransfer(index)
+	case !isNeeded(s.quorumTransfer):
+		s.finishTransfer(s.quorumTransfer, errors.New("a range without a quorum needs the transfer's slot"))
+	}
+}
+
+// isNeededForQuorum reports whether target is a live voter, and the other live voters of source that need no snapshot are no quorum.
+func (s *Sender) isNeededForQuorum(source Source, target *wire.Replica) bool {
+	return s.canSend(source, target) && routing.IsVoter(target) && !routing.HasQuorum(source.GetDescriptor(), func(member *wire.Replica) bool {
+		return member.Id != target.Id && s.config.IsLive(member.Store.Id) && !s.pending[transferKey{source, member.Id}]
+	})
+}
+
+func (s *Sender) canSend(source Source, target *wire.Replica) bool {
+	return !source.IsStopped() && s.config.IsLive(target.Store.Id)
+}
+
+func (s *Sender) startQueuedTransfer(index int) {
+	transfer := s.queued[index]
+	s.queued = slices.Delete(s.queued, index, index+1)
+	if !s.canSend(transfer.source, transfer.target) {
+		s.reportResult(transfer, false)
+	} else {
+		s.running = append(s.running, transfer)
+		s.sendOffer(transfer)
+	}
+}
+
+func (s *Sender) releaseSlot(transfer *outgoingTransfer) {
+	s.running = slices.DeleteFunc(s.running, func(other *outgoingTransfer) bool { return other == transfer })
+	if s.quorumTransfer == transfer {
+		s.quorumTransfer = nil
+	}
+}
+
+func (s *Sender) reportResult(transfer *outgoingTransfer, isInstalled bool) {
+	delete(s.pending, transfer.getKey())
+	transfer.source.ReportSnapshot(transfer.target.Id, isInstalled)
 }
 
 func (s *Sender) sendOffer(transfer *outgoingTransfer) {
 	transfer.peer = rpc.NewPeer(s.loop, transfer.target.Store.Address)
 	rangeID := transfer.source.GetDescriptor().RangeId
+	transfer.phase = sendReading
 	s.config.Workers.Run(func() (err error) {
 		transfer.view, err = s.config.Machine.NewSnapshot(rangeID)
 		return err
 	}, func(err error) {
+		transfer.phase, err = sendWaiting, cmp.Or(transfer.failure, err)
 		if err == nil && transfer.source.IsStopped() {
 			// A view that overlaps the install of another snapshot may lack all keys.
 			err = errors.New("the replica stopped while its view was created")
@@ -280,20 +333,16 @@ func (s *Sender) finishTransfer(transfer *outgoingTransfer, err error) {
 	}
 	transfer.phase = sendFinished
 	transfer.release()
-	s.running = slices.DeleteFunc(s.running, func(other *outgoingTransfer) bool { return other == transfer })
+	s.releaseSlot(transfer)
 	if err != nil {
 		s.config.Logger.Debug("a snapshot failed", "range", transfer.source.GetDescriptor().RangeId, "to", transfer.target.Store.Address, "error", err)
-		s.failed[transfer.getKey()] = true
-		s.loop.After(retryDelay, func() {
-			delete(s.failed, transfer.getKey())
-			transfer.source.ReportSnapshot(transfer.target.Id, false)
-		})
+		s.loop.After(retryDelay, func() { s.reportResult(transfer, false) })
 		s.startTransfers()
 		return
 	}
 	s.delivered = append(s.delivered, transfer)
 	s.loop.After(catchUpPeriod, func() { s.delivered = slices.Delete(s.delivered, 0, 1) })
-	transfer.source.ReportSnapshot(transfer.target.Id, true)
+	s.reportResult(transfer, true)
 	s.startTransfers()
 }
 

@@ -152,6 +152,51 @@ func TestRepeatedRequestsShareOneTransfer(t *testing.T) {
 	f.RunFor(time.Second)
 }
 
+// otherRange is a source with the data of the fixture and its own voters.
+type otherRange struct {
+	*fixture
+	descriptor *wire.Descriptor
+	results    []bool
+}
+
+func (r *otherRange) GetDescriptor() *wire.Descriptor { return r.descriptor }
+
+func (r *otherRange) ReportSnapshot(_ uint32, isInstalled bool) {
+	r.results = append(r.results, isInstalled)
+}
+
+func (f *fixture) sendOtherRange(otherVoterIDs ...uint32) *otherRange {
+	r := &otherRange{fixture: f, descriptor: f.state.Range.CloneVT()}
+	for _, id := range otherVoterIDs {
+		r.descriptor.Replicas = append(r.descriptor.Replicas, &wire.Replica{Id: id, Store: &wire.Member{Id: id}})
+	}
+	for _, member := range r.descriptor.Replicas {
+		member.Role = wire.ReplicaRole_REPLICA_ROLE_VOTER
+	}
+	f.sender.Send(r, receiverID)
+	return r
+}
+
+func TestQuorumSlotIsReassignedInEveryPhaseOfATransfer(t *testing.T) {
+	for _, phase := range []sendPhase{sendReading, sendWaiting, sendComplete} {
+		f, downID := newFixture(t), uint32(3)
+		f.installErr = ErrNotNeeded
+		f.sender.config.IsLive = func(storeID uint32) bool { return storeID != downID }
+		for range maxOutgoingSnapshots {
+			f.sender.running = append(f.sender.running, &outgoingTransfer{peer: rpc.NewPeer(f.senderProcess, "hung")})
+		}
+		second, first := f.sendOtherRange(1, 4), f.sendOtherRange(1, 3)
+		require.True(t, f.RunUntil(func() bool { return f.sender.quorumTransfer.phase == phase }, time.Second))
+
+		downID = 4
+		f.sender.HandleLivenessChange()
+		f.RunFor(time.Second)
+		require.Equal(t, []bool{false}, first.results)
+		require.Equal(t, []bool{true}, second.results)
+		require.Len(t, f.sender.running, maxOutgoingSnapshots)
+	}
+}
+
 func TestTransferCarriesAndRetainsTheEntriesAfterItsView(t *testing.T) {
 	f := newFixture(t)
 	f.startTransfer()
