@@ -29,16 +29,25 @@ skip: the proof shows that the reachable logs have that committed entry, so the 
 All four were rejected on paper.
 
 **Cost.** The first election after a skip takes about three more round trips, and often one tick of 50 ms. While a voter is silent, it also needs each of the others to
-reach the range's witnesses, where a commit needs that only of the leader. `status` names the silent voter. The wire format has one more field.
+reach the range's witnesses, itself or through another voter. `status` names the silent voter. The wire format has one more field.
 
 **Tests.** `TestForgottenVotesAfterASkipLoseNoWrite` and `TestElectionAfterASkipNeedsWitnessesOrEveryVoter`.
 
-## The outage that the fix adds
+## The outage that the fix added
 
 An independent model-run test of the fix showed that cost on real processes. It cut one follower off from two witnesses, killed the leader and restarted the other follower.
 The range accepted no write in the 15 s that the faults lasted, where it took 2.2 s before the fix. No write was lost.
 
-The cut-off follower's vote cannot count, because the two witnesses that have not heard of it are enough for a later proof. The other voter could relay its durable position to them,
-which is a change of the protocol that has not been tried. The fix stays, because the old bug lost writes, and this outage ends when one of the links or the leader returns.
-If the controller starts on the cut-off store, it also ends once that has revoked the two witnesses, after about 17 s in the simulation.
-`TestKnownBugElectionAfterASkipWaitsForAVoterWithOneWitness` shows it.
+The cut-off follower's vote could not count, because the two witnesses that had not heard of it are enough for a later proof.
+
+**Fix.** While its own calls to a witness fail, a voter also sends them through each store that has the term. That store passes the request on and returns the answer.
+The rule for a vote is unchanged: the voter first compares its disk with the witness's position, then sends its own, and counts only a call that began after a quorum had the term.
+The same run on real processes then accepted a write after 2.3 s in 8 of 8 rounds.
+
+**Cost.** Two optional fields within wire format 4, and one connection per failing witness and other voter while a vote is held. A store of the fourth release ignores the
+address and answers itself. Its answer lacks `is_forwarded` and does not count, so the outage remains until both stores are upgraded. Witnesses need no upgrade.
+
+**Tests.** `TestVoteAfterASkipReachesTheWitnessesThroughAnotherVoter` and `TestAnswerOfAStoreThatDoesNotForwardReleasesNoVote`.
+
+With 12,000 ranges on 4 CPUs, the last of 20 sampled ranges accepts a write 6.9 and 7.7 s after a skip, against 7.2 and 6.9 s without forwarding. Before votes were held,
+an independent model-run test measured 4.4 to 4.9 s. That cost stays.

@@ -24,8 +24,9 @@ until after the rollback, and were replaced meanwhile. They then verified the ce
 IDs that it has not issued, so nobody ever asked the replacements. On real processes the cell served old data for all 40 s of a run.
 
 A store now asks any witness of its cell that sends it a heartbeat and is not on its list. The same run then served no read. That is a race with the first election, so
-it bounds the wrong answers and does not rule them out. It exposes only the stores that the witness tries, which include those of the system range. If two concurrent `init` commands
-have founded one cell number twice, a witness of one that reaches a store of the other now quarantines that store.
+it bounds the wrong answers and does not rule them out. It exposes only the stores that the witness tries, which include those of the system range.
+One fear was wrong: that a cell which two concurrent `init` commands have founded twice could lose its stores to the other's witnesses. The cell that the root refuses registers no witness,
+and on real processes its witnesses joined the accepted cell without harm.
 
 No rule can do without the replacements. Take two histories, in which the three old witnesses stop at time T:
 

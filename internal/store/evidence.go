@@ -65,6 +65,10 @@ func (s *Store) tickRecovery() {
 }
 
 func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
+	if request.WitnessAddress != "" {
+		s.recovery.ForwardRequest(request, c.Reply)
+		return
+	}
 	response := &wire.EvidenceResponse{
 		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.durablePosition.BootEpoch,
 		DurablePosition: s.peers.GetDurablePosition(request.From.GetId()), IsDiskVerified: s.recovery.IsDiskVerified(),

@@ -116,24 +116,53 @@ func TestStatusBlamesNoAnsweringWitnessForAHeldVote(t *testing.T) {
 	}
 }
 
-// Only a voter itself tells the witnesses of its vote. See journal/bug-forgotten-vote-after-skip.md.
-func TestKnownBugElectionAfterASkipWaitsForAVoterWithOneWitness(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
+// skipBesideVoterWithOneWitness kills the leader of leftKey and restarts one follower, while the other reaches one witness.
+// appends matches once the range has a new leader.
+func (s *scenario) skipBesideVoterWithOneWitness() (appends *interceptor) {
 	leader, skipping, voter := s.getReplicas(leftKey)
-	rangeID, latest := s.getRangeID(leftKey), s.putValue(leftKey)
+	rangeID := s.getRangeID(leftKey)
 	s.RunFor(settleDelay)
-	witnesses := s.GetNodes(1, simulation.RoleWitness)
-	s.setLinkPartition(voter, witnesses[0], true)
-	s.setLinkPartition(voter, witnesses[1], true)
+	for _, witness := range s.GetNodes(1, simulation.RoleWitness)[:2] {
+		s.setLinkPartition(voter, witness, true)
+	}
 	leader.Kill()
 	restartNodes(skipping)
-	appends := s.observeRaftMessages(func(m raftMessage) bool {
+	return s.observeRaftMessages(func(m raftMessage) bool {
 		return m.RangeId == rangeID && m.hasType(raft.MsgAppend) && m.Term > recovery.SkippedTermCount
 	})
-	s.RunFor(2 * maxSkipDuration) // Later, a controller on voter would revoke the two witnesses.
+}
+
+func TestVoteAfterASkipReachesTheWitnessesThroughAnotherVoter(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, _, voter := s.getReplicas(leftKey)
+	latest, witnesses := s.putValue(leftKey), s.GetNodes(1, simulation.RoleWitness)
+	positions := s.observeMessages(func(p *simloop.Packet) bool {
+		request := p.Message.GetEvidenceRequest()
+		return p.From != voter.Address && (p.To == witnesses[0].Address || p.To == witnesses[1].Address) &&
+			request.GetFrom().GetId() == voter.GetID() && request.DurablePosition != nil
+	})
+	require.True(t, s.RunUntil(s.skipBesideVoterWithOneWitness().hasMatched, 2*maxSkipDuration))
+	require.True(t, positions.hasMatched())
+	require.Equal(t, latest, s.getValue(leftKey))
+	s.requireWriteWithin(leftKey, maxSkipDuration)
+}
+
+func TestAnswerOfAStoreThatDoesNotForwardReleasesNoVote(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.putValue(leftKey)
+	requests := s.observeMessages(func(p *simloop.Packet) bool {
+		request := p.Message.GetEvidenceRequest()
+		if request.GetWitnessAddress() == "" {
+			return false
+		}
+		request.WitnessAddress = "" // An earlier release ignores the field.
+		return true
+	})
+	appends := s.skipBesideVoterWithOneWitness()
+	s.RunFor(2 * maxSkipDuration) // Later, a controller on the voter would revoke the two witnesses.
+	require.True(t, requests.hasMatched())
 	require.False(t, appends.hasMatched())
 
-	s.setLinkPartition(voter, witnesses[0], false)
+	requests.stop()
 	require.True(t, s.RunUntil(appends.hasMatched, 2*maxSkipDuration))
-	require.Equal(t, latest, s.getValue(leftKey))
 }

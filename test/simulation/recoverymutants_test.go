@@ -58,7 +58,7 @@ var recoveryMutants = []mutant{
 	{"durable-position-waits-for-poll", scenariosPackage, replace("store/logwriter.go", "\t\tw.onDurablePosition()\n", "")},
 	{"stopping-witness-saves-nothing", scenariosPackage, replace("witness/durablepositions.go", "\tn.durablePositions.save()\n", "done()\n")},
 	{"witnesses-do-not-save-durable-positions", scenariosPackage, replace("witness/durablepositions.go", "identity.StoreDurablePositions = positions", "_ = positions")},
-	{"witness-durable-positions-are-not-checked", scenariosPackage, replace(collectorFile, "!c.config.CheckDurablePosition(response.DurablePosition, s.peer.Address())", "false")},
+	{"witness-durable-positions-are-not-checked", scenariosPackage, replace(collectorFile, "!c.config.CheckDurablePosition(response.DurablePosition, s.getAddress())", "false")},
 	{"no-old-disk-detection", scenariosPackage, replace("store/evidence.go", "isReached = s.log.file.HasReached(durablePosition);", "isReached = true;")},
 	{"boot-of-old-image-condemns-current-disk", scenariosPackage, replace("store/liveness/receive.go", "heartbeat.ReceiverBootEpoch > bootEpoch &&", "")},
 	{"boot-epoch-ignores-wall-time", "internal/store/raftlog", replace("store/raftlog/log.go", "uint64(max(0, nanoseconds))", "0")},

@@ -152,9 +152,11 @@ func (c *Collector) getStoreState(store *wire.Member) storeState {
 	return storeExpected
 }
 
-func (c *Collector) findSource(node *wire.Member) *source {
+func (c *Collector) findSource(node *wire.Member) *source { return c.findRoute(node, "") }
+
+func (c *Collector) findRoute(node *wire.Member, witnessAddress string) *source {
 	for _, s := range c.sources {
-		if s.storeID == node.Id && s.peer.Address() == node.Address {
+		if s.storeID == node.Id && s.peer.Address() == node.Address && s.witnessAddress == witnessAddress {
 			return s
 		}
 	}
@@ -162,10 +164,13 @@ func (c *Collector) findSource(node *wire.Member) *source {
 }
 
 // useSource returns the source for node, and keeps it for another round.
-func (c *Collector) useSource(node *wire.Member) *source {
-	s := c.findSource(node)
+func (c *Collector) useSource(node *wire.Member) *source { return c.useRoute(node, "") }
+
+// useRoute is useSource with a value for source.witnessAddress.
+func (c *Collector) useRoute(node *wire.Member, witnessAddress string) *source {
+	s := c.findRoute(node, witnessAddress)
 	if s == nil {
-		s = &source{storeID: node.Id, peer: rpc.NewPeer(c.loop, strings.Clone(node.Address)), isDue: true}
+		s = &source{storeID: node.Id, peer: rpc.NewPeer(c.loop, strings.Clone(node.Address)), witnessAddress: strings.Clone(witnessAddress), isDue: true}
 		s.answeredAt = c.tickCount - c.config.CountSilentTicks(node.Id)
 		c.sources = append(c.sources, s)
 	}
@@ -200,7 +205,7 @@ func (c *Collector) sendCall(s *source) {
 	}
 	request := &wire.EvidenceRequest{
 		From: &wire.Member{Id: identity.NodeId, Address: identity.Address}, RangeIds: s.rangeIDs.Pop(maxRangesPerCall),
-		BootEpoch: c.config.GetDurablePosition().BootEpoch, NeedsAllDurablePositions: !c.isDiskVerified,
+		BootEpoch: c.config.GetDurablePosition().BootEpoch, NeedsAllDurablePositions: !c.isDiskVerified, WitnessAddress: s.witnessAddress,
 	}
 	if c.canSendDurablePosition(s) {
 		request.DurablePosition = c.config.GetDurablePosition()
@@ -212,10 +217,14 @@ func (c *Collector) sendCall(s *source) {
 		s.isCalling = false
 		if !c.isClosed {
 			s.isEmptyWitness = s.storeID == 0 && rpc.IsNoClusterError(reply)
-			if request.DurablePosition != nil && reply.GetEvidenceResponse() != nil {
+			response := reply.GetEvidenceResponse()
+			if s.witnessAddress != "" && !response.GetIsForwarded() {
+				response = nil
+			}
+			if request.DurablePosition != nil && response != nil {
 				s.positionCallNumber = callNumber
 			}
-			c.handleReply(s, round, request, reply.GetEvidenceResponse())
+			c.handleReply(s, round, request, response)
 		}
 	})
 }
@@ -238,7 +247,7 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 		c.updateVerification()
 		return
 	}
-	if !c.config.CheckDurablePosition(response.DurablePosition, s.peer.Address()) {
+	if !c.config.CheckDurablePosition(response.DurablePosition, s.getAddress()) {
 		return
 	}
 	s.isDue = s.isDue || s.storeID == 0 && request.DurablePosition == nil && c.isDiskVerified

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+
 	"github.com/zephyrline/zephyr/internal/base/queue"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -11,6 +13,8 @@ type source struct {
 	// source per ID, so that an answer which is older than an ID says nothing about that ID.
 	storeID uint32
 	peer    *rpc.Peer
+	// witnessAddress is empty unless peer is a store that forwards the calls to that witness.
+	witnessAddress string
 	// rangeIDs are the ranges of the next calls. isDue asks for a call even without ranges.
 	rangeIDs         queue.Unique[uint64]
 	isDue, isCalling bool
@@ -36,3 +40,6 @@ type source struct {
 	// answeredAt is the tick of the last answer, or before that of the last heartbeat.
 	answeredAt int
 }
+
+// getAddress returns that of the node whose answers s receives.
+func (s *source) getAddress() string { return cmp.Or(s.witnessAddress, s.peer.Address()) }

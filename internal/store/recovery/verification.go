@@ -89,7 +89,7 @@ func (c *Collector) PublishDurablePosition() {
 	request := &wire.EvidenceRequest{From: &wire.Member{Id: c.config.GetIdentity().NodeId}, DurablePosition: c.config.GetDurablePosition()}
 	message := &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}
 	for _, s := range c.sources {
-		if !c.isClosed && c.canSendDurablePosition(s) {
+		if !c.isClosed && s.witnessAddress == "" && c.canSendDurablePosition(s) {
 			s.peer.Send(message)
 		}
 	}

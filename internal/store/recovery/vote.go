@@ -6,6 +6,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // A skip covers the forgotten votes up to [SkippedTermCount] terms after the last committed entry. A vote in a
@@ -37,7 +38,7 @@ type heldVote struct {
 	answers answerList
 	// firstCallNumber is that of the first call after a quorum was known to have the term, or 0.
 	firstCallNumber uint64
-	// hasFailingWitness means that the last check found a witness without the position whose last call had failed.
+	// hasFailingWitness means that the last check found a witness without the position whose last call had failed on every route.
 	hasFailingWitness bool
 }
 
@@ -174,18 +175,54 @@ func (c *Collector) notifyWitnesses(v *heldVote, d *wire.Descriptor) (hasQuorum 
 	witnesses := GetWitnesses(d)
 	acknowledgedCount, revokedCount := 0, 0
 	for _, member := range witnesses {
-		s := c.useSource(&wire.Member{Address: member.Address})
-		if s.positionCallNumber >= v.firstCallNumber {
+		routes := c.useWitnessRoutes(v, member.Address)
+		if slices.ContainsFunc(routes, func(s *source) bool { return s.positionCallNumber >= v.firstCallNumber }) {
 			acknowledgedCount++
 			continue
 		}
-		s.isDue, v.hasFailingWitness = true, v.hasFailingWitness || s.isFailing
-		s.votingRangeIDs.Push(v.RangeID)
+		isFailing := true
+		for _, s := range routes {
+			s.isDue, isFailing = true, isFailing && s.isFailing
+			s.votingRangeIDs.Push(v.RangeID)
+		}
+		v.hasFailingWitness = v.hasFailingWitness || isFailing
 		if c.config.IsWitnessRevoked(member.Id) {
 			revokedCount++
 		}
 	}
 	return len(witnesses) == 0 || acknowledgedCount > 0 && (len(d.Witnesses) == 0 || c.config.IsWitnessQuorum(acknowledgedCount, revokedCount))
+}
+
+// useWitnessRoutes returns the source for the witness at address and, while that fails, one through each other store that has the term of v.
+func (c *Collector) useWitnessRoutes(v *heldVote, address string) []*source {
+	routes := []*source{c.useSource(&wire.Member{Address: address})}
+	if routes[0].isFailing {
+		for _, replica := range v.answers.find(v.Candidate.Id).Committed.Replicas {
+			if store := replica.Store; store.Id != c.config.GetIdentity().NodeId && v.answers.find(store.Id) != nil {
+				routes = append(routes, c.useRoute(&wire.Member{Address: store.Address}, address))
+			}
+		}
+	}
+	return routes
+}
+
+// ForwardRequest passes another store's request on to the witness at request.WitnessAddress, and the result to reply.
+func (c *Collector) ForwardRequest(request *wire.EvidenceRequest, reply func(*wire.Message)) {
+	s := c.findSource(&wire.Member{Address: request.WitnessAddress})
+	if s == nil || c.isClosed {
+		reply(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the store has no connection to a witness at %s", request.WitnessAddress))
+		return
+	}
+	forwarded := &wire.EvidenceRequest{From: request.From, DurablePosition: request.DurablePosition}
+	s.peer.Call(&wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: forwarded}}, callTimeout, func(result *wire.Message) {
+		// Only a store has a boot epoch, and one may have taken over the address.
+		if response := result.GetEvidenceResponse(); response == nil || response.BootEpoch != 0 {
+			reply(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "no witness answers at %s", s.peer.Address()))
+		} else {
+			response = &wire.EvidenceResponse{DurablePosition: response.DurablePosition, IsForwarded: true}
+			reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
+		}
+	})
 }
 
 // listVoteWaits returns the silent voters that hold up a vote.

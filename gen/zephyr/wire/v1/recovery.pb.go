@@ -136,8 +136,10 @@ type EvidenceRequest struct {
 	BootEpoch       uint64              `protobuf:"varint,4,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
 	// Set until the sender's disk is verified.
 	NeedsAllDurablePositions bool `protobuf:"varint,5,opt,name=needs_all_durable_positions,json=needsAllDurablePositions,proto3" json:"needs_all_durable_positions,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Asks a store to pass the request on to this witness. A store of an earlier release answers it itself.
+	WitnessAddress string `protobuf:"bytes,6,opt,name=witness_address,json=witnessAddress,proto3" json:"witness_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EvidenceRequest) Reset() {
@@ -205,6 +207,13 @@ func (x *EvidenceRequest) GetNeedsAllDurablePositions() bool {
 	return false
 }
 
+func (x *EvidenceRequest) GetWitnessAddress() string {
+	if x != nil {
+		return x.WitnessAddress
+	}
+	return ""
+}
+
 type EvidenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 from a witness, and from a store whose directory is empty or quarantined.
@@ -223,8 +232,10 @@ type EvidenceResponse struct {
 	MissingRangeIds []uint64 `protobuf:"fixed64,7,rep,packed,name=missing_range_ids,json=missingRangeIds,proto3" json:"missing_range_ids,omitempty"`
 	// On request: the newest durable position of every store that the receiver knows, by ascending ID.
 	AllDurablePositions []*StoreDurablePosition `protobuf:"bytes,8,rep,name=all_durable_positions,json=allDurablePositions,proto3" json:"all_durable_positions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The response is that of the witness at EvidenceRequest.witness_address.
+	IsForwarded   bool `protobuf:"varint,9,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvidenceResponse) Reset() {
@@ -311,6 +322,13 @@ func (x *EvidenceResponse) GetAllDurablePositions() []*StoreDurablePosition {
 		return x.AllDurablePositions
 	}
 	return nil
+}
+
+func (x *EvidenceResponse) GetIsForwarded() bool {
+	if x != nil {
+		return x.IsForwarded
+	}
+	return false
 }
 
 // ReplicaEvidence is what a node knows about a range. A witness sets only last_position and
@@ -649,14 +667,15 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x80\x01\n" +
 	"\x14StoreDurablePosition\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
-	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"\x87\x02\n" +
+	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"\xb0\x02\n" +
 	"\x0fEvidenceRequest\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1b\n" +
 	"\trange_ids\x18\x02 \x03(\x06R\brangeIds\x12M\n" +
 	"\x10durable_position\x18\x03 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\x12=\n" +
-	"\x1bneeds_all_durable_positions\x18\x05 \x01(\bR\x18needsAllDurablePositions\"\xba\x03\n" +
+	"\x1bneeds_all_durable_positions\x18\x05 \x01(\bR\x18needsAllDurablePositions\x12'\n" +
+	"\x0fwitness_address\x18\x06 \x01(\tR\x0ewitnessAddress\"\xdd\x03\n" +
 	"\x10EvidenceResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
 	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12;\n" +
@@ -666,7 +685,8 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\x10is_disk_verified\x18\x05 \x01(\bR\x0eisDiskVerified\x120\n" +
 	"\x14confirmed_witness_id\x18\x06 \x01(\rR\x12confirmedWitnessId\x12*\n" +
 	"\x11missing_range_ids\x18\a \x03(\x06R\x0fmissingRangeIds\x12X\n" +
-	"\x15all_durable_positions\x18\b \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x13allDurablePositions\"\xda\x02\n" +
+	"\x15all_durable_positions\x18\b \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x13allDurablePositions\x12!\n" +
+	"\fis_forwarded\x18\t \x01(\bR\visForwarded\"\xda\x02\n" +
 	"\x0fReplicaEvidence\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +

@@ -66,6 +66,7 @@ func (m *EvidenceRequest) CloneVT() *EvidenceRequest {
 	r.DurablePosition = m.DurablePosition.CloneVT()
 	r.BootEpoch = m.BootEpoch
 	r.NeedsAllDurablePositions = m.NeedsAllDurablePositions
+	r.WitnessAddress = m.WitnessAddress
 	if rhs := m.RangeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -92,6 +93,7 @@ func (m *EvidenceResponse) CloneVT() *EvidenceResponse {
 	r.BootEpoch = m.BootEpoch
 	r.IsDiskVerified = m.IsDiskVerified
 	r.ConfirmedWitnessId = m.ConfirmedWitnessId
+	r.IsForwarded = m.IsForwarded
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaEvidence, len(rhs))
 		for k, v := range rhs {
@@ -301,6 +303,9 @@ func (this *EvidenceRequest) EqualVT(that *EvidenceRequest) bool {
 	if this.NeedsAllDurablePositions != that.NeedsAllDurablePositions {
 		return false
 	}
+	if this.WitnessAddress != that.WitnessAddress {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -374,6 +379,9 @@ func (this *EvidenceResponse) EqualVT(that *EvidenceResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.IsForwarded != that.IsForwarded {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -662,6 +670,13 @@ func (m *EvidenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WitnessAddress) > 0 {
+		i -= len(m.WitnessAddress)
+		copy(dAtA[i:], m.WitnessAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WitnessAddress)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.NeedsAllDurablePositions {
 		i--
 		if m.NeedsAllDurablePositions {
@@ -738,6 +753,16 @@ func (m *EvidenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsForwarded {
+		i--
+		if m.IsForwarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.AllDurablePositions) > 0 {
 		for iNdEx := len(m.AllDurablePositions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1159,6 +1184,10 @@ func (m *EvidenceRequest) SizeVT() (n int) {
 	if m.NeedsAllDurablePositions {
 		n += 2
 	}
+	l = len(m.WitnessAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1199,6 +1228,9 @@ func (m *EvidenceResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsForwarded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1699,6 +1731,38 @@ func (m *EvidenceRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsAllDurablePositions = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1983,6 +2047,26 @@ func (m *EvidenceResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForwarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForwarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3035,6 +3119,42 @@ func (m *EvidenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsAllDurablePositions = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.WitnessAddress = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3319,6 +3439,26 @@ func (m *EvidenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForwarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForwarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
