@@ -224,24 +224,6 @@ func TestEveryVersionIsEitherLiveOrGarbage(t *testing.T) {
 	}
 }
 
-// The backup has a garbage record beside an object that was put after its acknowledgement.
-// See journal/bug-backup-keeps-acknowledged-garbage.md.
-func TestKnownBugGarbageOfOneKeyComesFromSeveralMoments(t *testing.T) {
-	f := newFixture(t, 1, 1)
-	for range 1000 {
-		f.writeKey(0, false)
-	}
-	acknowledgedKey, lastVersion := keys.AppendGarbageKey(nil, getKey(0), 1), f.state.LastVersion
-	f.afterPart = func() {
-		require.NoError(t, f.engine.Commit(storage.Batch{Writes: []storage.Write{{Key: acknowledgedKey, IsDelete: true}}}))
-		f.writeKey(0, false)
-	}
-	f.backUp()
-	records := f.readBackup(0)
-	require.Contains(t, records, string(acknowledgedKey))
-	require.Greater(t, keys.GetVersion([]byte(records[string(getKey(0))])), lastVersion)
-}
-
 func TestDamagedFileIsRefusedByName(t *testing.T) {
 	f := newFixture(t, 1, 3000)
 	f.backUp()

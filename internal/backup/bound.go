@@ -42,6 +42,12 @@ func DecodeBound(bound []byte) (storageKey []byte, version uint64) {
 	return bytes.ReplaceAll(escaped, []byte(escapedZero), []byte{0}), version
 }
 
+// trimVersion returns the bound before all records of the key of bound.
+func trimVersion(bound []byte) []byte {
+	escaped, _, _ := bytes.Cut(bound, []byte(versionMarker))
+	return escaped
+}
+
 // GetEngineSpans returns where the storage engine has the records of part.
 func GetEngineSpans(part *zephyrv1.BackupPart) (objects, garbage storage.Span) {
 	objects.Start, garbage.Start = getEngineKeys(part.StartBound)

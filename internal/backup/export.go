@@ -17,7 +17,7 @@ import (
 // MaxExportsPerStore lets a store read one part while it writes another.
 const MaxExportsPerStore = 2
 
-// Export writes one part, in three steps, so that no view is open while the repository is waited for:
+// Export writes one part, in three steps, so that no view need be open while the repository is waited for:
 // Prepare, Read and Write.
 type Export struct {
 	Request    *zephyrv1.ExportPartRequest
@@ -103,6 +103,12 @@ func (e *Export) Read(view storage.View, state *wire.RangeState) error {
 	return e.readBase(view)
 }
 
+// DividesKey reports whether Read has ended the part among one key's garbage records, before the request's end.
+func (e *Export) DividesKey() bool {
+	_, version := DecodeBound(e.part.EndBound)
+	return version != 0 && !bytes.Equal(e.part.EndBound, e.Request.EndBound)
+}
+
 type pacedView struct{ storage.View }
 
 func (v pacedView) NewIterator(span storage.Span, options storage.IteratorOptions) storage.Iterator {
@@ -111,7 +117,7 @@ func (v pacedView) NewIterator(span storage.Span, options storage.IteratorOption
 }
 
 // readBase ends the part where its objects reach PartBytes. If their garbage records add more than half
-// of that, it starts again with an earlier end.
+// of that, it starts again with an earlier end. That divides the records of no key but the first.
 func (e *Export) readBase(view storage.View) error {
 	e.reserveBuffer()
 	base := &baseWriter{pageWriter: newPageWriter(e.Buffer)}
@@ -128,6 +134,9 @@ func (e *Export) readBase(view storage.View) error {
 		return err
 	}
 	if e.part.GarbageCount = base.countRecords() - e.part.ObjectCount; endBound != nil {
+		if keyBound := trimVersion(endBound); bytes.Compare(keyBound, e.part.StartBound) > 0 {
+			endBound = keyBound
+		}
 		e.part.EndBound, e.Buffer = endBound, base.content
 		return e.readBase(view)
 	}

@@ -60,11 +60,15 @@ type Job struct {
 	narrowedParts []*zephyrv1.BackupPart
 	// followsUnknownCluster is set if the previous backup has no cluster ID.
 	followsUnknownCluster bool
+	// isOnline is set if the source changes between two requests.
+	isOnline bool
+	// dividedKeys is indexed by the bound before each key.
+	dividedKeys map[string]*dividedKey
 }
 
 // NewJob starts the next backup in files, which stores find at location.
 func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1.BackupLocation, mode Mode, now time.Time) (*Job, error) {
-	j := &Job{files: files, location: location, manifest: &zephyrv1.BackupManifest{
+	j := &Job{files: files, location: location, dividedKeys: map[string]*dividedKey{}, manifest: &zephyrv1.BackupManifest{
 		FormatVersion: formatVersion, StartedAt: timestamppb.New(now), IsPartial: mode == Partial,
 	}}
 	c, err := readCatalog(ctx, files)
@@ -125,6 +129,9 @@ func (j *Job) Plan(boundaries [][]byte) (requests []*zephyrv1.ExportPartRequest)
 		bounds = append(bounds, EncodeBound(boundary))
 	}
 	for _, span := range j.joinSmallParts() {
+		if j.isOnline {
+			span.Start, span.End = trimVersion(span.Start), trimVersion(span.End)
+		}
 		bounds = append(bounds, span.Start, span.End)
 	}
 	slices.SortFunc(bounds, bytes.Compare)
@@ -133,6 +140,12 @@ func (j *Job) Plan(boundaries [][]byte) (requests []*zephyrv1.ExportPartRequest)
 		requests = append(requests, j.newRequest(storage.Span{Start: bounds[index], End: end}))
 	}
 	return requests
+}
+
+// PlanOnline is Plan for a source that accepts writes meanwhile. All records of a key come from one view.
+func (j *Job) PlanOnline(boundaries [][]byte) []*zephyrv1.ExportPartRequest {
+	j.isOnline = true
+	return j.Plan(boundaries)
 }
 
 // joinSmallParts returns the spans of the previous parts. A partial job joins none, because it compares
@@ -157,6 +170,7 @@ func (j *Job) newRequest(span storage.Span) *zephyrv1.ExportPartRequest {
 	}
 	request := &zephyrv1.ExportPartRequest{
 		Location: j.location, BackupNumber: j.manifest.Number, ClusterId: j.manifest.ClusterId, StartBound: span.Start, EndBound: span.End,
+		MayRetainView: j.isOnline,
 	}
 	if parts := j.selectPrevious(span); len(parts) > 0 {
 		request.Previous = parts[0]
@@ -176,7 +190,11 @@ func (j *Job) AddPart(request *zephyrv1.ExportPartRequest, response *zephyrv1.Ex
 	if err := CheckClusterID(j.manifest.ClusterId, response.ClusterId); err != nil {
 		return nil, err
 	}
-	j.manifest.ClusterId, j.manifest.Parts = cmp.Or(response.ClusterId, j.manifest.ClusterId), append(j.manifest.Parts, response.Part)
+	j.manifest.ClusterId = cmp.Or(response.ClusterId, j.manifest.ClusterId)
+	if request.RetainedView != nil || response.IsViewRetained {
+		return j.addPartOfDividedKey(request, response)
+	}
+	j.manifest.Parts = append(j.manifest.Parts, response.Part)
 	return j.newRequest(storage.Span{Start: response.Part.EndBound, End: request.EndBound}), nil
 }
 
@@ -201,6 +219,9 @@ func (j *Job) CheckPreviousCluster() error {
 // Skip keeps what the previous backup has of the keys of request below cause.EndBound. It returns the
 // request for the remaining keys, or nil, and requires the mode Partial.
 func (j *Job) Skip(request *zephyrv1.ExportPartRequest, cause UnavailableError) *zephyrv1.ExportPartRequest {
+	if request.RetainedView != nil {
+		request = j.restartDividedKey(request) // Its new garbage records may name the previous backup's object.
+	}
 	skipped := storage.Span{Start: request.StartBound, End: storage.GetMinKey(cause.EndBound, request.EndBound)}
 	for _, previous := range j.selectPrevious(skipped) {
 		part, span := proto.CloneOf(previous), GetBounds(previous).Intersect(skipped)

@@ -38,6 +38,7 @@ func (s *Store) Close(done func()) {
 	s.workers.AwaitIdle(func() {
 		s.sender.Close()
 		s.receiver.Close()
+		s.exporter.CloseViews()
 		s.uploads.Close()
 		closeDiskQueue := s.reader.diskQueue.detach()
 		var err error

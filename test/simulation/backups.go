@@ -48,7 +48,7 @@ func (b *backupClient) startBackup() {
 			boundaries = append(boundaries, route.Range.StartKey)
 		}
 	}
-	requests := b.job.Plan(boundaries)
+	requests := b.job.PlanOnline(boundaries)
 	b.start, b.pendingCount = b.newInstant(), len(requests)
 	for _, request := range requests {
 		b.sendRequest(request)

@@ -35,7 +35,11 @@ type ExportPartRequest struct {
 	// The part of the previous backup that has these keys. Its files are reused where that pays.
 	Previous *BackupPart `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The cell to ask first, so that the request does not depend on the root range. It may be 0.
-	Cell          uint32 `protobuf:"varint,7,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell uint32 `protobuf:"varint,7,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The caller will set retained_view in its next request if the response has is_view_retained.
+	MayRetainView bool `protobuf:"varint,8,opt,name=may_retain_view,json=mayRetainView,proto3" json:"may_retain_view,omitempty"`
+	// The range ID and position of the preceding part. A store without a view of that state uses a new one.
+	RetainedView  *RangePosition `protobuf:"bytes,9,opt,name=retained_view,json=retainedView,proto3" json:"retained_view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,12 +123,28 @@ func (x *ExportPartRequest) GetCell() uint32 {
 	return 0
 }
 
+func (x *ExportPartRequest) GetMayRetainView() bool {
+	if x != nil {
+		return x.MayRetainView
+	}
+	return false
+}
+
+func (x *ExportPartRequest) GetRetainedView() *RangePosition {
+	if x != nil {
+		return x.RetainedView
+	}
+	return nil
+}
+
 type ExportPartResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Part          *BackupPart            `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Part      *BackupPart            `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	// The part ends among one key's garbage records, and the store keeps its view for the next request.
+	IsViewRetained bool `protobuf:"varint,3,opt,name=is_view_retained,json=isViewRetained,proto3" json:"is_view_retained,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportPartResponse) Reset() {
@@ -169,6 +189,13 @@ func (x *ExportPartResponse) GetPart() *BackupPart {
 		return x.Part
 	}
 	return nil
+}
+
+func (x *ExportPartResponse) GetIsViewRetained() bool {
+	if x != nil {
+		return x.IsViewRetained
+	}
+	return false
 }
 
 type BackupLocation struct {
@@ -827,7 +854,7 @@ var File_zephyr_v1_backup_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x16zephyr/v1/backup.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x93\x02\n" +
+	"\x16zephyr/v1/backup.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfa\x02\n" +
 	"\x11ExportPartRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.zephyr.v1.BackupLocationR\blocation\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x1d\n" +
@@ -837,11 +864,14 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"startBound\x12\x1b\n" +
 	"\tend_bound\x18\x05 \x01(\fR\bendBound\x121\n" +
 	"\bprevious\x18\x06 \x01(\v2\x15.zephyr.v1.BackupPartR\bprevious\x12\x12\n" +
-	"\x04cell\x18\a \x01(\rR\x04cell\"^\n" +
+	"\x04cell\x18\a \x01(\rR\x04cell\x12&\n" +
+	"\x0fmay_retain_view\x18\b \x01(\bR\rmayRetainView\x12=\n" +
+	"\rretained_view\x18\t \x01(\v2\x18.zephyr.v1.RangePositionR\fretainedView\"\x88\x01\n" +
 	"\x12ExportPartResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12)\n" +
-	"\x04part\x18\x02 \x01(\v2\x15.zephyr.v1.BackupPartR\x04part\"\xd5\x01\n" +
+	"\x04part\x18\x02 \x01(\v2\x15.zephyr.v1.BackupPartR\x04part\x12(\n" +
+	"\x10is_view_retained\x18\x03 \x01(\bR\x0eisViewRetained\"\xd5\x01\n" +
 	"\x0eBackupLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x16\n" +
@@ -936,21 +966,22 @@ var file_zephyr_v1_backup_proto_goTypes = []any{
 var file_zephyr_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.ExportPartRequest.location:type_name -> zephyr.v1.BackupLocation
 	4,  // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
-	4,  // 2: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
-	9,  // 3: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
-	4,  // 4: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
-	8,  // 5: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
-	8,  // 6: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
-	7,  // 7: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
-	8,  // 8: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
-	6,  // 9: zephyr.v1.LoggedWrites.writes:type_name -> zephyr.v1.LoggedWrite
-	7,  // 10: zephyr.v1.LoggedWrites.stored_positions:type_name -> zephyr.v1.RangePosition
-	7,  // 11: zephyr.v1.LoggedWrite.position:type_name -> zephyr.v1.RangePosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 2: zephyr.v1.ExportPartRequest.retained_view:type_name -> zephyr.v1.RangePosition
+	4,  // 3: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
+	9,  // 4: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
+	4,  // 5: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
+	8,  // 6: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
+	8,  // 7: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
+	7,  // 8: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
+	8,  // 9: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
+	6,  // 10: zephyr.v1.LoggedWrites.writes:type_name -> zephyr.v1.LoggedWrite
+	7,  // 11: zephyr.v1.LoggedWrites.stored_positions:type_name -> zephyr.v1.RangePosition
+	7,  // 12: zephyr.v1.LoggedWrite.position:type_name -> zephyr.v1.RangePosition
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_backup_proto_init() }

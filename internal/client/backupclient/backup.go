@@ -90,8 +90,12 @@ func (r *runner) run(ctx context.Context, ranges []*zephyrv1.RangeStatus) error 
 		boundaries = append(boundaries, listed.StartKey, listed.EndKey)
 	}
 	requestsByStore := map[string][]*zephyrv1.ExportPartRequest{}
+	planRequests := r.job.Plan
+	if _, isCluster := r.source.(Cluster); isCluster {
+		planRequests = r.job.PlanOnline
+	}
 	r.mutex.Lock()
-	planned := r.job.Plan(boundaries)
+	planned := planRequests(boundaries)
 	rangesByRequest := assignRanges(ranges, planned)
 	for _, request := range planned {
 		leader := rangesByRequest[request].GetLeader()

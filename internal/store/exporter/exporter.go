@@ -31,9 +31,10 @@ type Exporter struct {
 	partBytes      int
 
 	// lifetime ends the calls to repositories, for which a closing store would otherwise wait.
-	lifetime     context.Context
-	endLifetime  context.CancelFunc
-	runningCount int
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// slots has at most backup.MaxExportsPerStore elements, which also bounds the open views.
+	slots []*slot
 	// buffers has the memory of finished exports, until the backup seems to be over.
 	buffers [][]byte
 }
@@ -66,21 +67,25 @@ func (e *Exporter) Export(call rpc.IncomingCall, request *zephyrv1.ExportPartReq
 		call.Fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
 		return
 	}
-	if e.runningCount == backup.MaxExportsPerStore {
+	s := e.acquireSlot(request.RetainedView)
+	if s == nil {
 		call.Shed("the store is writing other parts of a backup")
 		return
 	}
-	e.runningCount++
 	ctx, cancel := context.WithCancel(e.lifetime)
 	e.loop.After(call.Deadline-e.loop.Now(), func() {
-		if cancel(); e.runningCount == 0 {
+		if cancel(); !e.hasRunningExport() {
 			e.buffers = nil
 		}
 	})
 	export := &backup.Export{Request: request, Repository: files, PartBytes: e.partBytes, IsPaced: true, Buffer: e.takeBuffer()}
-	e.run(ctx, export, source, func(reply *wire.Message) {
+	e.run(ctx, export, source, s, func(reply *wire.Message) {
 		cancel()
-		e.runningCount--
+		if reply.GetExportPartResponse().GetIsViewRetained() {
+			e.retainSlot(s)
+		} else {
+			e.releaseSlot(s)
+		}
 		e.buffers = append(e.buffers, export.Buffer)
 		call.Reply(reply)
 	})
@@ -93,10 +98,10 @@ func (e *Exporter) takeBuffer() (buffer []byte) {
 	return buffer
 }
 
-func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source, done func(reply *wire.Message)) {
+func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source, s *slot, done func(reply *wire.Message)) {
 	e.workers.Run(func() error {
 		export.Prepare(ctx)
-		return e.readReplica(export, source.State.Range.RangeId)
+		return e.readReplica(export, source.State.Range.RangeId, s)
 	}, func(err error) {
 		if source.IsStopped() {
 			err = errRangeChanged // A view that overlaps the installation of a snapshot may lack any keys.
@@ -105,7 +110,7 @@ func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source
 			done(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "read range %d: %v", source.State.Range.RangeId, err))
 			return
 		}
-		response := &zephyrv1.ExportPartResponse{ClusterId: source.ClusterID}
+		response := &zephyrv1.ExportPartResponse{ClusterId: source.ClusterID, IsViewRetained: s.snapshot != nil}
 		e.workers.Run(func() (err error) {
 			response.Part, err = export.Write(ctx)
 			return err
@@ -124,15 +129,21 @@ func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source
 
 // readReplica judges by the descriptor in the view, which may be newer than the source's. The keys of
 // a frozen range may have newer values in the range that has absorbed it.
-func (e *Exporter) readReplica(export *backup.Export, rangeID uint64) error {
-	snapshot, err := e.machine.NewSnapshot(rangeID)
-	if err != nil {
-		return err
+func (e *Exporter) readReplica(export *backup.Export, rangeID uint64, s *slot) (err error) {
+	if s.snapshot == nil {
+		if s.snapshot, err = e.machine.NewSnapshot(rangeID); err != nil {
+			return err
+		}
 	}
-	defer snapshot.Close()
 	startKey, _ := backup.DecodeBound(export.Request.StartBound)
-	if d := snapshot.GetState().Range; d.FrozenFor != nil || !routing.ContainsKey(d, startKey) {
+	if d := s.snapshot.GetState().Range; d.FrozenFor != nil || !routing.ContainsKey(d, startKey) {
 		return errRangeChanged
 	}
-	return export.Read(snapshot.GetView(), snapshot.GetState())
+	if err := export.Read(s.snapshot.GetView(), s.snapshot.GetState()); err != nil {
+		return err
+	}
+	if !export.Request.MayRetainView || !export.DividesKey() {
+		s.closeView()
+	}
+	return nil
 }
