@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
@@ -18,26 +20,15 @@ func TestBackupsOfFormatVersion1RestoreWhole(t *testing.T) {
 	directory, err := filepath.Abs("../../internal/backup/testdata/v1cluster")
 	require.NoError(t, err)
 	expectedSizes := map[string]uint64{}
-	requireRestored := func(number string, expectedGarbageCount int) {
-		target, sizes := startCluster(t, localcluster.Options{Caches: 1}), map[string]uint64{}
-		target.runClientCommand("restore", "--from", "file://"+directory, "--number", number).requireSuccess(t)
-		dialed := target.dialClient()
-		for item, err := range dialed.ListAll(newContext(t), client.ListRequest{Bucket: backupBucket}) {
-			require.NoError(t, err)
-			sizes[item.Object.Key] = item.Object.Size
-		}
-		require.Equal(t, expectedSizes, sizes)
-		require.Len(t, listAllGarbage(t, dialed, client.ListGarbageRequest{}), expectedGarbageCount)
-	}
 	for index := range uint64(1000) {
 		expectedSizes[fmt.Sprintf("a%04d", index)], expectedSizes[fmt.Sprintf("z%04d", index)] = index, index
 	}
 	expectedSizes["a0001"] = 5001
-	requireRestored("1", 1)
+	requireRestored(t, expectedSizes, 1, directory, "--number", "1")
 
 	delete(expectedSizes, "a0002")
 	expectedSizes["z0003"], expectedSizes["m050"] = 5003, 5050
-	requireRestored("2", 2)
+	requireRestored(t, expectedSizes, 2, directory, "--number", "2")
 }
 
 // The version before format 3 wrote the fixture: a backup of two objects, and then the salvage of a disk
@@ -56,4 +47,45 @@ func TestBackupsOfFormatVersion2RestoreWhole(t *testing.T) {
 	target.runClientCommand("restore", "--from", url, "--allow-partial").requireSuccess(t)
 	target.requireKeys("b", "c")
 	require.Len(t, listAllGarbage(t, target.dialClient(), client.ListGarbageRequest{}), 1)
+}
+
+// The fourth release wrote the fixture: a full backup, an incremental one, and the salvage of a disk with a put
+// and a delete after a damaged log entry, which has a file of logged writes.
+func TestBackupsOfFormatVersion3RestoreWhole(t *testing.T) {
+	t.Parallel()
+	directory, err := filepath.Abs("../../internal/backup/testdata/v3cluster")
+	require.NoError(t, err)
+	expectedSizes := map[string]uint64{}
+	for index := range uint64(200) {
+		expectedSizes[fmt.Sprintf("a%04d", index)] = index
+	}
+	expectedSizes["a0001"] = 5001
+	requireRestored(t, expectedSizes, 1, directory, "--number", "1")
+
+	delete(expectedSizes, "a0002")
+	expectedSizes["m050"] = 5050
+	requireRestored(t, expectedSizes, 2, directory, "--number", "2")
+
+	delete(expectedSizes, "a0003")
+	expectedSizes["z"] = 6000
+	requireRestored(t, expectedSizes, 2, directory, "--allow-partial")
+	manifest, err := backup.FindManifest(t.Context(), repository.Directory(directory), 3)
+	require.NoError(t, err)
+	logged, err := backup.ReadLoggedWrites(t.Context(), repository.Directory(directory), manifest.Parts[0])
+	require.NoError(t, err)
+	require.Len(t, logged.Writes, 2)
+}
+
+// requireRestored restores directory into a new cluster, and compares the sizes of all objects.
+func requireRestored(t *testing.T, expectedSizes map[string]uint64, expectedGarbageCount int, directory string, flags ...string) {
+	t.Helper()
+	target, sizes := startCluster(t, localcluster.Options{Caches: 1}), map[string]uint64{}
+	target.runClientCommand(append([]string{"restore", "--from", "file://" + directory}, flags...)...).requireSuccess(t)
+	dialed := target.dialClient()
+	for item, err := range dialed.ListAll(newContext(t), client.ListRequest{Bucket: backupBucket}) {
+		require.NoError(t, err)
+		sizes[item.Object.Key] = item.Object.Size
+	}
+	require.Equal(t, expectedSizes, sizes)
+	require.Len(t, listAllGarbage(t, dialed, client.ListGarbageRequest{}), expectedGarbageCount)
 }

@@ -1,23 +1,60 @@
 package gateway_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
-// The archive has the blob directory of a gateway of commit 07d79ff, and a backup of its records.
-func TestDataOfSecondReleaseOpensWhole(t *testing.T) {
-	root, ctx := t.TempDir(), t.Context()
-	runCommand(t, "tar", "--no-same-owner", "-xzf", "testdata/07d79ff.tar.gz", "-C", root)
+func TestDataOfSecondReleaseOpensWhole(t *testing.T) { testReleasedData(t, "07d79ff") }
+
+// This release added the generation record and its marker.
+func TestDataOfFourthReleaseOpensWhole(t *testing.T) { testReleasedData(t, "3fe7b7f") }
+
+// originalMetadata makes a restored cluster pass for the one that wrote its backup, as after an upgrade in place.
+type originalMetadata struct {
+	*client.Client
+	clusterID string
+}
+
+func (m originalMetadata) GetClusterID() string { return m.clusterID }
+
+func TestGenerationOfFourthReleaseIdentifiesItsDirectory(t *testing.T) {
+	f := restoreReleasedData(t, "3fe7b7f")
+	clusterID, err := os.Readlink(filepath.Join(f.directory, "CLUSTER"))
+	require.NoError(t, err)
+	metadata := originalMetadata{f.dialZephyr(), clusterID}
+	objects, err := catalog.Open(t.Context(), metadata, f.directory)
+	require.NoError(t, err)
+	require.NoError(t, objects.Close())
+
+	markers, err := filepath.Glob(filepath.Join(f.directory, "GENERATION.*"))
+	require.NoError(t, err)
+	require.Len(t, markers, 1)
+	require.NoError(t, os.Remove(markers[0]))
+	_, err = catalog.Open(t.Context(), metadata, f.directory)
+	require.ErrorIs(t, err, catalog.ErrStaleDirectory)
+}
+
+// restoreReleasedData unpacks an archive with the blob directory of a gateway of commit, and a backup of its records.
+func restoreReleasedData(t *testing.T, commit string) *fixture {
+	root := t.TempDir()
+	runCommand(t, "tar", "--no-same-owner", "-xzf", "testdata/"+commit+".tar.gz", "-C", root)
 	f := &fixture{t: t, endpoint: startPrivateCluster(t), directory: filepath.Join(root, "blobs"), bucket: new("clips")}
 	runCommand(t, zephyrBinary, "restore", "--endpoint", f.endpoint, "--from", "file://"+filepath.Join(root, "backup"))
-	// The directory names no cluster. Only one that was never restored binds it unasked, as in newFixture.
+	return f
+}
+
+func testReleasedData(t *testing.T, commit string) {
+	f, ctx := restoreReleasedData(t, commit), t.Context()
+	// The directory names another cluster or none. Only one that was never restored binds the latter unasked, as in newFixture.
 	_, err := catalog.Open(ctx, f.dialZephyr(), f.directory)
 	require.ErrorIs(t, err, blobstore.ErrRestoredCluster)
 	unreferencedCount, err := catalog.AdoptDirectory(ctx, f.dialZephyr(), f.directory, catalog.Adoption{FreesUnreferenced: true})
