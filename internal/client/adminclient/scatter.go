@@ -23,6 +23,9 @@ const (
 	splitRetryDelay     = 250 * time.Millisecond
 )
 
+// ErrRetryTimeout marks the error of a client that makes its own retries, so that Split adds none.
+var ErrRetryTimeout = errors.New("every attempt has failed")
+
 // ListCells returns the numbers of the cells in service, including those that do not answer.
 func ListCells(ctx context.Context, client zephyrv1connect.AdminServiceClient) (cells []uint32, err error) {
 	response, err := client.GetStatus(ctx, connect.NewRequest(&zephyrv1.GetStatusRequest{}))
@@ -85,7 +88,7 @@ func Split(ctx context.Context, client zephyrv1connect.AdminServiceClient, bound
 		if err == nil {
 			return nil
 		}
-		if attempt == maxSplitAttempts || !IsRetryable(err) || ctx.Err() != nil {
+		if attempt == maxSplitAttempts || !IsRetryable(err) || errors.Is(err, ErrRetryTimeout) || ctx.Err() != nil {
 			return fmt.Errorf("split at %s: %w", keys.Format(boundary), err)
 		}
 		time.Sleep(splitRetryDelay)

@@ -13,6 +13,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
+// splitAttemptTimeout exceeds the 30 s within which a working endpoint answers a split.
+const splitAttemptTimeout = 35 * time.Second
+
 // ListCells returns the cells that take new ranges, of which there is at least one. It makes one attempt.
 func (l *Loader) ListCells(ctx context.Context, admin zephyrv1connect.AdminServiceClient) ([]uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
@@ -38,12 +41,17 @@ type retryingAdmin struct {
 }
 
 func (a retryingAdmin) Split(ctx context.Context, request *connect.Request[zephyrv1.SplitRequest]) (response *connect.Response[zephyrv1.SplitResponse], err error) {
-	// An attempt may move a range, so only the endpoint limits its duration.
+	// An attempt may move a range, so a.timeout does not cancel it.
 	err = adminclient.CallWithRetries(ctx, a.timeout, func(context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, splitAttemptTimeout)
+		defer cancel()
 		response, err = a.AdminServiceClient.Split(ctx, request)
 		return err
 	})
-	if err != nil && !adminclient.IsRetryable(err) {
+	if adminclient.IsRetryable(err) {
+		return nil, fmt.Errorf("%w for %v: %w", adminclient.ErrRetryTimeout, a.timeout, err)
+	}
+	if err != nil {
 		// The command has changed the cluster, so it must not exit with the code of a refused request.
 		return nil, errors.New(err.Error())
 	}

@@ -3,7 +3,9 @@ package importer
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,4 +49,32 @@ func TestRefusedSplitIsNoFailedCondition(t *testing.T) {
 	err := adminclient.Split(t.Context(), admin, encodeName("bucket/key"), 2)
 	require.ErrorContains(t, err, "refused")
 	require.Equal(t, connect.CodeUnknown, connect.CodeOf(err))
+}
+
+// silentAdmin answers no split.
+type silentAdmin struct {
+	zephyrv1connect.AdminServiceClient
+}
+
+func (silentAdmin) Split(ctx context.Context, _ *connect.Request[zephyrv1.SplitRequest]) (*connect.Response[zephyrv1.SplitResponse], error) {
+	<-ctx.Done()
+	return nil, connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
+}
+
+func TestSplitEndsAfterTheTimeout(t *testing.T) {
+	const timeout = 2 * time.Minute
+	for name, endpoint := range map[string]zephyrv1connect.AdminServiceClient{
+		"stopped": &restartingAdmin{failureCount: math.MaxInt, code: connect.CodeUnavailable}, "paused": silentAdmin{},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+				defer cancel()
+				start := time.Now()
+				err := adminclient.Split(ctx, (&Loader{Timeout: timeout}).WithSplitRetries(endpoint), encodeName("bucket/key"), 0)
+				require.True(t, adminclient.IsRetryable(err), "the exit code depends on the code of %v", err)
+				require.WithinRange(t, time.Now(), start.Add(timeout), start.Add(timeout+splitAttemptTimeout))
+			})
+		})
+	}
 }
