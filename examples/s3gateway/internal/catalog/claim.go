@@ -19,6 +19,9 @@ const claimLifetime = 2 * time.Minute
 // errClaimUnresolved means that the write of a claim has no known result, and may still be applied.
 var errClaimUnresolved = errors.New("the outcome of an earlier completion of the upload is not known yet")
 
+// errReleaseRefused means that the write of a claim will never be applied, and that the record still has the claim.
+var errReleaseRefused = errors.New("the claim of a failed completion could not be released")
+
 // claim is the write of an upload's object, stored in the upload's record before it is sent.
 //
 // A completion changes two keys, and Zephyr has no transactions. A mere lock on the upload would
@@ -26,7 +29,7 @@ var errClaimUnresolved = errors.New("the outcome of an earlier completion of the
 // the whole request with its request ID, for which Zephyr records at most one write. Another process
 // cancels the claim by using that ID first, or else learns the result. It never applies the write, which
 // would undo what clients have written since the completion failed. After a success the upload ends, and
-// otherwise the claim is released. Only an adoption changes a claimed record in another way.
+// otherwise the claim is released or the upload aborted. Only an adoption changes a claimed record in another way.
 type claim struct {
 	Location []byte `json:"location"`
 	Size     uint64 `json:"size"`
@@ -80,7 +83,10 @@ func (u *Upload) recoverClaim(ctx context.Context) error {
 	if isApplied {
 		return u.finishClaim(ctx)
 	}
-	return u.releaseClaim(ctx)
+	if err = u.releaseClaim(ctx); errors.Is(err, client.ErrResourceExhausted) {
+		return fmt.Errorf("%w: %w", errReleaseRefused, err)
+	}
+	return err
 }
 
 // cancelClaim reports whether the write of u.Claim has been applied. If not, it never will be.

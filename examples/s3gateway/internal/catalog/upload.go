@@ -26,7 +26,7 @@ const (
 // Upload is an unfinished multipart upload. Its record's key is ID, and a part's is ID/NUMBER.
 //
 // The upload's record orders all operations on it. PutPart rewrites it, Abort deletes it and
-// Complete claims it, each only at a version that has no claim.
+// Complete claims it, each only at a version that has no claim. For Abort, a canceled claim counts as none.
 type Upload struct {
 	ID string
 	// Key is the key of the object that the upload will become.
@@ -68,6 +68,7 @@ func (b *Bucket) CreateUpload(ctx context.Context, key string, attributes map[st
 
 // GetUpload returns an upload without a claim, or ErrNoSuchUpload. If a Complete call has claimed
 // the upload, it first finishes or cancels that call's work, because the caller may have crashed.
+// It also returns the upload with an error of that step.
 func (b *Bucket) GetUpload(ctx context.Context, id string) (*Upload, error) {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
@@ -84,9 +85,19 @@ func (b *Bucket) GetUpload(ctx context.Context, id string) (*Upload, error) {
 			return upload, err
 		}
 		if err := upload.recoverClaim(ctx); err != nil {
-			return nil, err
+			return upload, err
 		}
 	}
+}
+
+// GetAbortableUpload is GetUpload, but needs no put, which a full store refuses. The result may have a canceled claim.
+// The collector must not use it, because the absence of that claim's blob would later count as proof of its write.
+func (b *Bucket) GetAbortableUpload(ctx context.Context, id string) (*Upload, error) {
+	upload, err := b.GetUpload(ctx, id)
+	if errors.Is(err, errReleaseRefused) {
+		return upload, nil
+	}
+	return upload, err
 }
 
 // ListUploads returns all uploads, in no useful order.
@@ -95,7 +106,7 @@ func (b *Bucket) ListUploads(ctx context.Context) (uploads []*Upload, err error)
 	for _, record := range records {
 		upload, err := b.decodeUpload(record)
 		if err == nil && upload.Claim != nil {
-			_, err = b.GetUpload(ctx, upload.ID)
+			_, err = b.GetAbortableUpload(ctx, upload.ID)
 		}
 		switch {
 		case err == nil, errors.Is(err, errClaimUnresolved):
@@ -238,7 +249,7 @@ func (u *Upload) readParts(ctx context.Context) ([]Part, error) {
 func (u *Upload) Abort(ctx context.Context) (err error) {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
-	for current := u; err == nil; current, err = u.bucket.GetUpload(ctx, u.ID) {
+	for current := u; err == nil; current, err = u.bucket.GetAbortableUpload(ctx, u.ID) {
 		if err := current.deleteRecord(ctx); !errors.Is(err, client.ErrFailedPrecondition) {
 			return err
 		}

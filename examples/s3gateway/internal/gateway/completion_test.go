@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
 // uploadModel is the sequential specification of one key and its upload, whose only part is "uploaded".
@@ -293,4 +294,37 @@ func TestRefusalForReplacedPartHoldsForOtherCompletions(t *testing.T) {
 		}
 		f.requireLinearizable(input, outerCall, <-innerCalls, <-innerCalls)
 	}
+}
+
+func TestClaimedUploadIsListedAndAbortedWhilePutsAreRefused(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	metadata := interceptedMetadata{putErr: client.ErrResourceExhausted}
+	gateway := f.startGateway(metadata)
+	for _, claimAge := range []time.Duration{0, time.Hour} {
+		written, claimed := f.crashCompletion("written", true, claimAge), f.crashCompletion("claimed", false, claimAge)
+		require.Equal(t, "NoSuchUpload", abortOperation.call(ctx, gateway, *written))
+		require.Equal(t, "uploaded", f.readObject("written"))
+
+		listed, err := gateway.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})
+		require.NoError(t, err)
+		require.Len(t, listed.Uploads, 1)
+		err = f.openCatalog(metadata).ResolveIntents(ctx, time.Now().Add(2*catalog.IntentLifetime))
+		require.ErrorIs(t, err, client.ErrResourceExhausted, "the blob must outlast its claim")
+
+		require.Empty(t, abortOperation.call(ctx, gateway, *claimed))
+		require.Equal(t, "NoSuchUpload", completeOperation.call(ctx, f.first, *claimed))
+		require.Equal(t, []string{"written"}, f.listV2("", "", 1000))
+	}
+	f.collectAfterCrash()
+	require.Len(t, f.listBlobs(), 1)
+}
+
+func TestAbortWithoutPutsIsLinearizableWithACompletion(t *testing.T) {
+	f := newFixture(t)
+	gateway, abort := f.startGateway(interceptedMetadata{putErr: client.ErrResourceExhausted}), abortOperation
+	abort.call = func(ctx context.Context, _ *s3.Client, input s3.CompleteMultipartUploadInput) string {
+		return abortOperation.call(ctx, gateway, input)
+	}
+	f.testInterleavings(f.startInterruptibleGateway(), completeOperation, abort, false)
+	require.Empty(t, f.listBlobs())
 }

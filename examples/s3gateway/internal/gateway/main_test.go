@@ -104,6 +104,8 @@ type interceptedMetadata struct {
 	beforeCall func() error
 	// beforePut may modify the request.
 	beforePut func(request *client.PutRequest)
+	// putErr, unless it is nil, replaces each Put.
+	putErr error
 }
 
 func (m interceptedMetadata) admitCall() error {
@@ -126,6 +128,9 @@ func (m interceptedMetadata) Get(ctx context.Context, request client.GetRequest)
 func (m interceptedMetadata) Put(ctx context.Context, request client.PutRequest) (*client.PutResult, error) {
 	if err := m.admitCall(); err != nil {
 		return nil, err
+	}
+	if m.putErr != nil {
+		return nil, m.putErr
 	}
 	if m.beforePut != nil {
 		m.beforePut(&request)

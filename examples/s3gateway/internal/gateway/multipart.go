@@ -129,7 +129,7 @@ func (b *s3Backend) CompleteMultipartUpload(
 
 func (b *s3Backend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) (err error) {
 	defer translateError(&err)
-	upload, err := b.getUpload(ctx, *input.Bucket, *input.Key, *input.UploadId)
+	upload, err := b.findUpload(ctx, *input.Bucket, *input.Key, *input.UploadId, (*catalog.Bucket).GetAbortableUpload)
 	if err != nil {
 		return err
 	}
@@ -219,11 +219,17 @@ func fillUploadPage(ctx context.Context, page *s3response.ListMultipartUploadsRe
 }
 
 func (b *s3Backend) getUpload(ctx context.Context, bucketName, key, id string) (*catalog.Upload, error) {
+	return b.findUpload(ctx, bucketName, key, id, (*catalog.Bucket).GetUpload)
+}
+
+func (b *s3Backend) findUpload(
+	ctx context.Context, bucketName, key, id string, readUpload func(*catalog.Bucket, context.Context, string) (*catalog.Upload, error),
+) (*catalog.Upload, error) {
 	bucket, err := b.catalog.GetBucket(ctx, bucketName)
 	if err != nil {
 		return nil, err
 	}
-	upload, err := bucket.GetUpload(ctx, id)
+	upload, err := readUpload(bucket, ctx, id)
 	if err == nil && upload.Key != key {
 		return nil, catalog.ErrNoSuchUpload
 	}
