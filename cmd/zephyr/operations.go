@@ -48,8 +48,8 @@ func newRemoveCommand() *cobra.Command {
 		Long: `Declare a store or witness lost for good. NODE is a name or a native address.
 
 Restarted replicas stop waiting for the store, so writes that only it had are lost.
-The node's ranges are repaired at once. The command works without a controller, and
-refuses a node that is alive: use "zephyr drain" for that.
+The node's ranges are repaired at once. The command needs no controller for a store,
+and refuses a node that is alive: use "zephyr drain" for that.
 
 With --cell, declare that no store of that cell ever runs again. "zephyr recover"
 then accepts the ranges that were migrating to it. The cell's own keys stay

@@ -61,6 +61,9 @@ func (m *Monitor) OpenConnections(ctx context.Context) { m.takeSample(ctx) }
 func (m *Monitor) Observe(ctx context.Context, load *workload.Workload, origin time.Time) (*report.Server, error) {
 	server := &report.Server{CPUSecondsByRole: map[string]float64{}, ResidentBytesByRole: map[string]float64{}}
 	m.activeRangeStarts = map[string]bool{}
+	if time.Now().Before(origin) {
+		clear(m.latest) // If a node misses the first sample, its work before origin must not count.
+	}
 	for second := range load.CountSeconds() + 1 {
 		if err := driver.SleepUntil(ctx, origin.Add(min(workload.Seconds(second), load.Duration).ToDuration())); err != nil {
 			return nil, err

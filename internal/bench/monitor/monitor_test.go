@@ -48,9 +48,18 @@ func TestSecondCountsEachDeviceOnceAndOnlyBytesIntoCaches(t *testing.T) {
 
 // The first request fails, like one whose handshake outlasts sampleTimeout.
 func TestRunWithoutAWarmupHasItsFirstSample(t *testing.T) {
+	require.Equal(t, 1.0, observeCacheHits(t, 1, 0))
+}
+
+func TestMissedFirstSampleDoesNotCountTheWarmup(t *testing.T) {
+	require.Zero(t, observeCacheHits(t, 2, 5*time.Second))
+}
+
+// observeCacheHits returns the hits in the first second of a node that counts each scrape as one, and fails one of them.
+func observeCacheHits(t *testing.T, failedRequestNumber int64, warmup time.Duration) float64 {
 	var requestCount atomic.Int64
 	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodGet || requestCount.Add(1) == 1 {
+		if request.Method != http.MethodGet || requestCount.Add(1) == failedRequestNumber {
 			writer.WriteHeader(http.StatusBadRequest)
 		}
 		fmt.Fprintln(writer, metricCacheHits, requestCount.Load())
@@ -62,7 +71,7 @@ func TestRunWithoutAWarmupHasItsFirstSample(t *testing.T) {
 	m, err := New(admin, []Node{{Role: "cache", HTTPAddress: address}}, "")
 	require.NoError(t, err)
 	m.OpenConnections(t.Context())
-	server, err := m.Observe(t.Context(), &workload.Workload{Duration: 0.01}, time.Now())
+	server, err := m.Observe(t.Context(), &workload.Workload{Duration: 0.01}, time.Now().Add(warmup))
 	require.NoError(t, err)
-	require.Equal(t, 1.0, server.Seconds[0].CacheHitCount)
+	return server.Seconds[0].CacheHitCount
 }

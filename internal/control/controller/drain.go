@@ -167,6 +167,8 @@ func (t memberTarget) getProgress() *zephyrv1.DrainResponse {
 	if n.IsDraining && response.RemainingRangeCount == 0 {
 		response.Obstacle = t.findObstacle()
 		response.IsFinished = response.Obstacle == ""
+	} else if err := t.checkChange(n.IsDraining); err != nil {
+		response.Obstacle = err.Error() // Another node has died since the order.
 	}
 	n.isDrained = response.IsFinished
 	return response

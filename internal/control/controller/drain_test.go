@@ -224,3 +224,14 @@ func TestCellWithALostStoreIsDrained(t *testing.T) {
 	f.killCell(1)
 	f.requireService("key")
 }
+
+func TestDrainReportsTooFewRemainingStores(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 4})
+	stores := f.GetNodes(1, simulation.RoleStore)
+	stores[3].CutPower()
+	require.Nil(t, f.drain(stores[0]).GetError())
+	f.waitUntil("the death of the only target", func() bool { return slices.Contains(f.listNodeStates(stores[3]), "dead") })
+	progress := f.observeDrain(stores[0])
+	require.Positive(t, progress.RemainingRangeCount)
+	require.Contains(t, progress.Obstacle, "add one first")
+}
