@@ -11,6 +11,6 @@
 
 A later check on separate processes tried 36 unusual lines and 325 flipped bits in a state directory. `dump` reported every bit. The only value that `import` changed was a time with more than nine decimals, which it cuts to the nanoseconds that an object can hold.
 
-One observation is no bug. If one key's garbage records fill several parts, a backup can have a record that was acknowledged while it ran, and lack a later one. A collector must accept repeated entries anyway, and no version is both live and garbage.
+The same test saw one key's garbage records from several moments in a backup. That was first taken for no bug, and [is fixed](bug-backup-keeps-acknowledged-garbage.md).
 
 **Cost.** `dump` reads a state directory twice, and `import` refuses those lines.

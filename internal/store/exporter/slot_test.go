@@ -211,7 +211,7 @@ func TestKeyRestartsAfterItsViewIsLost(t *testing.T) {
 }
 
 func TestPartialBackupSkipsAWholeKey(t *testing.T) {
-	f := newGarbageFixture(t, 1, 1)
+	f := newGarbageFixture(t, 1, 3)
 	job := f.startJob(backup.Full)
 	f.finishJob(job, job.PlanOnline(nil)...)
 	for range 500 {
