@@ -29,7 +29,7 @@ An independent model-run test of this fix found another. A client's put made the
 | Descriptors | Whether a client has deleted a key during the import, before the log begins. Both histories leave the same records and entries (`TestTwoHistoriesLeaveTheSameDiskWithoutDescriptors`). | Creates the object. The importer sends no key that was deleted when its run began, so that is nearly always right. |
 | Positions | Whether an `if_version` names the logged put of its key, or an earlier object of which the disk has no trace. | Assumes the put. |
 | Positions | Which of two logged puts an `if_version` names, or whether a put precedes a delete that the state includes. | Skips the write. |
-| Descriptors, positions and tombstones | Whether a log belongs to a destroyed replica, whose keys are gone. | Skips conditional writes, and imported records whose key a client may have put. |
+| Descriptors, positions and tombstones | Whether a log belongs to a destroyed replica, whose keys are gone. | Skips [the conditional writes of absent keys](bug-salvage-skips-conditions-without-any-range-record.md), and imported records whose key a client may have put. |
 | A log frame | [Any key and version](bug-salvage-drops-decidable-writes.md). | Skips conditional writes and imported records. |
 
 A wrong assumption can shift the counter, and so change the outcome of later conditions. With lost descriptors, that left an outdated object in 8 of 3,000 random histories on six keys.

@@ -46,7 +46,7 @@ The same test found three ways in which the uncommitted entries of a deposed lea
 | --- | --- | --- |
 | Those of an intact disk counted as objects of its state, and so were ordered by versions that the next leader had issued again. | They stay logged writes, also in a complete part. | `TestUncommittedEntriesOfAnIntactDiskReplaceNoCommittedObject` |
 | A delete without a generation removed any object that it followed. | Its disk must be the later one. | `TestUncommittedDeleteOfAMergedRangeRemovesNoObjectOfAnIntactDisk` |
-| The replay's counter and a later time counted as a proof. | Only for puts of earlier releases, where the risk remains. | `TestUncommittedPutReplacesNoLaterImport` |
+| The replay's counter and a later time counted as a proof. | Only for puts of earlier releases, and [not against a state that has passed them](bug-salvage-applies-uncommitted-format-3-entries.md). | `TestUncommittedPutReplacesNoLaterImport` |
 
 Two more followed. A client's put during a restore made that count as finished (`TestPutDuringARestoreHidesNoRestoredObject`). And a disk without positions knows its counter only from its objects, so an older disk's deleted objects counted as later. That disk's counter at an earlier position of the same range now raises the bound (`TestOldDiskWithoutDescriptorsUndoesNoDeleteOfADiskWithoutPositions`). They still return if it has no such position.
 

@@ -30,6 +30,8 @@ type loggedKey struct {
 	isUnknown, isPresent bool
 	// isDamaged is set once the replay repeats a stored write of the key, which hides the damage from later reads.
 	isDamaged bool
+	// hasReplayedDelete is set once a log without range records shows the key's absence, so that the state need not.
+	hasReplayedDelete bool
 	// versions has those that the key may have had, and that later ones can be mistaken for.
 	versions []version
 	// putTimes has the times of the puts whose entries lack a counter.

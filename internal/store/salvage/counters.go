@@ -123,8 +123,8 @@ func (r *replayer) followCommand(command remainingCommand) {
 // decideRemainingWrite returns write without its conditions, or nil unless it is known to have applied.
 func (r *replayer) decideRemainingWrite(command remainingCommand, write *wire.Write) (*wire.Write, error) {
 	counter := r.counters[command.position.RangeId]
-	// A client's condition often fails, so it must not be evaluated against the missing keys of a destroyed replica.
-	if counter == nil || command.isStored || r.estimate.lacksAllRecords() {
+	// Without any range record, only the counter of an entry shows which put a condition names.
+	if counter == nil || command.isStored || r.estimate.lacksAllRecords() && command.Generation == 0 {
 		applied := command.sequence.decideWrite(write)
 		if !write.AcknowledgesGarbage && !command.isStored && len(r.counters) > 0 {
 			logged := r.getLoggedKey(write.Key)
@@ -133,6 +133,10 @@ func (r *replayer) decideRemainingWrite(command remainingCommand, write *wire.Wr
 			}
 		}
 		return applied, nil
+	}
+	if isPresent, isKnown := command.sequence.isPresent[string(write.Key)]; isKnown && !isPresent {
+		logged := r.getLoggedKey(write.Key)
+		logged.isUnknown, logged.isPresent, logged.hasReplayedDelete = false, false, true // The previous write of the key is a stored delete.
 	}
 	delete(command.sequence.isPresent, string(write.Key))
 	if c := r.copies[command.position.RangeId]; r.estimate.Applied[command.position.RangeId] == nil && !write.AcknowledgesGarbage {
@@ -143,6 +147,9 @@ func (r *replayer) decideRemainingWrite(command remainingCommand, write *wire.Wr
 		case logged.isPresent:
 			lowest, _ := logged.versions[len(logged.versions)-1].getBounds()
 			counter.lastVersion.raiseLowerBound(lowest)
+		// A client's condition often fails, so it must not be evaluated against the missing keys of a destroyed replica.
+		case isConditional(write) && r.estimate.lacksAllRecords() && !logged.hasReplayedDelete:
+			r.getLoggedKey(write.Key).isUnknown = true
 		// The state may include this delete, and another copy may lack it. An empty replica may have discarded the key.
 		case write.IsDelete && isConditional(write) && c != nil && c.lastExact.Generation > 0:
 			return removeConditions(write, false), nil
@@ -154,6 +161,7 @@ func (r *replayer) decideRemainingWrite(command remainingCommand, write *wire.Wr
 	}
 	if write.IsDelete && !write.AcknowledgesGarbage {
 		counter.recordDelete(write.Key)
+		r.getLoggedKey(write.Key).hasReplayedDelete = true
 	}
 	return applied[0], nil
 }

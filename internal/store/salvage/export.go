@@ -48,7 +48,7 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 	if err != nil {
 		return nil, err
 	}
-	e.own = spanCopy{exact: source.getLastExact(), storedPositions: d.storedPositions, writes: d.writes, visitRecords: e.visitOwn}
+	e.own = spanCopy{exact: source.getLastExact(), storedPositions: slices.Concat(d.storedPositions, d.committedPositions), writes: d.writes, visitRecords: e.visitOwn}
 	e.previous = spanCopy{
 		exact: getExactPosition(request.Previous), maxUnorderedVersion: logged.MaxUnorderedVersion, storedPositions: logged.StoredPositions, writes: logged.Writes,
 		visitRecords: func(visit func(key, value []byte) error) error { return e.visitPrevious(ctx, visit) },
@@ -108,7 +108,7 @@ func (e *partExport) exportKeys(ctx context.Context) (*zephyrv1.BackupPart, erro
 	withoutState := *e.source
 	withoutState.lastExact = &zephyrv1.RangePosition{}
 	_, incompleteUntil := withoutState.compareWith(e.request.Previous)
-	return e.exportPreviousState(ctx, spanCopy{writes: e.own.writes}, incompleteUntil)
+	return e.exportPreviousState(ctx, spanCopy{storedPositions: e.committedPositions, writes: e.own.writes}, incompleteUntil)
 }
 
 // exportReadableKeys returns a storage.SpanError if it needs a damaged file of the disk.

@@ -46,9 +46,13 @@ func isReplaced(engine storage.Engine, put *zephyrv1.LoggedWrite, maxTrueVersion
 // of a logged put, and that of replaced if it is above maxTrueVersion.
 func isSameOrLaterObject(replaced []byte, put *zephyrv1.LoggedWrite, maxTrueVersion uint64) bool {
 	replacedVersion, putVersion := keys.GetVersion(replaced), getMaxPutVersion(put)
-	// An import can create an equal object again. Only a put gives its object the time of its entry.
-	isLoggedPut := put.Position != nil && put.UnixNanoseconds == getModifiedTime(put.Value)
-	return putVersion <= replacedVersion && replacedVersion <= maxTrueVersion || isLoggedPut && isSameObject(replaced, put.Value)
+	// An import can create an equal object again.
+	return putVersion <= replacedVersion && replacedVersion <= maxTrueVersion || isLoggedPut(put) && isSameObject(replaced, put.Value)
+}
+
+// isLoggedPut is false for an import. Only a put gives its object the time of its entry.
+func isLoggedPut(write *zephyrv1.LoggedWrite) bool {
+	return write.Position != nil && write.UnixNanoseconds == getModifiedTime(write.Value)
 }
 
 // getMaxPutVersion returns an upper bound of the true version of the object of put.

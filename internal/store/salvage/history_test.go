@@ -48,6 +48,8 @@ type history struct {
 	uncommittedCount int
 	// minTerm is the lowest term of the next entries.
 	minTerm uint64
+	// timeOffset is added to the times of the next entries, and rangeIDOffset to the IDs of the next ranges, in events.
+	timeOffset, rangeIDOffset int
 	// hasUpload gives each disk the files of newMissedImport.
 	hasUpload bool
 	// hasEarlierReplica gives each disk the tombstone of an earlier replica of the first range.
@@ -137,7 +139,7 @@ func (h *history) addEvent(key []byte, command *wire.Command) {
 	applied := routing.Position(h.current.ranges[rangeID].AppliedPosition)
 	event := historyEvent{rangeID, routing.NewPosition(max(applied.Term(), h.minTerm), applied.Index()+1), command}
 	if command != nil {
-		if command.UnixNanoseconds = int64(len(h.events)+1) * 1000; !h.omitsGenerations {
+		if command.UnixNanoseconds = int64(len(h.events)+1+h.timeOffset) * 1000; !h.omitsGenerations {
 			h.setProposerState(rangeID, command)
 		}
 	}
@@ -199,7 +201,7 @@ func (h *history) splitRange(name string) {
 	key := encodeKey(name)
 	change := newChange(h.findRange(key))
 	child := change.Range.CloneVT()
-	child.RangeId, child.StartKey = routing.FirstUserRangeID+1+uint64(len(h.events)), key
+	child.RangeId, child.StartKey = routing.FirstUserRangeID+1+uint64(len(h.events)+h.rangeIDOffset), key
 	change.Range.EndKey, change.Children = key, []*wire.Descriptor{child}
 	h.addEvent(key, &wire.Command{Change: change})
 }

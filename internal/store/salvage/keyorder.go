@@ -35,7 +35,8 @@ func precedesPosition(write *zephyrv1.LoggedWrite, position *zephyrv1.RangePosit
 }
 
 // isProvenLater reports whether a position or a version shows that the logged write a follows b, which has the same key.
-func isProvenLater(a, b *zephyrv1.LoggedWrite) bool {
+// If b is an object of a state, objectCopy has that state.
+func isProvenLater(a, b *zephyrv1.LoggedWrite, objectCopy spanCopy) bool {
 	switch {
 	case a.Position.RangeId == 0:
 		return len(b.Value) > 0 && getMaxPutVersion(b) == a.Position.LastVersion
@@ -51,21 +52,30 @@ func isProvenLater(a, b *zephyrv1.LoggedWrite) bool {
 	case len(a.Value) == 0, a.NextVersion != 0 && getMaxPutVersion(b) >= a.NextVersion:
 		return false
 	}
-	return b.UnixNanoseconds < a.UnixNanoseconds && (a.HasUnknownOrder && a.NextVersion != 0 || slices.Contains(a.EarlierPutTimes, b.UnixNanoseconds))
+	followsState := false
+	if b.Position == nil {
+		all, applied := objectCopy.listStoredPositions(a.Position.RangeId)
+		if len(applied) > 0 && precedesPosition(a, slices.MinFunc(applied, comparePositions)) {
+			return false
+		}
+		// That is no proof by itself, because the state may have b in another range.
+		followsState = len(applied) > 0 && isLoggedPut(a) && followsPosition(a, slices.MaxFunc(all, comparePositions))
+	}
+	return b.UnixNanoseconds < a.UnixNanoseconds && (a.HasUnknownOrder && (a.NextVersion != 0 || followsState) || slices.Contains(a.EarlierPutTimes, b.UnixNanoseconds))
 }
 
 // isLaterWrite compares two writes of one key. Only a proof lets a logged write replace an object of a state. Two
 // logged writes lack a proof only if they are from logs before disk format 4. Then a put counts as later than a
 // delete, and the leaders' clocks choose between two puts.
-func isLaterWrite(a, b *zephyrv1.LoggedWrite) bool {
+func isLaterWrite(a, b *zephyrv1.LoggedWrite, objectCopy spanCopy) bool {
 	switch {
 	case a.Position == nil && b.Position == nil:
 		return keys.GetVersion(a.Value) > keys.GetVersion(b.Value)
 	case a.Position == nil:
-		return !isProvenLater(b, a)
-	case isProvenLater(a, b):
+		return !isProvenLater(b, a, objectCopy)
+	case isProvenLater(a, b, objectCopy):
 		return true
-	case b.Position == nil || len(a.Value) == 0 || isProvenLater(b, a):
+	case b.Position == nil || len(a.Value) == 0 || isProvenLater(b, a, objectCopy):
 		return false
 	}
 	return len(b.Value) == 0 || a.UnixNanoseconds > b.UnixNanoseconds

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 // journal/bug-salvage-of-two-disks-without-range-records.md describes these bugs.
@@ -29,14 +27,6 @@ func TestKnownBugSalvageSkipsUnorderedWritesOfDiskFormat3(t *testing.T) {
 	h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{logEnd: 1}, diskLayout{2, 3, 4, "ad"})
 }
 
-// Only the times show that the second put follows the object of the first disk.
-func TestKnownBugSalvageOfTwoDamagedDisksOfFormat3KeepsAnOutdatedObject(t *testing.T) {
-	h := newHistory(t)
-	h.omitsGenerations = true
-	h.addWrites(newPut("x", 1), newDelete("x"), newPut("x", 2))
-	h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{1, 1, 1, "d"}, diskLayout{2, 2, 3, "ad"})
-}
-
 // The state has no trace of the import and the delete, so the replay repeats both. It then refuses the delete.
 func TestKnownBugSalvageWithoutPositionsRepeatsAnImportAfterAFlushedDelete(t *testing.T) {
 	h := newHistory(t)
@@ -46,38 +36,67 @@ func TestKnownBugSalvageWithoutPositionsRepeatsAnImportAfterAFlushedDelete(t *te
 	require.Equal(t, map[string]uint64{"x": 7, "y": 1}, h.salvageDisks(diskLayout{2, 4, 4, "ad"}))
 }
 
-func TestKnownBugSalvageWithoutAnyRangeRecordSkipsAConditionalPut(t *testing.T) {
+// The delete names a later version than that of the first disk.
+func TestKnownBugSalvageWithoutDescriptorsKeepsAnObjectOlderThanAConditionalDelete(t *testing.T) {
 	h := newHistory(t)
-	h.hasEarlierReplica = true // Otherwise there is no file of tombstones to damage.
+	h.addWrites(newPut("x", 1), newPut("x", 2), withIfVersion(newDelete("x"), 2))
+	h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{logEnd: 1}, diskLayout{0, 3, 3, "d"})
+}
+
+// The replay of the first disk cannot tell that its import has created the version which the delete names.
+func TestKnownBugSalvageWithoutPositionsKeepsAnImportThatAnotherDiskHasDeleted(t *testing.T) {
+	h := newHistory(t)
+	h.maxUnappliedCount = 1
+	h.addWrites(newPut("a", 1))
+	h.importRecords(newImportRun(0), "x")
+	h.addWrites(withIfVersion(newDelete("x"), 2))
+	h.requireSalvagedInEachOrder(map[string]uint64{"a": 1, "x": 7}, diskLayout{1, 1, 2, "ad"}, diskLayout{0, 3, 3, "d"})
+}
+
+// Neither state has a position, so only the times show that the second put follows the object of the first disk.
+func TestKnownBugSalvageOfTwoDisksOfFormat3WithoutPositionsKeepsAnOutdatedObject(t *testing.T) {
+	h := newHistory(t)
+	h.omitsGenerations = true
+	h.addWrites(newPut("x", 1), newDelete("x"), newPut("x", 2))
+	h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{1, 1, 1, "ad"}, diskLayout{2, 2, 3, "ad"})
+}
+
+func TestKnownBugSalvageWithoutAnyRangeRecordSkipsAConditionalPutOfDiskFormat3(t *testing.T) {
+	h := newHistory(t)
+	h.omitsGenerations, h.hasEarlierReplica = true, true
 	h.addWrites(newPut("x", 1), withIfVersion(newPut("x", 2), 1))
 	require.Equal(t, map[string]uint64{"x": 1}, h.salvageDisks(diskLayout{1, 1, 2, "adt"}))
 }
 
-func TestKnownBugSalvageWithoutDescriptorsKeepsOnlyTheLastConditionalDelete(t *testing.T) {
-	h := newHistory(t)
-	h.addWrites(newPut("x", 1), newPut("x", 2), withIfVersion(newDelete("x"), 2), withIfVersion(newDelete("x"), 1))
-	h.requireSalvagedInEachOrder(map[string]uint64{"x": 2}, diskLayout{logEnd: 2}, diskLayout{0, 4, 4, "d"})
+// Only the applied record has the counter that this restore has raised.
+func TestKnownBugSalvageWithoutPositionsDropsAnObjectThatTheSecondReleaseHasRestored(t *testing.T) {
+	newLegacyRestoreHistory(t).requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{logEnd: 2}, diskLayout{4, 4, 4, "ad"})
 }
 
-// A recovery of another range raises a counter as far as this restore.
-func TestKnownBugSalvageDropsAnObjectThatTheSecondReleaseHasRestored(t *testing.T) {
-	h, records := newHistory(t), newImportEntry(1, "restored")
-	h.addWrites(newPut("a", 1), newDelete("a"))
-	h.addEvent(encodeKey("restored"), &wire.Command{Import: &wire.Import{Generation: 1, MaxVersion: 1 << 40}})
-	records.Import.KeepsVersions = true
-	h.addEvent(encodeKey("restored"), records)
-	h.requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{logEnd: 2}, diskLayout{4, 4, 4, "d"})
-}
-
-// The uncommitted puts raise the counter of the deposed leader above that of the intact disk.
-func TestKnownBugSalvageAppliesAnUncommittedDeleteOfDiskFormat3(t *testing.T) {
+// The log of the other disk has a later term at the index of the delete, but nothing compares the two logs.
+func TestKnownBugSalvageOfTwoDisksWithoutDescriptorsAppliesADiscardedDelete(t *testing.T) {
 	deposed, current := newHistory(t), newHistory(t)
-	deposed.omitsGenerations, deposed.uncommittedCount = true, 4
-	deposed.addWrites(newPut("x", 1), newPut("y", 1), newPut("y", 1), newPut("y", 1), withEnqueuePrevious(newDelete("x")))
+	deposed.uncommittedCount = 1
+	deposed.addWrites(newPut("x", 1), newDelete("x"))
 	current.addWrites(newPut("x", 1))
 	current.minTerm = 2
 	current.addWrites(newPut("y", 1))
-	current.splitRange("m")
-	files := deposed.addDisks(current.salvageToRepository(diskLayout{logEnd: 3}), diskLayout{1, 1, 5, "d"})
+	files := deposed.addDisks(current.salvageToRepository(diskLayout{0, 2, 2, "d"}), diskLayout{1, 1, 2, "d"})
 	require.Equal(t, map[string]uint64{"y": 1}, readSizes(t, files))
+}
+
+// The current disk knows its counter only from its objects, and the old one has no position in the same range.
+func TestKnownBugSalvageWithoutPositionsLosesADeleteToADiskFromBeforeASplit(t *testing.T) {
+	h := newHistory(t)
+	h.addWrites(newPut("w", 1), newPut("x", 1))
+	h.splitRange("m")
+	h.addWrites(newDelete("x"))
+	h.requireSalvagedInEachOrder(map[string]uint64{"w": 1, "x": 1}, diskLayout{2, 2, 2, "d"}, diskLayout{4, 4, 4, "a"})
+}
+
+// The replay starts after the applied position, although the log still has the put of the damaged table.
+func TestKnownBugSalvageSkipsTheFlushedLogEntriesOfADamagedTable(t *testing.T) {
+	h := newHistory(t)
+	h.addWrites(newPut("x", 1), newPut("x", 2))
+	h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{logEnd: 1}, diskLayout{0, 2, 2, "o"})
 }

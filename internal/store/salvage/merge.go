@@ -7,6 +7,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -20,7 +21,8 @@ type spanCopy struct {
 	exact *zephyrv1.RangePosition
 	// maxUnorderedVersion is the highest version among the records from states without a position, or 0 if it has none.
 	maxUnorderedVersion uint64
-	// storedPositions has the applied positions and counters that those states show.
+	// storedPositions has the applied positions and counters that those states show, and the committed positions of
+	// their logs, which have the counter 0.
 	storedPositions []*zephyrv1.RangePosition
 	// writes has the last logged write of each key after exact, in key order.
 	writes []*zephyrv1.LoggedWrite
@@ -36,8 +38,40 @@ func (c spanCopy) mayFollow(position *zephyrv1.RangePosition) bool {
 	return c.maxUnorderedVersion > 0 || slices.ContainsFunc(c.writes, func(write *zephyrv1.LoggedWrite) bool { return !precedesPosition(write, position) })
 }
 
-// minRestoreVersionGap is the least by which a restore raises the version counters. A recovery raises one by far less.
-const minRestoreVersionGap = 1 << 48
+// listStoredPositions returns the storedPositions of one range, and those of them that have a counter.
+func (c spanCopy) listStoredPositions(rangeID uint64) (all, applied []*zephyrv1.RangePosition) {
+	for _, stored := range c.storedPositions {
+		if stored.RangeId != rangeID {
+			continue
+		}
+		if all = append(all, stored); stored.LastVersion > 0 {
+			applied = append(applied, stored)
+		}
+	}
+	return all, applied
+}
+
+// isCommitted reports whether c shows that the entry of the logged write is committed.
+func (c spanCopy) isCommitted(write *zephyrv1.LoggedWrite) bool {
+	return slices.ContainsFunc(c.storedPositions, func(stored *zephyrv1.RangePosition) bool {
+		return stored.RangeId == write.Position.RangeId && stored.Position >= write.Position.Position &&
+			routing.Position(stored.Position).Term() == routing.Position(write.Position.Position).Term()
+	})
+}
+
+const (
+	// minRestoreVersionGap is the least by which a restore raises the version counters. A recovery raises one by far less.
+	minRestoreVersionGap = 1 << 48
+	// legacyRestoreVersionGap is that of the second release. A recovery adds as much, but gives its range a new ID.
+	legacyRestoreVersionGap = 1 << 40
+)
+
+// mayFollowRestore reports whether a restore may lie between the state at position and that of c.
+func (c spanCopy) mayFollowRestore(position *zephyrv1.RangePosition) bool {
+	_, applied := c.listStoredPositions(position.RangeId)
+	return position.LastVersion < minRestoreVersionGap && c.maxUnorderedVersion >= minRestoreVersionGap ||
+		position.LastVersion < legacyRestoreVersionGap && len(applied) > 0 && slices.MinFunc(applied, comparePositions).LastVersion >= legacyRestoreVersionGap
+}
 
 type spanMerge struct {
 	base, other spanCopy
@@ -58,7 +92,7 @@ func mergeCopies(engine storage.Engine, base, other spanCopy) (merged spanCopy, 
 	}
 	m := &spanMerge{base: base, other: other, engine: engine, changes: map[string]*zephyrv1.LoggedWrite{}}
 	// A restore between the two states would have created objects with low versions.
-	if base.exact.RangeId != 0 && (other.maxUnorderedVersion < minRestoreVersionGap || base.exact.LastVersion >= minRestoreVersionGap) {
+	if base.exact.RangeId != 0 && !other.mayFollowRestore(base.exact) {
 		m.includedVersion = base.exact.LastVersion
 	}
 	// The counter of base is a lower bound, and so is that of any earlier position in its range.
@@ -159,8 +193,10 @@ func (m *spanMerge) addWrite(write *zephyrv1.LoggedWrite) error {
 
 // isLaterThanBase reports whether write follows the position of base, and current unless that is nil.
 func (m *spanMerge) isLaterThanBase(write, current *zephyrv1.LoggedWrite) bool {
+	objectCopy := m.base
 	switch {
 	case write.Position == nil:
+		objectCopy = m.other
 	case followsPosition(write, m.base.exact):
 		if current.GetPosition() == nil && (m.base.maxUnorderedVersion == 0 || keys.GetVersion(current.GetValue()) <= m.includedVersion) {
 			return true // current belongs to the state at that position.
@@ -168,10 +204,10 @@ func (m *spanMerge) isLaterThanBase(write, current *zephyrv1.LoggedWrite) bool {
 	// The position of write decides nothing, so it takes a version to show that its copy is the later one.
 	case write.Position.LastVersion < m.includedVersion && !m.hasLaterObject:
 		// A write of an older disk can follow an object of the state too, if it was never committed.
-		mayBeOlder := write.Position.RangeId != 0 && (len(write.Value) == 0 || m.hasOlderCounter(write))
-		return current != nil && (current.Position != nil || !mayBeOlder) && isProvenLater(write, current)
+		mayBeOlder := write.Position.RangeId != 0 && (len(write.Value) == 0 || m.hasOlderCounter(write) || m.mayBeDiscarded(write))
+		return current != nil && (current.Position != nil || !mayBeOlder) && isProvenLater(write, current, objectCopy)
 	}
-	return current == nil || isLaterWrite(write, current)
+	return current == nil || isLaterWrite(write, current, objectCopy)
 }
 
 // hasOlderCounter reports whether base has issued the version that follows the logged write.
@@ -179,21 +215,32 @@ func (m *spanMerge) hasOlderCounter(write *zephyrv1.LoggedWrite) bool {
 	return write.NextVersion != 0 && write.NextVersion <= m.includedVersion
 }
 
+// mayBeDiscarded reports whether the logged write has no generation, and may be an uncommitted one of an older disk.
+// Its NextVersion proves nothing then, because it counts the uncommitted puts before it.
+func (m *spanMerge) mayBeDiscarded(write *zephyrv1.LoggedWrite) bool {
+	return write.HasUnknownOrder && write.Position.RangeId != 0 && !followsPosition(write, m.base.exact) &&
+		write.Position.LastVersion < m.includedVersion && !m.hasLaterObject && !m.other.isCommitted(write)
+}
+
 // addGarbage adds a garbage record of other unless base may have acknowledged it, and deletes the object that it outdates.
 func (m *spanMerge) addGarbage(garbageKey, garbageValue []byte) error {
 	key := keys.DecodeGarbageKey(garbageKey)
 	replaced, replacedAt := keys.DecodeGarbageValue(garbageValue)
 	write := findWrite(m.other.writes, key)
-	if write != nil && (precedesPosition(write, m.base.exact) || m.hasOlderCounter(write)) && replacedAt.UnixNano() <= write.UnixNanoseconds {
+	mayBeReplayed := write != nil && replacedAt.UnixNano() <= write.UnixNanoseconds
+	if mayBeReplayed && (precedesPosition(write, m.base.exact) || m.hasOlderCounter(write)) {
 		return nil // The record may come from an entry that was never committed.
+	}
+	replacedVersion := keys.GetVersion(replaced)
+	m.hasLaterObject = m.hasLaterObject || m.includedVersion < replacedVersion && replacedVersion <= m.other.maxUnorderedVersion
+	if mayBeReplayed && m.mayBeDiscarded(write) {
+		return nil
 	}
 	current, err := m.readBaseWrite(key)
 	isOutdated := len(current.GetValue()) > 0 && isSameOrLaterObject(replaced, current, m.other.getMaxTrueVersion())
 	if isOutdated && m.changes[string(key)] == nil {
 		m.changes[string(key)] = &zephyrv1.LoggedWrite{Key: key}
 	}
-	replacedVersion := keys.GetVersion(replaced)
-	m.hasLaterObject = m.hasLaterObject || m.includedVersion < replacedVersion && replacedVersion <= m.other.maxUnorderedVersion
 	// The bytes of an object that stays must not be collected.
 	isLive := len(current.GetValue()) > 0 && isSameObject(replaced, current.Value) && m.changes[string(key)] == nil && (write == nil || !m.isLaterThanBase(write, current))
 	if isOutdated || replacedVersion > m.includedVersion && !isLive {

@@ -174,6 +174,16 @@ func TestUncommittedPutReplacesNoLaterImport(t *testing.T) {
 	require.EqualValues(t, 7, readSizes(t, current.addDisks(deposed.salvageToRepository(diskLayout{0, 0, 2, "d"}), diskLayout{1, 1, 1, "d"}))["x"])
 }
 
+func TestUncommittedPutOfDiskFormat3ReplacesNoLaterImport(t *testing.T) {
+	deposed, current := newHistory(t), newHistory(t)
+	deposed.omitsGenerations, deposed.uncommittedCount, current.minTerm = true, 2, 2
+	deposed.addWrites(newPut("y", 1), newPut("x", 1))
+	current.importRecords(newImportRun(0), "x")
+	older, later := diskLayout{0, 0, 2, "d"}, diskLayout{1, 1, 1, "d"}
+	require.EqualValues(t, 7, readSizes(t, current.addDisks(deposed.salvageToRepository(older), later))["x"])
+	require.EqualValues(t, 7, readSizes(t, deposed.addDisks(current.salvageToRepository(later), older))["x"])
+}
+
 func TestUncommittedDeleteOfAMergedRangeRemovesNoObjectOfAnIntactDisk(t *testing.T) {
 	runWithEachLogFormat(t, func(t *testing.T, deposed *history) {
 		current := newHistory(t)
@@ -280,4 +290,66 @@ func TestCopiesAreMergedAcrossSeveralParts(t *testing.T) {
 		require.EqualValues(t, objectCount, garbageCount)
 		require.True(t, len(manifest.Parts) > 3 || layouts[1] == lagging)
 	}
+}
+
+// The uncommitted puts raise the counter of the deposed leader above that of the intact disk.
+func TestUncommittedEntriesChangeNoObjectOfAnIntactDisk(t *testing.T) {
+	runWithEachLogFormat(t, func(t *testing.T, deposed *history) {
+		current := newHistory(t)
+		for _, h := range []*history{deposed, current} {
+			h.addWrites(newPut("w", 1), newPut("x", 1))
+		}
+		deposed.uncommittedCount, deposed.maxUnappliedCount, current.minTerm = 4, 6, 2
+		deposed.addWrites(newPut("z", 1), newPut("z", 1), newPut("w", 9), withEnqueuePrevious(newDelete("x")))
+		current.addWrites(newPut("y", 1))
+		current.splitRange("m")
+		intact, expected := diskLayout{logEnd: 4}, map[string]uint64{"w": 1, "x": 1, "y": 1}
+		for _, damaged := range []diskLayout{{2, 2, 6, "d"}, {2, 2, 6, "ad"}, {0, 0, 6, "d"}} {
+			require.Equal(t, expected, readSizes(t, deposed.addDisks(current.salvageToRepository(intact), damaged)), "%+v", damaged)
+			require.Equal(t, expected, readSizes(t, current.addDisks(deposed.salvageToRepository(damaged), intact)), "%+v", damaged)
+			require.Equal(t, expected, readSizes(t, current.addDisks(deposed.salvageToRepository(damaged), diskLayout{0, 3, 3, "d"}, intact)), "%+v", damaged)
+		}
+	})
+}
+
+func TestCommittedPutWithoutAGenerationReplacesTheObjectOfALaggingDisk(t *testing.T) {
+	h := newHistory(t)
+	h.omitsGenerations = true
+	h.addWrites(newPut("x", 1), newPut("y", 1))
+	h.splitRange("m")
+	h.addWrites(newPut("x", 2))
+	h.minTerm = 2
+	h.addWrites(newDelete("z"))
+	for _, kinds := range []string{"ad", "ado"} {
+		h.requireSalvagedInEachOrder(map[string]uint64{"x": 2, "y": 1}, diskLayout{logEnd: 2}, diskLayout{0, 3, 5, kinds})
+	}
+	h.requireSalvagedInEachOrder(map[string]uint64{"x": 2, "y": 1}, diskLayout{logEnd: 2}, diskLayout{3, 3, 5, "ad"})
+}
+
+func TestAppliedPositionOrdersThePutOfADiskWithoutPositions(t *testing.T) {
+	runWithEachLogFormat(t, func(_ *testing.T, h *history) {
+		h.addWrites(newPut("x", 1), newDelete("x"), newPut("x", 2))
+		h.requireSalvagedInEachOrder(map[string]uint64{"x": 2}, diskLayout{1, 1, 1, "d"}, diskLayout{2, 2, 3, "ad"})
+	})
+}
+
+func TestRefusedDeleteHidesNoEarlierConditionalDelete(t *testing.T) {
+	runWithEachLogFormat(t, func(_ *testing.T, h *history) {
+		h.addWrites(newPut("x", 1), newPut("x", 2), withIfVersion(newDelete("x"), 2), withIfVersion(newDelete("x"), 1))
+		h.requireSalvagedInEachOrder(map[string]uint64{}, diskLayout{logEnd: 2}, diskLayout{0, 4, 4, "d"})
+	})
+}
+
+// newLegacyRestoreHistory has two writes, and then the two entries of a restore by the second release.
+func newLegacyRestoreHistory(t *testing.T) *history {
+	h, records := newHistory(t), newImportEntry(1, "restored")
+	h.omitsGenerations, records.Import.KeepsVersions = true, true
+	h.addWrites(newPut("a", 1), newDelete("a"))
+	h.addEvent(encodeKey("restored"), &wire.Command{Import: &wire.Import{Generation: 1, MaxVersion: 1 << 40}})
+	h.addEvent(encodeKey("restored"), records)
+	return h
+}
+
+func TestCounterOfAnEarlierDiskHidesNoObjectThatTheSecondReleaseHasRestored(t *testing.T) {
+	newLegacyRestoreHistory(t).requireSalvagedInEachOrder(map[string]uint64{"restored": 7}, diskLayout{logEnd: 2}, diskLayout{4, 4, 4, "d"})
 }

@@ -58,7 +58,9 @@ func TestLoggedImportsSurviveDamagedRangeRecords(t *testing.T) {
 		h.addWrites(withIfAbsent(newPut("locked", 2)), withIfVersion(newPut("replaced", 2), h.getVersion("replaced")), newDelete("after"))
 		expected := map[string]uint64{"before": 7, "existing": 1, "locked": 7, "replaced": 2, "x": 7, "z": 7}
 		h.requireSalvagedAfterEachFlush(expected, 0, "", "a", "d", "ad", "at", "dt")
-		expected["replaced"] = 7
+		if h.omitsGenerations {
+			expected["replaced"] = 7
+		}
 		require.Equal(t, expected, h.salvageDisks(diskLayout{0, h.getEnd() - 5, h.getEnd(), "adt"}))
 	})
 }
@@ -175,6 +177,32 @@ func TestConditionsAreDecidedInAnEmptyRange(t *testing.T) {
 		h.addWrites(withIfVersion(newDelete("released"), h.getVersion("released")))
 		h.requireSalvagedAfterEachFlush(map[string]uint64{"held": 1}, 0, "a", "d", "ad")
 	})
+}
+
+func TestConditionsAreDecidedWithoutAnyRangeRecord(t *testing.T) {
+	h := newHistory(t)
+	h.hasEarlierReplica = true // Otherwise there is no file of tombstones to damage.
+	h.addWrites(newPut("x", 1), withIfVersion(newPut("x", 2), 1), withIfVersion(newPut("x", 3), 2), withIfVersion(newPut("x", 9), 2))
+	h.addWrites(newDelete("lock"), withIfAbsent(newPut("lock", 1)), withIfAbsent(newPut("lock", 9)))
+	h.requireSalvagedAfterEachFlush(map[string]uint64{"lock": 1, "x": 3}, 0, "adt")
+}
+
+func TestStoredDeleteDecidesTheNextConditionOfItsKey(t *testing.T) {
+	h := newHistory(t)
+	h.hasEarlierReplica = true
+	h.addWrites(newPut("x", 1), withEnqueuePrevious(newDelete("x")), withIfAbsent(newPut("x", 2)), withIfVersion(newDelete("x"), 1))
+	for _, kinds := range []string{"ad", "adt"} {
+		require.Equal(t, map[string]uint64{"x": 2}, h.salvageDisks(diskLayout{0, 2, 4, kinds}), kinds)
+	}
+}
+
+func TestConditionIsNotDecidedByTheMissingKeyOfADestroyedReplica(t *testing.T) {
+	h := newHistory(t)
+	h.addWrites(newDelete("x"), newPut("x", 1), newPut("a", 1))
+	h.splitRange("m")
+	h.addWrites(withIfAbsent(newPut("x", 9)))
+	h.removeReplica("x")
+	require.Equal(t, map[string]uint64{"a": 1}, h.salvageDisks(diskLayout{0, 6, 6, "adt"}))
 }
 
 func TestVersionBelowTheStoredOneIsRefused(t *testing.T) {

@@ -76,7 +76,25 @@ func (r *replayer) addUnclaimedLogs(isIncluded func(raftlog.GroupID) bool) {
 
 func (r *replayer) addWholeLog(id raftlog.GroupID) {
 	r.remainders = append(r.remainders, remainder{id.RangeID, r.groups[id].Base, r.groups[id].Entries})
+	for _, position := range listCommittedPositions(r.groups[id]) {
+		r.committedPositions = append(r.committedPositions, &zephyrv1.RangePosition{RangeId: id.RangeID, Position: uint64(position)})
+	}
 	delete(r.groups, id)
+}
+
+// listCommittedPositions returns the last position of each term that log shows to be committed.
+func listCommittedPositions(log *raftlog.IntactGroup) []routing.Position {
+	positions := []routing.Position{log.Base}
+	for _, entry := range log.Entries {
+		switch last := &positions[len(positions)-1]; {
+		case entry.Position.Index() > log.Commit:
+		case entry.Position.Term() == last.Term():
+			*last = entry.Position
+		default:
+			positions = append(positions, entry.Position)
+		}
+	}
+	return positions
 }
 
 // isSuperseded reports whether a copy is later than the last descriptor in log, as after a merge. The
@@ -178,7 +196,7 @@ func (r *replayer) applyRemainders(ctx context.Context) error {
 	}
 	copies := slices.DeleteFunc(r.listCopies(), func(c *rangeCopy) bool { return c.lastExact == nil })
 	for _, command := range commands {
-		if counter := r.counters[command.position.RangeId]; counter != nil && !command.isStored && !r.estimate.lacksAllRecords() {
+		if counter := r.counters[command.position.RangeId]; counter != nil && !command.isStored {
 			counter.readProposerCounter(routing.Position(command.position.Position).Index(), command.Command)
 		}
 		if err == nil && command.Import != nil && !command.isStored {
@@ -287,7 +305,9 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 		// The condition may have failed, and the key have left the store. The version that it names is gone either way.
 		if key := r.keys[string(write.Key)]; write.IfVersion != 0 && (key == nil || key.lastWrite.GetPosition().GetRangeId() == 0) {
 			position.RangeId, position.LastVersion, logged.HasUnknownOrder = 0, write.IfVersion, true
-			r.getLoggedKey(write.Key).lastWrite = logged
+			if key = r.getLoggedKey(write.Key); write.IfVersion >= key.lastWrite.GetPosition().GetLastVersion() {
+				key.lastWrite = logged
+			}
 			return nil
 		}
 	}

@@ -35,6 +35,8 @@ type replayer struct {
 	copies map[uint64]*rangeCopy
 	// commitIndexes has those of the logs that continue a state, by range ID.
 	commitIndexes map[uint64]uint64
+	// committedPositions has, for each log that is a remainder as a whole, the last committed position of each term.
+	committedPositions []*zephyrv1.RangePosition
 	// remainders has, for each log, the entries from the first that does not continue a state.
 	remainders []remainder
 	// keys has every key that the replay has written or failed to decide.

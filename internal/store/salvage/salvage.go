@@ -56,6 +56,8 @@ type Disk struct {
 	writes []*zephyrv1.LoggedWrite
 	// storedPositions has the applied records of a disk without descriptors.
 	storedPositions []*zephyrv1.RangePosition
+	// committedPositions has the last committed position of each term in the logs of such a disk.
+	committedPositions []*zephyrv1.RangePosition
 	// commitIndexes has those of the replayed logs, by range ID.
 	commitIndexes map[uint64]uint64
 	// installedUploads has the imports whose files the replay has installed. Their objects are not in writes.
@@ -135,6 +137,7 @@ func (d *Disk) load(ctx context.Context) error {
 			applied := r.estimate.Applied[rangeID]
 			d.storedPositions = append(d.storedPositions, &zephyrv1.RangePosition{RangeId: rangeID, Position: applied.AppliedPosition, LastVersion: applied.LastVersion})
 		}
+		d.committedPositions = r.committedPositions
 	}
 	d.installedUploads = r.installedUploads
 	return d.deleteDamagedGarbage()
