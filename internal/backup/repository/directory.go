@@ -19,11 +19,19 @@ type Directory string
 
 // Create creates the directory if it is missing. Write does not, so that a store without the
 // shared file system fails instead of filling its own disk.
-func (d Directory) Create() error {
+func (d Directory) Create() error { return d.createWithParents(Directory.syncDirectory) }
+
+// createWithParents also syncs the parent of each missing ancestor, whose loss would remove the directory.
+func (d Directory) createWithParents(syncDirectory func(d Directory, name string) error) error {
+	if _, err := os.Stat(d.getPath("..")); errors.Is(err, fs.ErrNotExist) {
+		if err := Directory(d.getPath("..")).createWithParents(syncDirectory); err != nil {
+			return err
+		}
+	}
 	if err := os.MkdirAll(string(d), directoryMode); err != nil {
 		return err
 	}
-	return d.syncDirectory("..")
+	return syncDirectory(d, "..")
 }
 
 func (d Directory) getPath(name string) string { return filepath.Join(string(d), name) }

@@ -1,8 +1,11 @@
 package repository
 
 import (
+	"context"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +32,30 @@ func TestOnlyCreateMakesTheDirectory(t *testing.T) {
 		require.Equal(t, expected, sizes)
 		require.NoError(t, directory.Delete(ctx, "a/b/c"))
 	}
+}
+
+func TestCreateSyncsTheParentOfEachNewDirectory(t *testing.T) {
+	root := t.TempDir()
+	var syncedPaths []string
+	require.NoError(t, Directory(filepath.Join(root, "a/b/c")).createWithParents(func(d Directory, name string) error {
+		require.DirExists(t, string(d))
+		syncedPaths = append(syncedPaths, d.getPath(name))
+		return nil
+	}))
+	require.Equal(t, []string{root, filepath.Join(root, "a"), filepath.Join(root, "a/b")}, syncedPaths)
+}
+
+// A FIFO blocks open as a hung file system does. journal/bug-backup-hung-directory.md describes the bug.
+func TestKnownBugHungDirectoryOutlastsItsContext(t *testing.T) {
+	directory := Directory(t.TempDir())
+	require.NoError(t, syscall.Mkfifo(directory.getPath("part"), fileMode))
+	ctx, cancel := context.WithCancel(t.Context())
+	writerResult := make(chan error, 1)
+	go func() {
+		cancel()
+		writerResult <- os.WriteFile(directory.getPath("part"), nil, fileMode)
+	}()
+	_, err := directory.Read(ctx, "part", nil)
+	require.NoError(t, err, "Read waits for the writer, which starts after the cancellation")
+	require.NoError(t, <-writerResult)
 }

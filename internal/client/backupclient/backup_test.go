@@ -2,8 +2,10 @@ package backupclient
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -106,6 +108,33 @@ func TestPartialBackupSkipsOnlyTheKeysThatStayUnavailable(t *testing.T) {
 			require.Len(t, summary.MissingSpans, test.missingSpanCount, name)
 		})
 	}
+}
+
+// failingAdmin fails each export with err.
+type failingAdmin struct {
+	listingsAdmin
+	err error
+}
+
+func (a *failingAdmin) ExportPart(context.Context, *connect.Request[zephyrv1.ExportPartRequest]) (*connect.Response[zephyrv1.ExportPartResponse], error) {
+	return nil, a.err
+}
+
+func TestPartialBackupSkipsNoRangeForAFailedEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backUp := func(exportErr error) (*Summary, error) {
+			listings := [][]*zephyrv1.RangeStatus{{{StartKey: userStart, EndKey: userEnd, State: "healthy"}}}
+			source := Cluster{Admin: &failingAdmin{listingsAdmin{listings: listings}, exportErr}, Timeout: time.Minute, SkipsOutages: true}
+			return BackUp(t.Context(), source, &backuptest.Repository{}, Options{Mode: backup.Partial, Progress: io.Discard})
+		}
+		for code, cause := range map[connect.Code]error{connect.CodeUnavailable: syscall.ECONNREFUSED, connect.CodeDeadlineExceeded: context.DeadlineExceeded} {
+			_, err := backUp(connect.NewError(code, cause))
+			require.ErrorIs(t, err, cause)
+		}
+		summary, err := backUp(connect.NewWireError(connect.CodeUnavailable, errors.New("range 1 has no leader")))
+		require.NoError(t, err)
+		require.Len(t, summary.MissingSpans, 1)
+	})
 }
 
 // overtakenSource fails an export after another backup has finished, as if that had deleted its directory.

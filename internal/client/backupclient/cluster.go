@@ -94,7 +94,9 @@ func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReq
 		response, err = c.Admin.ExportPart(ctx, connect.NewRequest(request))
 		return err
 	})
-	if adminclient.IsRetryable(err) {
+	// Only an answer shows an outage of the range. Without one, the endpoint itself may be down.
+	isRefused := connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable
+	if isRefused || adminclient.IsRetryable(err) && !c.SkipsOutages {
 		err = fmt.Errorf("%w: %w", backup.UnavailableError{EndBound: request.EndBound}, err)
 	}
 	if err != nil {
