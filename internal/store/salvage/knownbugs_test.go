@@ -77,7 +77,7 @@ func TestKnownBugSalvageWithoutPositionsDropsAnObjectThatTheSecondReleaseHasRest
 func TestKnownBugSalvageOfTwoDisksWithoutDescriptorsAppliesADiscardedDelete(t *testing.T) {
 	deposed, current := newHistory(t), newHistory(t)
 	deposed.uncommittedCount = 1
-	deposed.addWrites(newPut("x", 1), newDelete("x"))
+	deposed.addWrites(newPut("x", 1), withEnqueuePrevious(newDelete("x")))
 	current.addWrites(newPut("x", 1))
 	current.minTerm = 2
 	current.addWrites(newPut("y", 1))

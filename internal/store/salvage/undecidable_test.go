@@ -77,3 +77,27 @@ func TestLogOfDiskFormat3DoesNotShowWhetherItFollowsABackup(t *testing.T) {
 	require.Zero(t, earlier.getVersion("x"))
 	require.NotZero(t, later.getVersion("x"))
 }
+
+// One disk has only the right child of a split. The other is from before that split, or from after the child's merge.
+func TestDiskWithoutPositionsDoesNotShowWhetherItHasDeletedTheObjectOfAnotherRange(t *testing.T) {
+	withDelete, withObject, childStore := newHistory(t), newHistory(t), newHistory(t)
+	for _, h := range []*history{withDelete, withObject, childStore} {
+		h.hasEarlierReplica = true
+		if h.addWrites(newPut("w", 1)); h == withDelete {
+			h.timeOffset = 2
+			h.addWrites(newDelete("a"), newDelete("a"), newPut("x", 1))
+		} else {
+			h.rangeIDOffset = 3
+		}
+		h.splitRange("m")
+		if h.addWrites(newDelete("x")); h != withObject {
+			h.removeReplica("a")
+		}
+	}
+	withObject.mergeRanges("a")
+	withObject.addWrites(newPut("x", 1))
+	require.ElementsMatch(t, withDelete.readIntactContent(diskLayout{4, 4, 4, "dt"}), withObject.readIntactContent(diskLayout{6, 6, 6, "dt"}))
+	require.ElementsMatch(t, withDelete.readIntactContent(diskLayout{7, 7, 7, "a"}), childStore.readIntactContent(diskLayout{4, 4, 4, "a"}))
+	require.Zero(t, withDelete.getVersion("x"))
+	require.NotZero(t, withObject.getVersion("x"))
+}
