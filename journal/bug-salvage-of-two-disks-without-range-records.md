@@ -33,14 +33,14 @@ The same test found an older loss. After a part without a position, a disk's log
 | The disk has lost | Wrong result | `TestKnownBugSalvage…` | State |
 | --- | --- | --- | --- |
 | Descriptors | An older copy's object returns if its delete precedes the log, even where the log shows that the store had the key's range. So does one that is older than the version which a flushed conditional delete names. | `WithoutDescriptorsKeepsADeletedObject`, `WithoutDescriptorsKeepsAnObjectOlderThanAConditionalDelete` | The first two attempts below |
-| Descriptors, as has the other disk | A delete that was never committed applies, although the other log has a later term. | `OfTwoDisksWithoutDescriptorsAppliesADiscardedDelete` | No fix tried |
-| Positions, and an older disk its descriptors | The deleted objects with the highest versions return, if the older disk has no position in the same range. | `WithoutPositionsLosesADeleteToADiskFromBeforeASplit` | No fix tried |
+| Descriptors, as has the other disk | A delete that was never committed applies, although the other log has a later term. | `OfTwoDisksWithoutDescriptorsAppliesADiscardedDelete` | The fifth attempt |
+| Positions, and an older disk its descriptors | The deleted objects with the highest versions return, if the older disk has no position in the same range. | `WithoutPositionsLosesADeleteToADiskFromBeforeASplit` | Undecidable without a common range and tombstones: `TestDiskWithoutPositionsDoesNotShowWhetherItHasDeletedTheObjectOfAnotherRange`. No fix tried for the other cases |
 | Descriptors and positions | A logged import of a key that existed is replayed after the key's flushed conditional delete, and creates it. Without tombstones, that also happens if the replica was destroyed. | `WithoutPositionsRepeatsAnImportAfterAFlushedDelete` | The third attempt. Undecidable: `TestDiskWithoutPositionsDoesNotShowWhetherAnImportHasCreatedItsKey` |
 | Descriptors and positions | A logged object whose version is unknown outlives the flushed conditional delete of another disk without descriptors. | `WithoutPositionsKeepsAnImportThatAnotherDiskHasDeleted` | The first attempt |
 | Descriptors, and the position of the older copy's range | A copy from before a restore by the second release hides the restored objects with versions up to its counter. | `WithoutPositionsDropsAnObjectThatTheSecondReleaseHasRestored` | The remainder of [a fix](bug-salvage-drops-objects-restored-by-second-release.md) |
 | Descriptors, positions and tombstones | A conditional write is skipped if its key is absent, or its log is from before disk format 4. | `WithoutAnyRangeRecordSkipsAConditionalPutOfDiskFormat3` | [Two attempts](bug-salvage-skips-conditions-without-any-range-record.md). An absent key is undecidable: `TestDiskWithoutAnyRangeRecordDoesNotShowWhetherAKeyWasAbsent` |
 | Descriptors and positions, with a log before disk format 4 | A logged write is skipped unless a position or a version shows that it follows the other copy. | `SkipsUnorderedWritesOfDiskFormat3`, `OfTwoDisksOfFormat3WithoutPositionsKeepsAnOutdatedObject` | The fourth attempt, and [the order by times](bug-salvage-orders-imports-by-time.md). Undecidable without a common range and tombstones: `TestLogOfDiskFormat3DoesNotShowWhetherItFollowsABackup` |
-| A table of objects | The flushed writes of that table are missing, even if the log still has them. | `SkipsTheFlushedLogEntriesOfADamagedTable` | No fix tried |
+| A table of objects | The flushed writes of that table are missing, even if the log still has them. | `SkipsTheFlushedLogEntriesOfADamagedTable` | The sixth attempt |
 
 **Failed attempts.** The first gave a flushed delete the counter of the range that had its key after the logged splits and merges. It passed the fuzzer. But an independent model-run test then removed all 100 objects of an intact disk with it. A table of objects was damaged too, a key's first replayed write hid that damage, and the key then looked absent. That cause is fixed, since it also kept the first of two logged puts (`TestKeyOfADamagedFileStaysDamagedDuringTheReplay`). The inference was removed all the same: a log that has lost its end can hide a split, and each such mistake deletes data.
 
@@ -49,6 +49,10 @@ The second inferred a range's span from the keys in its log, and took each absen
 The third treated such an import like a put before a traceless delete, and skipped it. In 12,000 fuzzed salvages that removed 2 wrong objects and lost 4 right ones, because a refused delete of an old version looks the same. It was undone.
 
 The fourth took a disk for the later one if its log had a later committed position in the range of the other copy. In 12,000 fuzzed salvages that saved 2 missing objects and brought back 3 deleted ones, each with three disks. It was undone.
+
+The fifth let no write replace an object of a state whose applied position had passed it. That stopped a plain delete, but the garbage record of one with `enqueue_previous` still removed the object, and a deleted object returned with three disks. It was undone. A comparison of the terms in both logs would be a proof, and has not been tried.
+
+The sixth added the last unconditional flushed write of each key in a damaged table. In 36,000 fuzzed salvages it corrected 38 keys and made 7 wrong, whose later writes were unreadable. Five of those were deleted objects. It was undone.
 
 **Cost.** Four fields in backup format 3.
 

@@ -26,19 +26,30 @@ const (
 // ErrRetryTimeout marks the error of a client that makes its own retries, so that Split adds none.
 var ErrRetryTimeout = errors.New("every attempt has failed")
 
-// ListCells returns the numbers of the cells in service, including those that do not answer.
+// ListCells returns the numbers of the cells in service, including those whose controller does not answer. It omits
+// those without a running store, which may be lost for good, unless there are no others.
 func ListCells(ctx context.Context, client zephyrv1connect.AdminServiceClient) (cells []uint32, err error) {
 	response, err := client.GetStatus(ctx, connect.NewRequest(&zephyrv1.GetStatusRequest{}))
 	if err != nil {
 		return nil, err
 	}
+	var stoppedCells []uint32
 	for _, status := range response.Msg.Cells {
-		if !status.IsDraining {
+		switch {
+		case status.IsDraining:
+		case status.Error != "" && !slices.ContainsFunc(status.Nodes, isRunningStore):
+			stoppedCells = append(stoppedCells, status.Cell)
+		default:
 			cells = append(cells, status.Cell)
 		}
 	}
+	if len(cells) == 0 {
+		return stoppedCells, nil
+	}
 	return cells, nil
 }
+
+func isRunningStore(node *zephyrv1.NodeStatus) bool { return node.Role == "store" && node.IsUp }
 
 // Scatter prepares a bulk load. It starts a range at each of boundaries, which are storage keys in any
 // order, and assigns those ranges to cells round-robin in key order. Cell 0 leaves a range where it is.
