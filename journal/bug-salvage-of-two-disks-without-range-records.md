@@ -52,7 +52,7 @@ The fourth took a disk for the later one if its log had a later committed positi
 
 The fifth let no write replace an object of a state whose applied position had passed it. That stopped a plain delete, but the garbage record of one with `enqueue_previous` still removed the object, and a deleted object returned with three disks. It was undone. A comparison of the terms in both logs would be a proof, and has not been tried.
 
-The sixth added the last unconditional flushed write of each key in a damaged table. In 36,000 fuzzed salvages it corrected 38 keys and made 7 wrong, whose later writes were unreadable. Five of those were deleted objects. It was undone.
+The sixth added the last unconditional flushed write of each key in a damaged table. In 36,000 fuzzed salvages it corrected 38 keys and made 7 wrong. Five of those were deleted objects. It was undone.
 
 **Cost.** Four fields in backup format 3.
 
