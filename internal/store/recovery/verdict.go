@@ -113,10 +113,10 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 	}
 
 	// A promotion is committed by a quorum, so a replica that no quorum has seen promoted has never
-	// voted. That lets a move go on beside a dead voter.
+	// voted. That lets a move go on beside a dead voter. A voter that has yet to recover may have forgotten the promotion.
 	isLearner := len(configurations) == 1 && v.fence.IsAdmitted && configurations[0] == v.newest &&
 		!routing.IsVoter(routing.FindReplicaOnStore(v.newest, answers[0].storeID))
-	if isLearner && routing.HasQuorum(v.newest, func(replica *wire.Replica) bool { return answers.find(replica.Store.Id).GetCommitted() != nil }) {
+	if isLearner && routing.HasQuorum(v.newest, func(replica *wire.Replica) bool { return answers.find(replica.Store.Id).GetIsRecovered() }) {
 		return v
 	}
 

@@ -28,7 +28,7 @@ func parseDescriptor(generation uint64, replicas string) *wire.Descriptor {
 
 func newAnswer(store rune, lastIndex uint64, committed *wire.Descriptor, uncommitted ...*wire.Descriptor) answer {
 	return answer{uint32(store), &wire.ReplicaEvidence{
-		Term: 1, LastPosition: uint64(routing.NewPosition(1, lastIndex)), Committed: committed, Uncommitted: uncommitted,
+		Term: 1, LastPosition: uint64(routing.NewPosition(1, lastIndex)), Committed: committed, Uncommitted: uncommitted, IsRecovered: true,
 	}}
 }
 
@@ -90,6 +90,10 @@ func TestEvaluate(t *testing.T) {
 		},
 		"a learner needs a quorum": {answers: answerList{newAnswer('a', 5, joining), newAnswer('b', 5, joining)}, voters: "bcd"},
 		"a learner needs no more":  {answers: answerList{newAnswer('a', 5, joining), newAnswer('b', 5, joining), newAnswer('c', 5, joining)}, isAdmitted: true},
+		"a learner counts no voter that has yet to recover": {
+			answers: answerList{newAnswer('a', 5, joining), newAnswer('b', 5, joining), {'c', &wire.ReplicaEvidence{Committed: joining, IsAdmitted: true}}},
+			voters:  "bcd",
+		},
 		"a learner may have been promoted": {
 			answers: answerList{newAnswer('a', 5, joining), newAnswer('b', 5, joining), newAnswer('c', 6, joining, parseDescriptor(3, "b c d- a+"))},
 			voters:  "bcd",

@@ -200,6 +200,7 @@ func (r *Replica) GetRoute() *wire.Route {
 // GetEvidence returns what the replica tells a recovering voter.
 func (r *Replica) GetEvidence() *wire.ReplicaEvidence {
 	evidence := &wire.ReplicaEvidence{RangeId: r.GetRangeID(), Term: r.log.Term, LastPosition: uint64(r.log.GetLastPosition()), IsAdmitted: r.fence.IsAdmitted}
+	evidence.IsRecovered = r.fence.IsAdmitted && r.log.GetLastPosition() >= r.fence.Floor
 	for d, isCommitted := range r.log.listDescriptors(r.GetDescriptor()) {
 		if isCommitted {
 			evidence.Committed = d

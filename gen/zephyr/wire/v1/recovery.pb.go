@@ -349,7 +349,9 @@ type ReplicaEvidence struct {
 	// The replica has had its evidence since the store's boot, and takes part in Raft.
 	IsAdmitted bool `protobuf:"varint,20,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	// The replica has synced its term.
-	IsSynced      bool `protobuf:"varint,21,opt,name=is_synced,json=isSynced,proto3" json:"is_synced,omitempty"`
+	IsSynced bool `protobuf:"varint,21,opt,name=is_synced,json=isSynced,proto3" json:"is_synced,omitempty"`
+	// The replica is admitted, and has every committed entry that it acknowledged before the boot.
+	IsRecovered   bool `protobuf:"varint,22,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *ReplicaEvidence) GetIsAdmitted() bool {
 func (x *ReplicaEvidence) GetIsSynced() bool {
 	if x != nil {
 		return x.IsSynced
+	}
+	return false
+}
+
+func (x *ReplicaEvidence) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
 	}
 	return false
 }
@@ -686,7 +695,7 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\x14confirmed_witness_id\x18\x06 \x01(\rR\x12confirmedWitnessId\x12*\n" +
 	"\x11missing_range_ids\x18\a \x03(\x06R\x0fmissingRangeIds\x12X\n" +
 	"\x15all_durable_positions\x18\b \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x13allDurablePositions\x12!\n" +
-	"\fis_forwarded\x18\t \x01(\bR\visForwarded\"\xda\x02\n" +
+	"\fis_forwarded\x18\t \x01(\bR\visForwarded\"\xfd\x02\n" +
 	"\x0fReplicaEvidence\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -698,7 +707,8 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"isComplete\x12\x1f\n" +
 	"\vis_admitted\x18\x14 \x01(\bR\n" +
 	"isAdmitted\x12\x1b\n" +
-	"\tis_synced\x18\x15 \x01(\bR\bisSynced\"Q\n" +
+	"\tis_synced\x18\x15 \x01(\bR\bisSynced\x12!\n" +
+	"\fis_recovered\x18\x16 \x01(\bR\visRecovered\"Q\n" +
 	"\vDeclareLost\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12'\n" +
 	"\x0fwitness_address\x18\x02 \x01(\tR\x0ewitnessAddress\"\x13\n" +

@@ -137,6 +137,7 @@ func (m *ReplicaEvidence) CloneVT() *ReplicaEvidence {
 	r.IsComplete = m.IsComplete
 	r.IsAdmitted = m.IsAdmitted
 	r.IsSynced = m.IsSynced
+	r.IsRecovered = m.IsRecovered
 	if rhs := m.Uncommitted; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -438,6 +439,9 @@ func (this *ReplicaEvidence) EqualVT(that *ReplicaEvidence) bool {
 		return false
 	}
 	if this.IsSynced != that.IsSynced {
+		return false
+	}
+	if this.IsRecovered != that.IsRecovered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -865,6 +869,18 @@ func (m *ReplicaEvidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecovered {
+		i--
+		if m.IsRecovered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsSynced {
 		i--
 		if m.IsSynced {
@@ -1271,6 +1287,9 @@ func (m *ReplicaEvidence) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsSynced {
+		n += 3
+	}
+	if m.IsRecovered {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2315,6 +2334,26 @@ func (m *ReplicaEvidence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSynced = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3707,6 +3746,26 @@ func (m *ReplicaEvidence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSynced = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
