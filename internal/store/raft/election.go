@@ -45,6 +45,10 @@ func (n *Node) handleVoteRequest(m Message) {
 		n.respondAfterSync(m, Message{Type: m.Type.GetResponseType(), Term: n.log.Term, IsRejection: true})
 		return
 	}
+	// Pre-candidates that granted each other's requests would split the vote, so only the lowest ID continues.
+	if n.role == rolePreCandidate && m.Type == MsgPreVote && m.From < n.id {
+		n.setRole(roleFollower)
+	}
 	if m.Type == MsgVote && n.log.Vote == 0 {
 		n.log.Vote = m.From
 		n.host.SaveHardState(true)

@@ -267,3 +267,14 @@ func TestResponsesOfAnEarlierTermDoNotCount(t *testing.T) {
 	g.deliver(Message{Type: MsgAppendResponse, From: 3, To: 2, Term: leader.log.Term - 1, Index: leader.log.GetLastIndex()})
 	require.Less(t, leader.log.Commit, leader.log.GetLastIndex())
 }
+
+func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
+	for _, candidateIDs := range [][]uint32{{2, 3}, {3, 2}} {
+		g := newTestGroup(t, 3)
+		for _, id := range candidateIDs {
+			g.get(id).Campaign()
+		}
+		g.settle(1)
+		require.True(t, g.get(2).IsLeader(), "candidates %v", candidateIDs)
+	}
+}
