@@ -113,7 +113,7 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	neededRangeIDs := []uint64{s.getSystemRoute().Range.RangeId, s.getRangeID(leftKey)} // The read needs no root range.
 	absences := s.observeRaftMessages(func(m raftMessage) bool {
 		isNeeded := slices.Contains(neededRangeIDs, m.RangeId)
-		return isNeeded && m.isFrom(leader) && slices.ContainsFunc(m.Entries, func(entry *wire.RaftEntry) bool {
+		return isNeeded && slices.ContainsFunc(m.Entries, func(entry *wire.RaftEntry) bool {
 			d := s.decodeCommand(entry).GetChange().GetRange()
 			return d != nil && routing.FindReplicaOnStore(d, other.GetID()).GetIsAbsent()
 		})
@@ -123,10 +123,11 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	s.pollUntil("the retry succeeds", func() bool { return s.attemptWrite(s.writer, write) == nil })
 	stop()
 	leader.CutPower()
+	absences.stop()
 	full.Start()
 	other.Start()
-	// On a quarter of the seeds, the leader has just recorded the other store as absent, or announced an entry that
-	// no follower has. Only then must a range wait for it. After its removal, one disk alone has the write.
+	// On a third of the seeds, a range has just recorded the other store as absent, or the leader has announced an entry
+	// that no follower has. Only then must a range wait for the leader. After its removal, one disk alone has the write.
 	s.RunFor(settleDelay)
 	if absences.hasMatched() || s.lacksEntry(full, announced) {
 		s.DeclareLost(leader.GetID())
