@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -147,6 +148,8 @@ func TestCellFindsReplacedRootAtItsJoinAddresses(t *testing.T) {
 		node.Destroy() // Their addresses are silent.
 	}
 
+	// The root's announcements reach no cell whose addresses have changed too.
+	s.holdMessages(func(p *simloop.Packet) bool { return p.Message.GetControl().GetAnnounceRoot() != nil })
 	for _, node := range secondCell {
 		node.ExtraJoinAddresses = []string{newStores[0].Address}
 		node.Start()

@@ -205,6 +205,28 @@ func TestRepeatedWriteIsNeverReportedAsShed(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, f.failures[1].Code, "no attempt was repeated")
 }
 
+func TestWriteIsNotReportedAsShedIfItsFirstCopyFailsDuringTheHedge(t *testing.T) {
+	f := newDatagramFixture(t, simloop.DatagramFaults{})
+	var replies []*simloop.Packet
+	f.world.SetFilter(func(packet *simloop.Packet) bool {
+		if packet.Message.GetError() != nil {
+			replies = append(replies, packet)
+		}
+		return packet.Message.GetError() == nil
+	})
+	f.failAttempts(wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_RESOURCE_EXHAUSTED)
+	f.startPut(1, 0)
+	f.world.RunFor(300 * time.Millisecond)
+	require.Len(t, replies, 2)
+	f.world.SetFilter(nil)
+	for _, reply := range replies {
+		reply.Deliver()
+		f.world.RunFor(time.Millisecond)
+	}
+	f.waitForResults(1)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, f.failures[0].Code)
+}
+
 // A firewall that has lost its state drops an established stream, and passes datagrams and new connections.
 func TestDatagramsDoNotHideADeadStream(t *testing.T) {
 	f := newDatagramFixture(t, simloop.DatagramFaults{})
