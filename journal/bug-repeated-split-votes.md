@@ -11,3 +11,6 @@ failure doubled the timeout.
 **Cost.** If the lower ID cannot win, for example behind a one-way link, the other replica loses that one round.
 
 **Test.** `TestSimultaneousCampaignsDoNotSplitTheVote`.
+
+The faster elections exposed an unstated premise in the setup of two controller tests. One needs cell 1 to know the other cells, and the other needs the
+survivor of a recovery to replicate no descriptor. Both now establish that, with unchanged assertions.

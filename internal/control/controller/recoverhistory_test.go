@@ -287,7 +287,7 @@ func TestRangeThatAnOlderReleaseHasRecoveredMerges(t *testing.T) {
 				f.SetPartition(survivor.Address, seed.Address, true)
 			}
 		}
-		return true
+		return request.GetReconfigure() == nil || packet.To != survivor.Address // A change would replicate its descriptor.
 	}
 	require.Nil(t, f.recoverRange(f.findRoute(rightKey).Range.RangeId))
 	f.RunFor(500 * time.Millisecond)
@@ -357,6 +357,10 @@ func TestRecoveryOutranksTheVersionsOfAMissedRestore(t *testing.T) {
 // Any cell can come to recover a range that has migrated.
 func TestRestoreWaitsUntilEveryCellHasItsVersion(t *testing.T) {
 	f := newFixture(t, simulation.Options{CellCount: 3})
+	f.waitUntil("cell 1 knows all cells", func() bool {
+		listing := &wire.Control{Cell: 1, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}
+		return len(f.requireCall(listing).GetListCells().GetCells()) == 3
+	})
 	for _, store := range f.GetNodes(3, simulation.RoleStore) {
 		store.Destroy()
 	}
