@@ -17,6 +17,8 @@
 
 The table counts the keys that ended older than on a disk with readable objects, or with a value that they never had. None of them was right before. Eight other keys had been right, and now have an earlier value that is no older than on any disk with readable objects.
 
+With real processes, 100 objects that had two conditional updates in the log now have both, and had neither.
+
 **Failed attempts.** Evaluating every condition applied 83 more refused puts. With entries of earlier releases, which lack the leader's counter, even the narrower rule applied 14 more and lost 4 objects that had been right. Those entries [are still skipped](bug-salvage-of-two-disks-without-range-records.md).
 
 **Cost.** None for an intact disk.
