@@ -50,12 +50,13 @@ A model that had written none of these changes compared each with its version in
 | `TestSilentVoterIsSkippedAfterTheDeadTimeout`, deleted | It required a skip on time alone, which can lose a write. `TestPowerLossWithALostStoreWaitsForTheOperator` and `TestSilentVoterIsSkippedOnProof` replace it, and `TestUndetectedOldDiskWaitsForItsPeer` now requires a veto. |
 | The tests of `recover` | As strict. The refusal of a replica from before a split became a required success, with reads of both halves. The shorter dead timeout keeps the outdated cache entry readable, which the test requires first. |
 | The repair scenarios' set-up, the gateway's fixture, the importer's bad lines, `TestRemovedCacheIsDisconnected` | As strict. No assertion or case was removed. |
-| The planner's four tests below | Looser for one cell, which may now be 30% from the mean instead of 15%, and stricter in sum. They stay, because the exact limits are false for the unchanged planner on other seeds. The mutations below were not run again. |
+| The planner's four tests below | Looser for one cell, which may now be 30% from the mean instead of 15%, and stricter in sum. They stay, because the exact limits are false for the unchanged planner on other seeds. The mutations below were not run again. The old tests have since been restored beside them. |
 
 ## The planner and the split policy
 
 Five tests failed on 1 to 8 of 21 seeds of unchanged code. A first set of replacements was judged weaker, and the old tests stayed on seeds that
-passed. The replacements now have limits near the measured means, and the old tests are deleted. All pass with 0 to 20 added to their seeds.
+passed. The replacements now have limits near the measured means, and all pass with 0 to 20 added to their seeds. Because they allow a single cell more,
+the planner's four old tests run beside them, with the seeds and limits of `07d79ff`, and so does the old count in `TestRepairRespectsStatesAndBudgets`. Those limits hold only for those seeds.
 
 | Old test | Cause | Replacement |
 | --- | --- | --- |
@@ -119,8 +120,8 @@ cache's queue is longest in the first period, at up to 5.5 ms. Later the moved s
 period. After 20 s it is about 14% on average, and 17.5% was seen. A ninth is the least that must move, and no call fails, so the client was left alone. The test from before
 hedging failed on 14 of 21 seeds too, at an assertion of zero.
 
-The limits of 10 to 14% now apply to the six periods together, which have 12.3 to 13.5%. Their mean queue delay must be under 4 ms instead of 5. Two limits are
-looser: one period may have 16% instead of 14%, and the first may have a delay of 6 ms.
+The limits of 10 to 14% now apply to the six periods together, which have 12.3 to 13.5%. Their mean queue delay must be under 4 ms instead of 5. Each period
+also has the old limits of 14% and 5 ms again, which hold for the test's original seed and not for all. The 14% count first attempts, because hedges did not exist then.
 
 `TestKeysStayUnlessOneCacheIsSlowerThanAnother` allowed no moved attempt at 80% load, where random arrivals make a few hedges right. It now allows 0.1%, no more than
 were overdue, and at most half of them first attempts. A new case at 40% load allows none. Both tests pass with 0 to 20 added to the seed.
@@ -134,3 +135,5 @@ were overdue, and at most half of them first attempts. A new case at 40% load al
 | The promise check runs no salvage. | It still does not. `TestOneDiskOfThreeIsEnough` and `TestSalvagedDiskCompletesTheBackupOfTheOtherCell` run it on the disks of real processes, and the simulation's `checkSalvage` after random faults. |
 | `benchmarks/callers` retried `unavailable` up to 10,000 times, for no recorded reason. | That error fails the run again. All 24 phases with 1,024 callers passed at 1 s each on 7 busy cores, without any retry, so the first cause stays unknown. |
 | The fleet test skips its overload step unless `-flood-rate` is given. | The step passes at 1,200,000, but takes a minute. `TestFleetRecoversFromTheOverloadOfOneCell` always runs it on slower machines, and requires that the flood causes failures. |
+| The fleet test required only 33% of the capacity as goodput at twice the capacity, and 22% at three times. | It requires 70% in both, and has 75% and 98%. |
+| `TestRangesSpreadOverStoresAndThenStay` stopped counting the system ranges. | Unchanged. The old assertion fails when one store wins both elections, as it does with the test's seed, because [placement does not balance them](control-leads-without-a-bug.md). |

@@ -90,9 +90,9 @@ func TestCachesWithoutCPUForPacketsRecoverFromColdStartAndOverload(t *testing.T)
 	f.assertRecovery("the cold start")
 	// Goodput is below the capacity, because a simulated refusal costs as much as an answer.
 	f.floodRate = 2*oneCoreCapacity - f.rate
-	assert.Greater(t, f.runPeriod("twice the capacity", 2*time.Second).successCount, 60_000)
+	assert.Greater(t, f.runPeriod("twice the capacity", 2*time.Second).successCount, 2*oneCoreCapacity*7/10)
 	f.floodRate += oneCoreCapacity
-	assert.Greater(t, f.runPeriod("three times the capacity", time.Second).successCount, 20_000)
+	assert.Greater(t, f.runPeriod("three times the capacity", time.Second).successCount, oneCoreCapacity*7/10)
 	f.floodRate = 0
 	f.assertRecovery("the overload")
 }

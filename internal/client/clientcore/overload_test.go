@@ -16,17 +16,17 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 	f.world.RunFor(2 * time.Second)
 	slow.serviceTime *= 3 // It can serve two thirds of its third of the keys.
 	f.world.RunFor(6 * time.Second)
-	// Each client doubles its own penalty, which starts at 100 ms. So the slow cache's queue is longest in the
-	// first period, and later the moved share varies with the number of clients whose penalties overlap.
+	// Each client doubles its own penalty, which starts at 100 ms. So the moved share
+	// varies with the number of clients whose penalties overlap.
 	var total fleetCounts
-	for _, maxQueueMilliseconds := range []float64{6, 5, 5, 5, 5, 5} {
+	for range 6 {
 		counts := f.measureCounts(2 * time.Second)
 		t.Logf("%+v", counts)
 		require.Zero(t, counts.failures)
-		require.InDelta(t, 0.13, counts.getRatio(counts.movedOperations), 0.03)
+		require.InDelta(t, 0.12, counts.getRatio(counts.movedOperations), 0.02)
 		require.Less(t, counts.getRatio(counts.movedAttempts), 0.18)
 		require.Less(t, counts.getRatio(counts.attempts), 1.04)
-		require.Less(t, 1000*counts.queueDelaySum.Seconds()/float64(counts.attempts), maxQueueMilliseconds)
+		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), 5*time.Millisecond)
 		total.operations += counts.operations
 		total.movedOperations += counts.movedOperations
 		total.attempts += counts.attempts

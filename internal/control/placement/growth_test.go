@@ -111,6 +111,23 @@ func (c *timedCell) halveRange(r *Range, state *timedRange, isByLoad bool) {
 	state.keySlices = state.keySlices[:middle]
 }
 
+func TestDoublingEvensOutCoarseRangesAndStops(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newTimedCell(seed, 3+int(seed%5))
+		c.runFor(30 * time.Second)
+		require.LessOrEqual(t, len(c.Ranges), 15, "seed %d", seed)
+		c.Stores = newModelCell(1, 6, 1).Stores
+		addedAt := c.Now
+		c.runFor(75 * time.Second)
+		t.Logf("seed %d: %d ranges, last action after %v, %d MiB copied", seed, len(c.Ranges), c.lastChangeAt-addedAt, c.copiedBytes/mebibyte)
+		c.requireBalance(t, 0.15)
+		require.LessOrEqual(t, c.getDeviation(readLoad), 0.15, "seed %d", seed)
+		clear(c.actionCounts)
+		c.runFor(time.Minute)
+		require.Empty(t, c.actionCounts, "seed %d", seed)
+	}
+}
+
 // A cell may come to rest so close to a tolerance that the noise of a later measurement exceeds it.
 // So the test bounds the share of such cells.
 func TestFewDoubledCellsStayUnsteady(t *testing.T) {

@@ -20,16 +20,27 @@ func newLoadedCell(seed uint64, storeCount, zoneCount, rangeCount int) *modelCel
 }
 
 func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
-	for _, storeCount := range []int{3, 6, 12} {
-		t.Run(fmt.Sprintf("300 ranges on %d stores", storeCount), func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(5) {
-				if testing.Short() && seed > 0 {
-					break
+	for _, rangeCount := range []int{4, 20, 300} {
+		for _, storeCount := range []int{3, 6, 12} {
+			t.Run(fmt.Sprintf("%d ranges on %d stores", rangeCount, storeCount), func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(5) {
+					if testing.Short() && seed > 0 {
+						break
+					}
+					c := newLoadedCell(seed, storeCount, 3, rangeCount)
+					c.Policy = Policy{MinSplitBytes: mebibyte, MinStoreLoad: 1}
+					for _, r := range c.Ranges {
+						r.Reads, r.Writes = r.Reads*60/float64(min(rangeCount, 60)), r.Writes*60/float64(min(rangeCount, 60))
+					}
+					planCount := c.runUntilStable(t, 1000)
+					t.Logf("%d plans, actions %v, deviations %.3f %.3f %.3f", planCount, c.actionCounts,
+						c.getDeviation(leaderLoad), c.getDeviation(writeLoad), c.getDeviation(storedBytes))
+					c.requireBalance(t, 0.15)
+					c.requireDistinctZones(t)
 				}
-				newBalancedCell(t, seed, storeCount, 300).requireBalance(t, 0.15)
-			}
-		})
+			})
+		}
 	}
 }
 
@@ -64,6 +75,28 @@ func newBalancedCell(t *testing.T, seed uint64, storeCount, rangeCount int) *mod
 	c.runUntilStable(t, 1000)
 	c.requireDistinctZones(t)
 	return c
+}
+
+func TestNoisyLoadRarelyCausesActions(t *testing.T) {
+	c, random := newLoadedCell(1, 6, 3, 200), rand.New(rand.NewPCG(2, 0))
+	c.Policy.MinStoreLoad = 1
+	var loads []Load
+	c.runUntilStable(t, 1000)
+	for _, r := range c.Ranges {
+		loads = append(loads, r.Load)
+	}
+	clear(c.actionCounts)
+	const planCount = 500
+	for range planCount {
+		for index, load := range loads {
+			c.Ranges[index].Reads = load.Reads * (0.8 + 0.4*random.Float64())
+			c.Ranges[index].Writes = load.Writes * (0.8 + 0.4*random.Float64())
+		}
+		c.runPlan(t)
+	}
+	t.Logf("actions %v", c.actionCounts)
+	require.LessOrEqual(t, c.actionCounts[Move], planCount/100)
+	require.LessOrEqual(t, c.actionCounts[Transfer], planCount/10)
 }
 
 func TestNoisyLoadRarelyMovesRangesOfSettledCells(t *testing.T) {
@@ -205,6 +238,22 @@ func TestMovesWaitForARangeThatIsAboutToSplit(t *testing.T) {
 	require.Positive(t, c.actionCounts[Move])
 }
 
+func TestEqualHotRangesDoNotAlternateBetweenStores(t *testing.T) {
+	c, random := newModelCell(1, 6, 1), rand.New(rand.NewPCG(1, 0))
+	for range 7 {
+		c.addRange(Load{Writes: 20_000, SizeBytes: 4 * mebibyte}, 1, 2, 3)
+	}
+	c.runUntilStable(t, 100)
+	clear(c.actionCounts)
+	for range 500 {
+		for _, r := range c.Ranges {
+			r.Writes = 20_000 * (0.92 + 0.16*random.Float64())
+		}
+		c.runPlan(t)
+	}
+	require.Empty(t, c.actionCounts)
+}
+
 // The noise exceeds the hysteresis only if all seven ranges are at its extremes at once.
 func TestEqualHotRangesRarelyMoveInALongRun(t *testing.T) {
 	t.Parallel()
@@ -260,6 +309,7 @@ func TestRepairRespectsStatesAndBudgets(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, repairedBytes, uint64(3*64*mebibyte))
+	require.LessOrEqual(t, len(slices.DeleteFunc(actions, func(a Action) bool { return a.Reason != ForRepair })), 3)
 	c.runUntilStable(t, 1000)
 	c.requireDistinctZones(t)
 
