@@ -181,23 +181,42 @@ func TestStoreDrainWaitsForAVoterOfAnotherCellInTheJointConfiguration(t *testing
 	f.waitUntil("the drain", func() bool { return f.observeDrain(oldVoter).GetIsFinished() })
 }
 
+// placeRange makes key the start of a range in cell.
+func (f *fixture) placeRange(key string, cell uint32) {
+	split := &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: key, Cell: cell}
+	f.waitUntil("the placement of "+key, func() bool {
+		f.call(&wire.Control{Cell: f.findRoute(key).Range.Cell, Body: &wire.Control_Split{Split: split}})
+		d := f.findRoute(key).Range
+		return d.Cell == cell && routing.IsSettled(d) && bytes.Equal(d.StartKey, keys.Encode(simulation.Bucket, key))
+	})
+	f.RunFor(3 * time.Second)
+}
+
 // Cell 1 keeps the descriptor from before the split for the keys that stay in cell 2.
 func TestDrainEndsAfterHalfOfARangeHasReturnedToItsCell(t *testing.T) {
 	f := newFixture(t, simulation.Options{CellCount: 2, StoreCount: 4})
-	placeRange := func(key string, cell uint32) {
-		split := &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: key, Cell: cell}
-		f.waitUntil("the placement of "+key, func() bool {
-			f.call(&wire.Control{Cell: f.findRoute(key).Range.Cell, Body: &wire.Control_Split{Split: split}})
-			d := f.findRoute(key).Range
-			return d.Cell == cell && routing.IsSettled(d) && bytes.Equal(d.StartKey, keys.Encode(simulation.Bucket, key))
-		})
-		f.RunFor(3 * time.Second)
-	}
-	placeRange("z", 1)
-	placeRange("a", 2)
-	placeRange("m", 2)
+	f.placeRange("z", 1)
+	f.placeRange("a", 2)
+	f.placeRange("m", 2)
 	oldVoter := f.FindNode(f.findRoute("a").Range.Replicas[0].Store.Id)
-	placeRange("a", 1)
+	f.placeRange("a", 1)
 	require.Nil(t, f.drain(oldVoter).GetError())
 	f.waitUntil("the drain", func() bool { return f.observeDrain(oldVoter).GetIsFinished() })
+}
+
+func TestStoreThatKnowsOnlyDrainedStoresFindsTheController(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	stores := f.GetNodes(1, simulation.RoleStore)
+	f.RunFor(2 * time.Second)
+	f.killUntilDead(stores[0])
+	for _, store := range stores[1:3] {
+		require.Nil(t, f.drain(store).GetError())
+		f.waitUntil("the drain", func() bool { return f.observeDrain(store).GetIsFinished() })
+		store.Destroy()
+	}
+	nodes := f.Nodes // The store's join addresses must have only the founders.
+	f.Nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *simulation.Node) bool { return slices.Contains(stores[3:], n) })
+	stores[0].Start()
+	f.Nodes = nodes
+	f.waitUntil("the return of the store", func() bool { return f.getNodeState(stores[0]) == "live" })
 }

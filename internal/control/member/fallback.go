@@ -2,6 +2,7 @@ package member
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -49,26 +50,35 @@ func (l *Link) recordRedirect(routes []*wire.Route) {
 	}
 }
 
-// queryWitnesses finds out whether the cell of a cache has a controller. The stores that the cache still
-// reaches name none if they are cut off from it too.
+// queryWitnesses finds out whether the cell has a controller, and where. The stores that answer the node name
+// none if they are cut off from it too, or have missed its moves. A store always has one of these: itself.
 func (l *Link) queryWitnesses() {
 	f, now := &l.fallback, l.loop.Now()
-	isUnreachable := func(address string) bool { return l.peers[address] != nil && l.peers[address].GetLastError() != nil }
-	if l.config.OnIsolationChange == nil || now < max(f.nextWitnessQueryAt, l.search.startedAt+fallbackDelay) ||
-		!slices.ContainsFunc(l.GetControllerAddresses(), isUnreachable) {
+	if now < max(f.nextWitnessQueryAt, l.search.startedAt+fallbackDelay) {
 		return
 	}
 	f.nextWitnessQueryAt = now + heartbeatTimeout
-	query := &wire.Control{Cell: l.config.Node.Cell, Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{}}}
+	addresses := slices.Clone(l.getIdentity().WitnessAddresses)
 	for _, node := range l.members {
-		if node.Role != wire.NodeRole_NODE_ROLE_WITNESS {
-			continue
+		if node.Role == wire.NodeRole_NODE_ROLE_WITNESS {
+			addresses = appendMissing(addresses, node.Address)
 		}
-		l.surveyPeers.Get(node.Address).Call(&wire.Message{Body: &wire.Message_Control{Control: query}}, heartbeatTimeout, func(reply *wire.Message) {
-			if reply.GetError().GetReachesController() {
-				f.controllerKnownUntil = l.loop.Now() + 2*fallbackDelay
-			}
-		})
+	}
+	query := &wire.Control{Cell: l.config.Node.Cell, Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{}}}
+	for _, address := range addresses {
+		l.surveyPeers.Get(address).Call(&wire.Message{Body: &wire.Message_Control{Control: query}}, heartbeatTimeout, l.recordWitnessAnswer)
+	}
+}
+
+func (l *Link) recordWitnessAnswer(reply *wire.Message) {
+	redirect := reply.GetError()
+	if !redirect.GetReachesController() || len(redirect.RedirectAddresses) == 0 || l.search == nil {
+		return
+	}
+	l.search.reportedAddress = strings.Clone(redirect.RedirectAddresses[0]) // It may alias a received frame.
+	isUnreachable := func(address string) bool { return l.peers[address] != nil && l.peers[address].GetLastError() != nil }
+	if slices.ContainsFunc(redirect.RedirectAddresses, isUnreachable) {
+		l.fallback.controllerKnownUntil = l.loop.Now() + 2*fallbackDelay
 	}
 }
 
@@ -98,7 +108,7 @@ func (l *Link) updateIsolation(hasCellAnswered bool) {
 
 // getSeedsWithFallback adds one fallback address per round, because each silent one costs a timeout.
 func (l *Link) getSeedsWithFallback() []string {
-	seeds := appendMissing(l.getSeeds(), l.fallback.answeringAddress)
+	seeds := appendMissing(l.getSeeds(), l.fallback.answeringAddress, l.search.reportedAddress)
 	if !l.isSilentFor(fallbackDelay) {
 		return seeds
 	}

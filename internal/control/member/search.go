@@ -25,6 +25,8 @@ type search struct {
 	tried     []string // in this round
 	// failedAt, which may be nil, moves addresses to the end of each round, the latest failure last.
 	failedAt map[string]time.Duration
+	// reportedAddress is the controller that a witness has named during this search, or "".
+	reportedAddress string
 }
 
 // advance returns the address to try after a failure, and the delay before the attempt. The
