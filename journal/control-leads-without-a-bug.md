@@ -18,3 +18,5 @@ Earlier entries and independent model-run tests left these suspicions. The runs 
 | Two running nodes with one advertised address use 2 to 3 IDs a second. | By reading. | A node takes a member's address only if it [answers there itself](bug-address-retires-intact-store.md), which only one of the two does. |
 | A controller whose store alone cannot reach the witnesses revokes all three. | 50 s of that fault on real processes, under puts and deletes. | No write waited over 0.8 s. The witnesses get no lease, so reads go to the leaders until the link returns. That costs cache hits and no answer. |
 | With `--split-pin=30s` and constant splits, a run of 3 minutes under load had no merge. | Two runs of 120 s on real processes without load, with 2,600 splits at random or ascending keys. | Merges kept pace, at about 900 and 670 ranges. The loaded run was not repeated. Neighbours with more than 1 MiB have to be cold for 5 minutes. |
+| The return of a range's left half ends the record of its migration, although the right half is unconfirmed. | A follower in the target cell stayed in the joint configuration, the range split, and its left half returned. The old stores were drained, and the right half lost its leader's disk. | The drains do end then. But the right half served again with and without the old stores, because the majority that has committed the split has left the joint configuration. If the follower had been down, [both waited for `remove`](bug-absent-voter.md). |
+| Superseded replicas of different ranges may block each other's stores after `recover`, or a full disk may block its majority. | By reading. | A replica of another range in those keys is obsolete, and is removed before the recovery, or newer, and prevents it. A full disk makes the controller keep a copy until there is space. |

@@ -12,6 +12,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage/table"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -209,4 +210,46 @@ func TestSecondSurvivorWithKeysBeyondTheRecoveredRangeStaysUntilThatHasAMajority
 	f.waitUntil("the recovery", func() bool { return f.recoverRange(rangeID) == nil })
 	f.requireReplicasUntilMajority(rangeID, 1, survivors...)
 	f.requireReads("0")
+}
+
+// Cell 1 keeps the recovered range's descriptor from before its split for the keys that stay in cell 2.
+func TestReturnedStoresAreUnfencedAfterHalfOfTheRecoveredRangeHasLeftTheCell(t *testing.T) {
+	options := simulation.Options{CellCount: 2, StoreCount: 6}
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f := newFixture(t, options)
+	stores := f.GetNodes(1, simulation.RoleStore)
+	survivor, lost := stores[3], stores[4:]
+	f.placeRange("a", 1)
+	f.blockPlannedMoves()
+	f.moveRange("a", stores[3:]...)
+	f.moveRange("0", stores[0], stores[1], lost[0])
+	f.transferLeadership("a", lost[0])
+	route := f.findRoute("a")
+	isAllowed := func(packet *simloop.Packet) bool { // The other range keeps naming lost[0], which is therefore readmitted.
+		request := packet.Message.GetStoreRequest()
+		return request.GetRangeId() != routing.FirstUserRangeID || len(request.GetReconfigure().GetStores()) == 0
+	}
+	f.Filter = func(packet *simloop.Packet) bool { // Nobody else learns of the split.
+		isFromLostStore := packet.From == lost[0].Address || packet.From == lost[1].Address
+		return isAllowed(packet) && (!isFromLostStore || packet.To != survivor.Address && packet.Message.GetControl() == nil)
+	}
+	splitKeys := [][]byte{keys.Encode(simulation.Bucket, "n")}
+	reply := f.Call(func(done func(*wire.Message)) { f.Operator.Split(route, splitKeys, done) })
+	require.Nil(t, reply.GetError())
+	f.RunFor(time.Second)
+	rightRangeID := reply.GetRoute().Range.NextRangeId
+	require.True(t, f.hasReplica(lost[1], rightRangeID))
+	require.False(t, f.hasReplica(survivor, rightRangeID))
+	f.killUntilDead(lost...)
+	f.removeNodes(lost...)
+	f.Filter = isAllowed
+	require.Nil(t, f.recoverRange(route.Range.RangeId))
+	f.placeRange("a", 2)
+	f.placeRange("m", 2)
+	f.placeRange("a", 1)
+
+	f.StartAll()
+	f.RunFor(30 * time.Second)
+	require.Empty(t, f.getStatus(1).StoreFaults)
+	require.False(t, f.hasReplica(lost[0], rightRangeID) || f.hasReplica(lost[1], rightRangeID))
 }

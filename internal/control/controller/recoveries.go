@@ -204,8 +204,12 @@ func (s *recoverySet) isSpareSurvivor(held *wire.Descriptor, storeID uint32, new
 	if routing.CountRecoveries(d.Generation) <= routing.CountRecoveries(held.Generation) || d.RangeId == held.RangeId {
 		return false
 	}
-	if c.ranges.find(d.RangeId) == nil { // Its stores report to another cell, but only those with a copy elect a leader.
+	record := c.ranges.find(d.RangeId)
+	if record == nil { // Its stores report to another cell, but only those with a copy elect a leader.
 		return newest.Term == 0
+	}
+	if record.route.Range.Generation > d.Generation { // A majority has since committed a split, and none reports d again.
+		return false
 	}
 	blocksSnapshot := func(store *node) bool {
 		return bytes.Compare(store.replicas[held.RangeId].descriptor.GetEndKey(), d.EndKey) > 0
