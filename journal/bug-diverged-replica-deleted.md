@@ -16,6 +16,11 @@ in quarantined ones. A Raft message no longer destroys a replica. The store asks
 
 Refusing the quarantine while a replica is diverged was rejected on paper. Most damage is found at boot, before any replica runs.
 
+A model-run test then found that `status` called such a cell healthy. A store now reports these replicas in an optional field, and `status` prints a `FAULT` line
+while the store is a running member. One that stays retired has only the alert.
+
+On real processes, a drain added a returned store to its old range again. It stayed a learner, and a salvage of its disk restored the lost write.
+
 **Limit.** A store that is damaged before it has noticed the divergence counts as a lost disk, and deletes its data like any other. With the removal
 and the rollback, that range has then lost two of three disks. If the file cannot be created, the store logs an error and tries again after its next boot.
 

@@ -110,6 +110,7 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 		s.logger.Error("a replica has committed entries that its range has lost; it is stopped and keeps its data",
 			"range", r.GetRangeID(), "commit_index", r.GetLog().Commit, "leader_term", action.LeaderTerm)
 		s.metrics.divergedReplicas.Inc()
+		s.hasDivergedReplica = true
 		// On the loop, so that no reset of the identity comes first.
 		if err := datadir.MarkDivergence(s.config.getDataConfig(), r.GetRangeID()); err != nil {
 			s.logger.Error("recording the diverged replica in the data directory failed", "range", r.GetRangeID(), "error", err)

@@ -66,6 +66,8 @@ type Store struct {
 	hasReachedController, hasRemovedQuarantine bool
 	// hasQuarantinedData is that of datadir.Data at boot.
 	hasQuarantinedData bool
+	// hasDivergedReplica includes the quarantined data.
+	hasDivergedReplica bool
 }
 
 // Open recovers the store from its directory and starts it. It blocks while disk space or file
@@ -81,7 +83,9 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 		engine: data.Engine, machine: data.Machine, replicas: newReplicaSet(loop, data.Tombstones, data.Groups),
 	}, hasQuarantinedData: data.HasQuarantinedData}
 	s.workers = worker.NewRunner(loop, s.logger, s.handleWorkFailure)
-	s.metrics.divergedReplicas.Set(float64(datadir.CountQuarantinedDivergences(config.getDataConfig())))
+	divergedCount := datadir.CountQuarantinedDivergences(config.getDataConfig())
+	s.metrics.divergedReplicas.Set(float64(divergedCount))
+	s.hasDivergedReplica = divergedCount > 0
 	s.adoptIdentity()
 	s.createComponents(data)
 	s.openReplicas(data.Ranges)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store"
@@ -146,6 +147,13 @@ func TestQuarantineKeepsCommittedEntriesThatTheirRangeLost(t *testing.T) {
 	names, err := removed.SaveDisk().List(directory + ".quarantined")
 	require.NoError(t, err)
 	require.Subset(t, names, []string{"log", "state"})
+
+	query := &wire.Control{Cell: 1, Body: &wire.Control_GetStatus{GetStatus: &zephyrv1.GetStatusRequest{}}}
+	controller := s.FindNode(s.Ranges.FindByID(2).LeaderStoreId)
+	reply := s.requireSuccess(s.startCall(controller, &wire.Message{Body: &wire.Message_Control{Control: query}}, time.Second))
+	faults := reply.GetControlResponse().GetGetStatus().Cells[0].StoreFaults
+	require.Len(t, faults, 1)
+	require.Contains(t, faults[0], removed.Name+" has committed writes that their range has lost")
 }
 
 // With a committed change of members that it cannot apply, the follower could not campaign. The other one has

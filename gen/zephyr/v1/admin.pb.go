@@ -134,7 +134,8 @@ type CellStatus struct {
 	// For each witness whose revocation lacks evidence, and each recovery whose revocation of the old
 	// replicas is unfinished, the reason and the operator's choice, in sentences.
 	BlockedRevocations []string `protobuf:"bytes,30,rep,name=blocked_revocations,json=blockedRevocations,proto3" json:"blocked_revocations,omitempty"`
-	// For each store that is up but can stop the writes of its ranges, the reason and the remedy, in sentences.
+	// For each store that is up but can stop the writes of its ranges, or has the only copy of lost writes,
+	// the reason and the remedy, in sentences.
 	StoreFaults []string `protobuf:"bytes,70,rep,name=store_faults,json=storeFaults,proto3" json:"store_faults,omitempty"`
 	// The last nodes that have left the cell and have no successor. The state is "dead" for a witness or
 	// cache that has failed within the last ten dead timeouts, "drained" for a draining node that no range

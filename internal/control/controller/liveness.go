@@ -56,7 +56,7 @@ type node struct {
 	replicas                                 map[uint64]reportedReplica
 	hasReportedAll, isStopping, isRecovering bool
 	capacityBytes, availableBytes            uint64
-	isBulkLoading                            bool
+	isBulkLoading, hasDivergedReplica        bool
 	shedPerSecond                            float64
 	catchUpEndsAt                            time.Duration
 	// refusesMigrations means that no range of another cell can be added to replicas any more.
@@ -111,7 +111,7 @@ func (n *node) recordReport(report *wire.StoreReport, now time.Duration) {
 	n.isDrained = n.isDrained && n.refusesLearners && len(report.Replicas) == 0
 	n.diskFault.update(report.IsStalled, now)
 	n.spaceFault.update(report.IsDiskFull, now)
-	n.reserveBytes = report.DiskReserveBytes
+	n.reserveBytes, n.hasDivergedReplica = report.DiskReserveBytes, report.HasDivergedReplica
 	n.isStopping, n.isRecovering, n.shedPerSecond = report.IsStopping, report.IsRecovering, report.ShedPerSecond
 	n.capacityBytes, n.availableBytes, n.isBulkLoading = report.DiskCapacityBytes, report.DiskAvailableBytes, report.IsBulkLoading
 }

@@ -38,6 +38,11 @@ func (m *membership) describeStoreFaults() (descriptions []string) {
 				`%s serves no range as its leader, because it has a replica that "zephyr recover" has replaced. `+
 					"It keeps that until all its keys are in newer ranges with a majority.", n.getName()))
 		}
+		if n.hasDivergedReplica && m.isSendingHeartbeats(n) {
+			descriptions = append(descriptions, fmt.Sprintf(
+				`%s has committed writes that their range has lost, perhaps in a quarantined directory. `+
+					`Run "zephyr salvage" on that data before you delete it.`, n.getName()))
+		}
 	}
 	return descriptions
 }
