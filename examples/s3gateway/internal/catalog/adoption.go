@@ -54,6 +54,9 @@ func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, ad
 		if err := c.cancelEarlierSweeps(ctx); err != nil {
 			return err
 		}
+		if err := c.acknowledgeLiveIntents(ctx); err != nil {
+			return err
+		}
 		unreferenced, err := c.findUnreferencedBlobs(ctx)
 		if unreferencedCount = len(unreferenced); err != nil || !adoption.FreesUnreferenced {
 			return err
@@ -72,6 +75,26 @@ func (c *Catalog) cancelEarlierSweeps(ctx context.Context) error {
 	for entries, err := range c.listGarbage(ctx, client.ListGarbageRequest{Bucket: settingsNamespace}) {
 		if err == nil {
 			err = c.metadata.AckGarbage(ctx, client.AckGarbageRequest{Entries: entries})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// acknowledgeLiveIntents removes the garbage entries of intents whose blob a restored record has. If that record
+// were replaced, such an entry would end its retention too soon.
+func (c *Catalog) acknowledgeLiveIntents(ctx context.Context) error {
+	for entries, err := range c.listGarbage(ctx, client.ListGarbageRequest{Bucket: intentsNamespace}) {
+		for index := 0; err == nil && index < len(entries); index++ {
+			record, isLive := entries[index].Object, false
+			if bucket, suffix := c.parseNamespace(record.UserMetadata[namespaceField]); bucket != nil {
+				isLive, err = bucket.getKeyspace(suffix).checkLocation(ctx, record.UserMetadata[keyField], record.Location)
+			}
+			if isLive {
+				err = c.metadata.AckGarbage(ctx, client.AckGarbageRequest{Entries: entries[index : index+1]})
+			}
 		}
 		if err != nil {
 			return err

@@ -86,6 +86,13 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 		case suffix == uploadsSuffix:
 			err = bucket.removeParts(ctx, entry.Object.Key)
 		case bucket != nil || entry.Bucket == intentsNamespace:
+			// A backup is consistent only per key, so it can have an intent's entry beside a record with its blob.
+			if entry.Bucket == intentsNamespace {
+				var isReferenced bool
+				if isReferenced, err = c.settleReference(ctx, &entry.Object); isReferenced || err != nil {
+					break
+				}
+			}
 			var id blobstore.ID
 			if id, err = blobstore.ParseID(entry.Object.Location); err == nil {
 				blobIDs = append(blobIDs, id)

@@ -3,9 +3,11 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,19 +70,37 @@ func (i intent) checkFinished(ctx context.Context) (bool, error) {
 	return true, i.validateCommitDelay(time.Now()) // The collector deletes older intents too.
 }
 
-// finishIntents deletes the intents that the records of parts still have.
+// finishIntents deletes the intents that the records of parts still have. Failed uploads can leave very many
+// others, so it skips those between two parts.
 func (k keyspace) finishIntents(ctx context.Context, parts []Part) error {
-	locations := make(map[string]bool, len(parts))
+	var keys []string
 	for _, part := range parts {
-		locations[string(part.Location)] = true
+		keys = append(keys, hex.EncodeToString(part.Location))
 	}
-	records, err := k.getIntents().listAll(ctx, "")
-	for index := 0; err == nil && index < len(records); index++ {
-		if locations[string(records[index].Location)] {
-			err = k.deleteIntent(ctx, records[index].Key)
+	slices.Sort(keys)
+	request := client.ListRequest{Bucket: intentsNamespace, Account: k.account, SummaryOnly: true}
+	for len(keys) > 0 {
+		pageCtx, cancel := withTimeout(ctx)
+		page, err := k.catalog.metadata.List(pageCtx, request)
+		if cancel(); err != nil {
+			return err
+		}
+		for _, record := range page.Objects {
+			index, isFound := slices.BinarySearch(keys, record.Key)
+			if keys = keys[index:]; isFound {
+				if err := k.deleteIntent(ctx, record.Key); err != nil {
+					return err
+				}
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" || len(keys) == 0 {
+			break
+		}
+		if prefix := keys[0][:len(keys[0])/2]; len(page.Objects) > 0 && page.Objects[len(page.Objects)-1].Key < prefix {
+			request.StartAfter, request.PageToken = prefix, ""
 		}
 	}
-	return err
+	return nil
 }
 
 func (k keyspace) deleteIntent(ctx context.Context, key string) error {
@@ -122,36 +142,50 @@ func (c *Catalog) ResolveIntents(ctx context.Context, now time.Time) (firstErr e
 }
 
 func (c *Catalog) resolveIntent(ctx context.Context, record *client.Object) error {
-	namespace, key := record.UserMetadata[namespaceField], record.UserMetadata[keyField]
-	bucket, suffix := c.parseNamespace(namespace)
-	if bucket == nil {
-		return fmt.Errorf("the namespace %q is invalid", namespace)
+	isReferenced, err := c.settleReference(ctx, record)
+	if errors.Is(err, errClaimUnresolved) {
+		return nil // The intent stays for a later pass.
 	}
-	if uploadID := record.UserMetadata[uploadIDField]; uploadID != "" {
-		if err := bucket.getUploads().awaitEarlierWrites(ctx, uploadID); err != nil {
-			return err
-		}
-		// This resolves the claim of an interrupted completion, which would keep its parts.
-		switch _, err := bucket.GetUpload(ctx, uploadID); {
-		case errors.Is(err, errClaimUnresolved):
-			return nil // The intent stays for a later pass.
-		case err != nil && !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, ErrNoSuchBucket):
-			return err
-		}
-	}
-	if err := bucket.getKeyspace(suffix).awaitEarlierWrites(ctx, key); err != nil {
-		return err
-	}
-	current, err := bucket.getKeyspace(suffix).get(ctx, key)
-	isReferenced := err == nil && bytes.Equal(current.Location, record.Location)
 	if isReferenced {
-		err = bucket.removeIfOrphaned(ctx, suffix, key)
+		bucket, suffix := c.parseNamespace(record.UserMetadata[namespaceField])
+		err = bucket.removeIfOrphaned(ctx, suffix, record.UserMetadata[keyField])
 	}
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
 	_, err = c.metadata.Delete(ctx, client.DeleteRequest{Bucket: intentsNamespace, Key: record.Key, EnqueuePrevious: !isReferenced})
 	return err
+}
+
+// settleReference reports whether the key of an expired intent refers to its blob. If not, it never will.
+func (c *Catalog) settleReference(ctx context.Context, record *client.Object) (isReferenced bool, _ error) {
+	namespace, key := record.UserMetadata[namespaceField], record.UserMetadata[keyField]
+	bucket, suffix := c.parseNamespace(namespace)
+	if bucket == nil {
+		return false, fmt.Errorf("the namespace %q is invalid", namespace)
+	}
+	if uploadID := record.UserMetadata[uploadIDField]; uploadID != "" {
+		if err := bucket.getUploads().awaitEarlierWrites(ctx, uploadID); err != nil {
+			return false, err
+		}
+		// This resolves the claim of an interrupted completion, which would keep its parts.
+		if _, err := bucket.GetUpload(ctx, uploadID); err != nil && !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, ErrNoSuchBucket) {
+			return false, err
+		}
+	}
+	if err := bucket.getKeyspace(suffix).awaitEarlierWrites(ctx, key); err != nil {
+		return false, err
+	}
+	return bucket.getKeyspace(suffix).checkLocation(ctx, key, record.Location)
+}
+
+// checkLocation reports whether key has a record with location.
+func (k keyspace) checkLocation(ctx context.Context, key string, location []byte) (bool, error) {
+	current, err := k.get(ctx, key)
+	if errors.Is(err, client.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && bytes.Equal(current.Location, location), err
 }
 
 // removeIfOrphaned deletes an object that was written after its bucket had been deleted, or a part

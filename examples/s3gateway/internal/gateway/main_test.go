@@ -105,7 +105,8 @@ type interceptedMetadata struct {
 	// beforePut may modify the request.
 	beforePut func(request *client.PutRequest)
 	// putErr, unless it is nil, replaces each Put.
-	putErr error
+	putErr    error
+	afterList func(page *client.ListPage)
 }
 
 func (m interceptedMetadata) admitCall() error {
@@ -150,6 +151,14 @@ func (m interceptedMetadata) Delete(ctx context.Context, request client.DeleteRe
 		m.beforeDelete(request)
 	}
 	return m.Client.Delete(ctx, request)
+}
+
+func (m interceptedMetadata) List(ctx context.Context, request client.ListRequest) (*client.ListPage, error) {
+	page, err := m.Client.List(ctx, request)
+	if err == nil && m.afterList != nil {
+		m.afterList(page)
+	}
+	return page, err
 }
 
 // fixture is a bucket and an object directory that belong to one test.
