@@ -207,6 +207,8 @@ func TestDirectHandlerPassesTimeoutsToTheBackend(t *testing.T) {
 	require.Contains(t, text, "after 5s")
 	text, _ = sendPut(t, true, url, strings.NewReader("\x00\x00\x00\x00\x00"), "Content-Type", "application/grpc", "Grpc-Timeout", "10u")
 	require.Contains(t, text, "status 4 after 1ms")
+	text, _ = sendPut(t, true, url, strings.NewReader("\x00\x00\x00\x00\x00"), "Content-Type", "application/grpc", "Grpc-Timeout", "700S")
+	require.Contains(t, text, "status 4 after 5m0s")
 }
 
 type scriptedBackend struct {

@@ -125,20 +125,23 @@ func TestBadJSONNeverReachesBackend(t *testing.T) {
 }
 
 func TestDeadlineReachesBackend(t *testing.T) {
-	timeouts := make(chan time.Duration, 2)
+	timeouts := make(chan time.Duration, 3)
 	server := startServer(t, func(request *wire.Message) *wire.Message {
 		timeouts <- rpc.GetTimeout(request)
 		return answerRequest(request)
 	})
 	client := zephyrv1connect.NewMetadataServiceClient(server.Client(), server.URL)
-	withDeadline, cancel := context.WithTimeout(t.Context(), time.Hour)
+	withDeadline, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	for _, ctx := range []context.Context{t.Context(), withDeadline} {
+	withLongDeadline, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	for _, ctx := range []context.Context{t.Context(), withDeadline, withLongDeadline} {
 		_, err := client.Get(ctx, connect.NewRequest(&zephyrv1.GetRequest{}))
 		require.NoError(t, err)
 	}
 	require.Equal(t, 5*time.Second, <-timeouts)
-	require.InDelta(t, time.Hour, <-timeouts, float64(time.Minute))
+	require.InDelta(t, 3*time.Minute, <-timeouts, float64(time.Minute))
+	require.Equal(t, 5*time.Minute, <-timeouts)
 }
 
 func TestDiscoveryAndReflection(t *testing.T) {

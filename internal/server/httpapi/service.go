@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +23,9 @@ const (
 	// typicalExpansion is by how much the items of a LIST reply grow when their objects are decompressed.
 	typicalExpansion = 3
 )
+
+// maxBackendTimeout ends a call with a status before the HTTP server's write timeout of 10 minutes resets its stream.
+const maxBackendTimeout = 5 * time.Minute
 
 // service implements zephyrv1connect.MetadataServiceHandler.
 type service struct {
@@ -83,7 +85,7 @@ func (s service) getCall(ctx context.Context) *backendCall {
 // submitAndWait returns nil if ctx ends before the reply.
 func (c *backendCall) submitAndWait(ctx context.Context, backend Backend, request *wire.Message) *wire.Message {
 	if c.timeout > 0 {
-		request.TimeoutMilliseconds = uint32(min(max(1, c.timeout.Milliseconds()), math.MaxUint32))
+		request.TimeoutMilliseconds = uint32(max(1, min(c.timeout, maxBackendTimeout).Milliseconds()))
 	}
 	if c.replies == nil {
 		replies := make(chan *wire.Message, 1)
