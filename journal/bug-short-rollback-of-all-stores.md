@@ -34,6 +34,7 @@ most witnesses crash within 250 ms and one save of them. `TestKnownBugCrashedWit
 | Announce an entry only once a majority has synced it, with their positions | Closes the first gap only. It adds a round trip to every write. Not built. |
 | Announce after the leader's own sync | Exposes only the leader, which then counts as one lost disk, and its peers serve. Not built. |
 | Save at once instead of after 250 ms | Leaves a shorter gap. Under load a witness would replace its file without a pause, often on a store's disk. Not built. |
+| Write each position to a second file, without a sync | Nearly closes the gap for a killed process, but not for a power loss or a restored image. It needs a new stored format. Not built. |
 | Commit only once a majority of the witnesses has synced the stores' positions | Closes both. Every write waits for two fsyncs in series, and a cell without a majority of its witnesses cannot commit their revocation. See the prototype below. |
 
 ## No complete fix exists

@@ -48,7 +48,7 @@ func (l *Leader) TransferTo(successor *wire.Replica) Actions {
 func (l *Leader) transferIfGateIsBlocked() {
 	r, timer := l.replica, &l.blockedGate
 	var successor *wire.Replica
-	if l.witnessedIndex < r.log.GetLastIndex() && l.witnessedIndex == timer.witnessedIndex {
+	if l.witnessedIndex < r.log.GetLastIndex() && l.witnessedIndex == timer.witnessedIndex && !r.needsDeadVoter() {
 		successor = l.findBestFollower(l.reachesWitnessQuorum)
 	}
 	timer.witnessedIndex = l.witnessedIndex

@@ -93,6 +93,11 @@ func (r *Replica) hasOnlyRevokedWitnesses() bool {
 	return len(witnesses) > 0 && !slices.ContainsFunc(witnesses, func(witness *wire.Member) bool { return !r.env.IsWitnessRevoked(witness.Id) })
 }
 
+// needsDeadVoter reports whether an entry needs every voter under any leader, and no store reaches one of them.
+func (r *Replica) needsDeadVoter() bool {
+	return r.hasOnlyRevokedWitnesses() && slices.ContainsFunc(r.ListCountedVoters(), func(voter *wire.Replica) bool { return r.env.Peers.IsLongDown(voter.Store.Id) })
+}
+
 func (l *Leader) canChangeWitnesses() bool {
 	return l.CanPropose() && l.reconfiguration == nil && l.replica.index.isSettled
 }
