@@ -20,6 +20,8 @@ No scan can exclude damage that comes after it, so a model-run review then check
 | That of a lost store that returns | A majority holds the new range. |
 | A survivor with keys beyond the new range, which blocks its store's snapshot | A majority holds the new range, or none is possible without that store. |
 
+All three were later run on real processes, with large packets blocked after the recovery. Every old replica stayed, a salvage of each disk had all 1,500 objects, and the range served them once snapshots passed. Earlier builds deleted the replicas in the first two cases, and stopped at [another bug](bug-returned-store-finds-no-controller.md) in the third.
+
 Damage between the last scan and the first snapshots leaves the range unavailable, and `salvage` then reads the other copies.
 
 **Rejected.** Asking only for known damage misses the unread page. Discarding a scan's result after one use would never give a plan for ranges that take longer to read than the command waits.

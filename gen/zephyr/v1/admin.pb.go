@@ -123,7 +123,7 @@ type CellStatus struct {
 	MovesInProgress uint32       `protobuf:"varint,10,opt,name=moves_in_progress,json=movesInProgress,proto3" json:"moves_in_progress,omitempty"`
 	// Ranges whose last checksum comparison found a difference.
 	InconsistentRangeIds []uint64 `protobuf:"varint,11,rep,packed,name=inconsistent_range_ids,json=inconsistentRangeIds,proto3" json:"inconsistent_range_ids,omitempty"`
-	// Ranges without a majority of their voters.
+	// Ranges without a majority of their voters, or that wait for one because another was absent or no witness works.
 	UnavailableRangeCount uint32 `protobuf:"varint,12,opt,name=unavailable_range_count,json=unavailableRangeCount,proto3" json:"unavailable_range_count,omitempty"`
 	SystemRangeCount      uint32 `protobuf:"varint,13,opt,name=system_range_count,json=systemRangeCount,proto3" json:"system_range_count,omitempty"`
 	// The counts may lack ranges, because no reachable store has a replica of them.

@@ -159,3 +159,36 @@ func TestManualSplitStaysPinnedAfterAMigration(t *testing.T) {
 	f.RunFor(time.Minute)
 	require.EqualValues(t, 2, f.getStatus(2).RangeCount)
 }
+
+func TestStatusCountsARangeThatWaitsForAVoterAsUnavailable(t *testing.T) {
+	t.Parallel()
+	for name, killVoter := range map[string]func(f *fixture, voter, other *simulation.Node){
+		"with all witnesses": func(f *fixture, voter, _ *simulation.Node) {
+			for _, node := range append(f.listWitnesses("key"), voter) {
+				node.Kill()
+			}
+		},
+		"beside an absent voter": func(f *fixture, voter, other *simulation.Node) {
+			other.Kill()
+			f.writeFor(10*time.Second, f.client)
+			require.Zero(f.t, f.getStatus(1).UnavailableRangeCount)
+			voter.Kill()
+			other.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, simulation.Options{StoreCount: 6, WitnessCount: 6})
+			stores := f.GetNodes(1, simulation.RoleStore)
+			f.blockPlannedMoves()
+			f.moveRange("key", stores[3:]...)
+			voterID := stores[3].GetID()
+			killVoter(f, stores[3], stores[4])
+			require.Error(t, f.client.PutAndWait("key"))
+			require.EqualValues(t, 1, f.getStatus(1).UnavailableRangeCount)
+
+			f.DeclareLost(voterID)
+			f.requireService("key")
+			f.waitUntil("the end of the count", func() bool { return f.getStatus(1).UnavailableRangeCount == 0 })
+		})
+	}
+}

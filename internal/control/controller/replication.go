@@ -28,6 +28,9 @@ func summarizeReports(summary *placement.Range, route *wire.Route, findNode func
 	isJoint := slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool { return replica.Role == wire.ReplicaRole_REPLICA_ROLE_OUTGOING })
 	for _, replica := range d.Replicas {
 		id := replica.Store.GetId()
+		if replica.IsAbsent {
+			summary.AbsentStores = append(summary.AbsentStores, id)
+		}
 		if isJoint && routing.IsVoter(replica) && replica.Role != wire.ReplicaRole_REPLICA_ROLE_INCOMING {
 			if summary.OldStores = append(summary.OldStores, id); routing.GetIssuingCell(id) != d.Cell && !isUnreachable[id] {
 				summary.ForeignStores = append(summary.ForeignStores, id)

@@ -60,8 +60,17 @@ func AssessRange(r *Range, replicationFactor int, isWorking func(id uint32) bool
 		return count
 	}
 	voterCount := countWorking(r.Stores)
+	counted := r.Stores
+	for _, id := range r.AbsentStores {
+		counted = removeID(counted, id)
+	}
+	// An entry that no witness has needs every counted voter.
+	requiredCount := len(r.Stores)/2 + 1
+	if len(r.Witnesses) > 0 && countWorking(r.Witnesses) == 0 {
+		requiredCount = max(requiredCount, len(counted))
+	}
 	return Health{
-		IsUnavailable:     voterCount <= len(r.Stores)/2 || len(r.OldStores) > 0 && countWorking(r.OldStores) <= len(r.OldStores)/2,
+		IsUnavailable:     countWorking(counted) < requiredCount || len(r.OldStores) > 0 && countWorking(r.OldStores) <= len(r.OldStores)/2,
 		IsLeaderless:      r.Target == nil && (!isWorking(r.Leader) || r.IsLeaderUnconfirmed),
 		IsUnderReplicated: voterCount < max(replicationFactor, len(r.Stores)) || r.IsConfigurationPending,
 		IsUnderWitnessed:  !r.IsSystem && countWorking(r.Witnesses) < routing.WitnessCount,

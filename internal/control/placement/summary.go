@@ -88,6 +88,8 @@ type Range struct {
 	// StoppedStores holds the stores whose replica takes no part in the range. Without a confirmed
 	// leader, that includes the voters that have no replica.
 	StoppedStores []uint32
+	// AbsentStores holds the voters that the descriptor records as absent, which count in no quorum.
+	AbsentStores []uint32
 	// OldStores holds the voters before a move while its configuration is joint. Those of another cell
 	// are also in ForeignStores if they count as working.
 	OldStores, ForeignStores []uint32
