@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,7 +135,19 @@ func TestNodeConnectsPastClientsAndIdleSockets(t *testing.T) {
 }
 
 func TestIterationBoundsTheInputOfClientsAndStarvesNone(t *testing.T) {
-	const clientCount, callCount = 40, 4000
+	requireBoundedIterations(t, newGetCall(), 40, 4000, maxClientWorkBytes/messageWorkBytes)
+}
+
+// No client has enough messages to yield its turn.
+func TestIterationBoundsTheInputOfManyClientsWithFewMessages(t *testing.T) {
+	const keyBytes = 1024
+	call := newGetCall()
+	call.GetGet().Key = strings.Repeat("k", keyBytes)
+	requireBoundedIterations(t, call, 2*maxClientWorkBytes/keyBytes/clientQuantum, clientQuantum-1, maxClientWorkBytes/keyBytes)
+}
+
+// requireBoundedIterations allows an iteration maxCount calls, and the rest of one client's.
+func requireBoundedIterations(t *testing.T, call *wire.Message, clientCount, callCount, maxCount int) {
 	countByIteration, countByConn, done := map[time.Duration]int{}, map[event.Conn]int{}, make(chan int, clientCount)
 	var loop *Loop
 	handler := &countingHandler{onMessage: func(conn event.Conn) {
@@ -148,7 +161,7 @@ func TestIterationBoundsTheInputOfClientsAndStarvesNone(t *testing.T) {
 	for range clientCount {
 		conns = append(conns, dialRaw(t, address))
 	}
-	frame := encodeFrame(t, newGetCall())
+	frame := encodeFrame(t, call)
 	loop.Run(func() { // All input is then ready in one iteration.
 		for _, conn := range conns {
 			_, _ = conn.Write(bytes.Repeat(frame, callCount))
@@ -158,7 +171,7 @@ func TestIterationBoundsTheInputOfClientsAndStarvesNone(t *testing.T) {
 		receiveValue(t, done)
 	}
 	for _, count := range countByIteration {
-		require.LessOrEqual(t, count, maxClientWorkBytes/messageWorkBytes+callCount)
+		require.LessOrEqual(t, count, maxCount+callCount)
 	}
 }
 
