@@ -12,7 +12,7 @@
 | Each cache missed another store. All were blamed, and so all stayed listed. | The stores are blamed instead, if a live one remains that no cache misses. | `TestStoresHandOffTheirRangesIfEveryCacheMissesOne` |
 | A cache missed the controller, and so did the stores that it reached. It took the cell for one without a controller. | It asks the witnesses whether they reach one. | `TestCacheThatReachesOnlyAStoreWithoutTheControllerIsNotReady` |
 
-**Open.** Ten of the 240 cells still show it. Two have no controller, which alone compares the caches: `TestKnownBugCacheMissesALeaderAndStaysReadyWithoutAController`. In the others every cache misses a store that cannot hand off its ranges.
+**Open.** Eleven of the 240 cells still show it. Two have no controller, which alone compares the caches: `TestKnownBugCacheMissesALeaderAndStaysReadyWithoutAController`. In the others every cache misses a store that cannot hand off its ranges, and one must stay listed: `TestKnownBugCachesStayReadyIfEachMissesALeaderWithoutASuccessor`.
 
 **Rejected.** A cache could fail `/readyz` by itself whenever a follower names a leader that it cannot reach. If all caches miss one, a load balancer would then turn the outage of some ranges into that of the cell. Passing a range through a store that other caches miss can leave it there.
 

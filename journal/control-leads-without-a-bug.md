@@ -20,4 +20,4 @@ Earlier entries and independent model-run tests left these suspicions. The runs 
 | With `--split-pin=30s` and constant splits, a run of 3 minutes under load had no merge. | Two runs of 120 s on real processes without load, with 2,600 splits at random or ascending keys. | Merges kept pace, at about 900 and 670 ranges. The loaded run was not repeated. Neighbours with more than 1 MiB have to be cold for 5 minutes. |
 | The return of a range's left half ends the record of its migration, although the right half is unconfirmed. | A follower in the target cell stayed in the joint configuration, the range split, and its left half returned. The old stores were drained, and the right half lost its leader's disk. | The drains do end then. But the right half served again with and without the old stores, because the majority that has committed the split has left the joint configuration. If the follower had been down, [both waited for `remove`](bug-absent-voter.md). |
 | Superseded replicas of different ranges may block each other's stores after `recover`, or a full disk may block its majority. | By reading. | A replica of another range in those keys is obsolete, and is removed before the recovery, or newer, and prevents it. A full disk makes the controller keep a copy until there is space. |
-| Balancing, drains and repairs may choose targets that the leader cannot reach. | Real processes with 4 or 5 stores and 21 ranges, for 70 s with one link between stores cut. | They do, because the planner knows no links. Balancing spread the ranges anyway. Under balancing and drains, no put took a second. But a drain did not end while a new voter was behind the link, and `status` showed under-replicated ranges. It ended within a second of the link's return. A repair left only the ranges whose two survivors were on either side of the link. Routing around links was not tried. |
+| Balancing, drains and repairs may choose targets that the leader cannot reach. | Real processes with 4 or 5 stores and 21 ranges, for 70 s with one link between stores cut. | Balancing spread the ranges, and no put took a second. A repair left only the ranges whose two survivors were on either side of the link. [A drain waits for the link](bug-drain-waits-for-broken-link.md). |

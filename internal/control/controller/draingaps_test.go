@@ -220,3 +220,19 @@ func TestStoreThatKnowsOnlyDrainedStoresFindsTheController(t *testing.T) {
 	f.Nodes = nodes
 	f.waitUntil("the return of the store", func() bool { return f.getNodeState(stores[0]) == "live" })
 }
+
+// See journal/bug-drain-waits-for-broken-link.md.
+func TestKnownBugDrainWaitsForTheLinkBetweenTheLeaderAndItsOnlyTarget(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 4)
+	f.moveRange("key", stores[:3]...)
+	others := f.listStoresWithoutController()
+	leader, drained := others[0], others[1]
+	f.transferLeadership("key", leader)
+	f.partitionNodes([]*simulation.Node{leader}, stores[3:])
+	require.Nil(t, f.drain(drained).GetError())
+	f.writeFor(2*time.Minute, f.client)
+	require.False(t, f.observeDrain(drained).GetIsFinished())
+	f.requireService("key")
+	f.Heal()
+	f.waitUntil("the drain", func() bool { return f.observeDrain(drained).GetIsFinished() })
+}

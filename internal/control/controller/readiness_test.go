@@ -147,3 +147,22 @@ func TestKnownBugCacheMissesALeaderAndStaysReadyWithoutAController(t *testing.T)
 	f.requireFailingWrite(connected, cutOff)
 	require.True(t, caches[0].IsReady())
 }
+
+func TestKnownBugCachesStayReadyIfEachMissesALeaderWithoutASuccessor(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
+	f.blockPlannedMoves()
+	f.moveRange("key", stores[3:]...)
+	f.split(1, 1)
+	f.transferLeadership("key", stores[3])
+	f.transferLeadership("0", stores[4])
+	cutOff, connected := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
+	f.partitionNodes(stores[3:4], []*simulation.Node{caches[0], stores[5]})
+	f.partitionNodes(stores[4:5], []*simulation.Node{caches[1], stores[5]})
+	for range 30 {
+		connected.AttemptWrite(connected.NewWrite(simulation.Operation{Key: "0", Value: f.History.NewValue()}), func(*wire.Error) {})
+		f.keepRangeAwake(time.Second, connected, cutOff)
+	}
+	f.requireFailingWrite(connected, cutOff)
+	require.True(t, caches[0].IsReady())
+}
