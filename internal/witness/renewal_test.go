@@ -2,6 +2,7 @@ package witness
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +39,10 @@ func TestRenewalCoversEntriesWithoutAWitnessQuorum(t *testing.T) {
 	f.initReplies[len(f.initReplies)-1](routing.NewPosition(1, 11), gate)
 	f.RunFor(renewalDelay)
 	require.Equal(t, []uint64{11, 10}, f.getBoundIndexes(1, 2))
+}
+
+// The zero time of a tag's last renewal is recent on such a machine.
+func TestUninitializedTagAnswersNoCheckJustAfterTheBootOfTheMachine(t *testing.T) {
+	f := newFixture(t)
+	require.Nil(t, f.nodes[0].findRenewed(routing.Tag{RangeID: testRangeID, WitnessEpoch: 1}, time.Second))
 }

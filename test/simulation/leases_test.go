@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/controller"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
@@ -428,4 +430,28 @@ func TestScriptSuspendedControllerDelaysNoRevocation(t *testing.T) {
 	s.separate(s.witnesses[0], s.witnesses[1], deposed)
 	require.Less(t, s.measureWrite(), maxWriteOutage)
 	require.Equal(t, 2, s.countRevoked())
+}
+
+// A cache with stopped clocks can send a check after the controller has stopped waiting for that cache.
+func TestScriptWitnessRefusesTheCheckOfAnExpiredCache(t *testing.T) {
+	s := newLeaseScript(t, Options{})
+	var check *wire.CheckRequest
+	s.Filter = func(packet *simloop.Packet) bool {
+		if request := packet.Message.GetCheckRequest(); request != nil {
+			check = proto.CloneOf(request)
+		}
+		return true
+	}
+	s.readFor(100 * time.Millisecond)
+	s.Filter = nil
+	witness := rpc.NewPeer(s.startBoundProcess("late-cache"), s.FindNode(check.GetWitnessId()).Address)
+	repeatCheck := func() *wire.Error {
+		return s.Call(func(done func(*wire.Message)) {
+			witness.Call(&wire.Message{Body: &wire.Message_CheckRequest{CheckRequest: check}}, time.Second, done)
+		}).GetError()
+	}
+	require.Nil(t, repeatCheck())
+	s.readerCache.Suspend()
+	s.RunFor(controller.DefaultLeaseDuration + leaseWait/2) // The controller's wait has begun, and the witness has a new lease.
+	require.Contains(t, repeatCheck().GetMessage(), "has ended")
 }

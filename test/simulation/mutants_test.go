@@ -36,7 +36,7 @@ var mutants = []mutant{
 	{"no-floor-on-epoch-change", simulationPackage, replace("witness/tagset.go", "if announcement.RaisesFloor {", "if false {")},
 	{"eviction-keeps-floor", simulationPackage, replace("witness/bucket.go", "b.floor = max(b.floor, evicted)", "")},
 	{"list-uses-floor", simulationPackage, replace("witness/table.go", "if keyHash == 0 || t.bucketCount == 0 {", "if t.bucketCount == 0 {")},
-	{"uninitialized-witness-answers", simulationPackage, replace("witness/server.go", "s.initializer.request(state)\n\t\treturn nil",
+	{"uninitialized-witness-answers", "internal/witness", replace("witness/server.go", "s.initializer.request(state)\n\t\treturn nil",
 		"s.initializer.request(state)\n\t\tstate.raiseFloor(routing.InitialPosition)")},
 	{"no-recording-before-initialization", simulationPackage, replace("witness/tagset.go", "if state == nil {", "if state == nil || !state.isInitialized {")},
 	{"no-nonce", simulationPackage, replace("witness/initializer.go", "state.nonce == answer.Nonce && ", "")},
