@@ -13,7 +13,7 @@ func init() { mutants = append(mutants, recoveryMutants...) }
 
 // recoveryMutants remove the rules by which a restarted replica rejoins its range.
 var recoveryMutants = []mutant{
-	{"replica-needs-no-evidence", simulationPackage, replace(verdictFile, "v.fence.IsAdmitted = v.fence.IsAdmitted && evidence != nil", "")},
+	{"replica-needs-no-evidence", recoveryPackage, replace(verdictFile, "v.fence.IsAdmitted = v.fence.IsAdmitted && evidence != nil", "")},
 	{"no-floor", scenariosPackage, replace(verdictFile, "v.fence.Floor = max(v.fence.Floor, routing.Position(evidence.LastPosition))", "")},
 	{"campaign-below-floor", scenariosPackage, replace("store/replica/election.go", " && r.log.GetLastPosition() >= r.fence.Floor", "")},
 	{"vote-below-floor", scenariosPackage, replace("store/replica/election.go", "request.Position < r.fence.Floor", "request.Position == 0")},
@@ -40,7 +40,7 @@ var recoveryMutants = []mutant{
 	{"position-needs-checked-tag", scenariosPackage, replace("witness/tagset.go", "s.untagged.raise(announcement.RangeId, position)", "")},
 	{"position-ends-with-its-tag", scenariosPackage, replace("witness/tagset.go", "s.untagged.raise(state.tag.RangeID, state.getBarrierBound(0))", "")},
 	{"witness-restart-ends-veto", scenariosPackage, replace(proofFile, "if !a.isComplete {", "if true {")},
-	{"restarted-witness-gives-proof", simulationPackage, replace(proofFile, "case !a.isComplete:", "case false:")},
+	{"restarted-witness-gives-proof", recoveryPackage, replace(proofFile, "case !a.isComplete:", "case false:")},
 	{"revoked-witness-gives-proof", scenariosPackage, replace(proofFile, "case a.confirmedID != witness.Id:", "case false:")},
 	{"skip-without-witness-quorum", scenariosPackage, replace(proofFile, "proofCount >= routing.WitnessQuorum", "proofCount+unconfirmedCount >= 1")},
 	{"witnesses-learn-only-of-writes", scenariosPackage, replace("store/witnessing.go", "recovery.GetWitnesses(r.GetDescriptorBefore(action.Index))", "nil")},
