@@ -66,7 +66,7 @@ var mutants = []mutant{
 	{"no-deduplication", simulationPackage, replace("store/writeround.go", "p.machine.LookupRequest(write, wallTime)", "map[any]*wire.WriteResult{}[wallTime]")},
 	{"admin-entry-before-commit-sync", scenariosPackage, replace("store/applier.go", "if r.apply.commitWrite > a.log.syncedNumber {", "if false {")},
 
-	{"acknowledgement-counts-in-later-term", simulationPackage, slices.Concat(
+	{"acknowledgement-counts-in-later-term", "internal/witness", slices.Concat(
 		replace("witness/announcer.go", "type AnnouncerConfig struct {", "type AnnouncerConfig struct {\nlatest map[[2]uint64]*gateEntry"),
 		replace("witness/announcer.go", "\ta := &Announcer{", "config.latest = map[[2]uint64]*gateEntry{}\na := &Announcer{"),
 		replace("witness/announcer.go", "\tfor i := range witnesses {",

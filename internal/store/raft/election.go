@@ -46,7 +46,7 @@ func (n *Node) handleVoteRequest(m Message) {
 		return
 	}
 	// Pre-candidates that granted each other's requests would split the vote, so only the lowest ID continues.
-	if n.role == rolePreCandidate && m.Type == MsgPreVote && m.From < n.id {
+	if n.role == rolePreCandidate && m.Type == MsgPreVote && m.From < n.id && m.Position == n.log.GetLastPosition() {
 		n.setRole(roleFollower)
 	}
 	if m.Type == MsgVote && n.log.Vote == 0 {

@@ -278,3 +278,16 @@ func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
 		require.True(t, g.get(2).IsLeader(), "candidates %v", candidateIDs)
 	}
 }
+
+// A replica with a longer log answers each pre-vote with a campaign, even if it reaches no quorum.
+func TestPreVoteWithALongerLogEndsNoCampaign(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.elect(1).Propose([]byte("a"))
+	g.settle(1)
+	g.get(1).restart()
+	g.get(3).ForgetLeader()
+	g.get(2).Campaign()
+	g.get(1).Campaign()
+	g.settleMatching(func(m Message) bool { return m.To != 1 })
+	require.True(t, g.get(2).IsLeader())
+}
