@@ -125,13 +125,17 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bug-alarm-is-cleared-by-merge.md)
 - [One replica that awaited a snapshot blocked all checkpoints](bug-awaited-snapshot-blocks-checkpoints.md)
 - [A backup to a full destination exited with 4](bug-backup-exit-code.md)
-- [The garbage records of one key can come from several moments of a backup (open)](bug-backup-keeps-acknowledged-garbage.md)
+- [A hung backup directory blocks other backups and delays a store's exit (open)](bug-backup-hung-directory.md)
+- [The garbage records of one key came from several moments of a backup](bug-backup-keeps-acknowledged-garbage.md)
+- [A power loss removed backups whose URL needed two new directories](bug-backup-new-directories-not-durable.md)
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
 - [An unreadable sector in the log or the manifest was a crash loop](bug-bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
+- [`bench` could count the servers' work from before the measured interval](bug-bench-counts-warm-up.md)
 - [A store panicked at boot after the removal of a replica](bug-boot-panics-after-removal.md)
 - [One broken link kept a range frozen](bug-broken-link-keeps-range-frozen.md)
 - [The promise check tolerated failed imports, backups and restores](bug-bulk-commands-beside-faults.md)
+- [A restore or an import moved ranges to a lost cell](bug-bulk-load-waits-for-lost-cell.md)
 - [A restored object had no bytes, and a wrong clock shortened the retention](bug-bytes-freed-too-early.md)
 - [Caches that could not reach the store of the controller went unnoticed](bug-caches-cut-off-from-controller.md)
 - [A cell without witnesses stopped at the loss of one store](bug-cell-without-witnesses.md)
@@ -161,6 +165,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`drain` ended too early or too late](bug-drain-ends-early-or-late.md)
 - [`drain` called a store drained that held 13 ranges](bug-drain-of-another-cells-node.md)
 - [`remove` failed when repeated, and drain orders were lost](bug-drain-orders-are-lost.md)
+- [`drain` did not say that too few stores remain](bug-drain-stalls-without-reason.md)
+- [A drain waits while the link between two other stores is broken](bug-drain-waits-for-broken-link.md)
 - [`drain` reported stores as drained that were still needed](bug-drain-without-evidence.md)
 - [Errors during a backup](bug-errors-during-backup.md)
 - [An upgrade out of order revoked witnesses within their leases](bug-first-release-leases.md)
@@ -173,6 +179,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A clock that was ahead causes a later write outage](bug-future-dates-refuse-writes.md)
 - [ListGarbage never answered behind large, recent entries](bug-garbage-listing-timeout.md)
 - [DeleteObjects went on long after its client had gone](bug-gateway-abandoned-deletes.md)
+- [An upload could not be aborted at a store's disk reserve](bug-gateway-abort-at-disk-reserve.md)
+- [Multipart uploads ran a gateway out of memory after many failed PUTs](bug-gateway-complete-loads-all-intents.md)
 - [A copy onto itself undid a later write](bug-gateway-copy-onto-itself.md)
 - [The gateway misjudged a damaged or unsynced directory](bug-gateway-damaged-directory.md)
 - [A gateway accepted an empty mount point as its directory](bug-gateway-empty-directory.md)
@@ -187,6 +195,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A PUT without a length emptied its object](bug-gateway-missing-content-length.md)
 - [A part number above 32 bits replaced another part](bug-gateway-part-number.md)
 - [A restored cluster freed the blobs of the live one](bug-gateway-restored-cluster.md)
+- [After a restore, the collector removed the blob of a live object](bug-gateway-restored-intent-frees-live-blob.md)
 - [A gateway on an outdated copy of its directory lost acknowledged bytes](bug-gateway-stale-copy.md)
 - [An interrupted S3 upload replaced the object](bug-gateway-truncated-upload.md)
 - [The gateway stored bytes that it had not verified](bug-gateway-unverified-payload.md)
@@ -206,6 +215,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [An import trusted a history that disk format 3 had truncated](bug-import-history-of-format-3.md)
 - [Import changed its input, and dump missed damage](bug-import-input-and-dump.md)
 - [Deletes in other buckets stopped an import of more than 64 buckets](bug-import-of-many-buckets.md)
+- [An import or restore outlasted its `--timeout`](bug-import-outlasts-timeout.md)
 - [Imports and restores stalled on a healthy cluster](bug-import-stalls.md)
 - [Tests of imports and salvage were flaky or weakened](bug-import-tests-assumed-speed.md)
 - [A stalled or repeated import or restore undid deletes](bug-import-undoes-deletes.md)
@@ -218,6 +228,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The last copy of a lost write was deleted without an alert](bug-last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bug-late-commit.md)
 - [A leader that neither a cache nor the controller reached kept its ranges](bug-leader-cut-off-from-cache-and-controller.md)
+- [A gRPC call that waited 10 minutes got `Internal`](bug-long-grpc-call-gets-internal.md)
 - [A store stayed declared as lost after its return](bug-loss-declared-during-return.md)
 - [Noise and pauses in the load caused migrations between cells](bug-migrations-settle-slowly.md)
 - [Ranges whose splits a store had missed returned one at a time](bug-missed-splits-delay-elections.md)
@@ -232,11 +243,13 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
 - [Observations on stores and overload](bug-overload-observations.md)
 - [One invalid import call kept every store from flushing](bug-oversized-imported-key.md)
+- [A partial backup skipped healthy ranges when its endpoint stopped](bug-partial-backup-skips-ranges-of-failed-endpoint.md)
 - [A partial backup skipped a healthy range that had just split](bug-partial-backup-skips-splitting-range.md)
 - [Partial partitions and a full disk stopped writes while `status` was healthy](bug-partial-partitions-count-as-health.md)
 - [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
 - [Quarantined data blocked a rebuild just above the reserve](bug-quarantine-blocks-rebuild.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bug-read-overload.md)
+- [Caches stayed ready while ranges failed through them](bug-ready-cache-fails-ranges.md)
 - [`recover` ran beside a majority that no fence could reach](bug-recover-beside-running-majority.md)
 - [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
 - [`recover` found no range whose new stores were lost at the end of a migration](bug-recover-finds-no-migrating-range.md)
@@ -256,6 +269,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`remove` refused the witnesses that `status` named](bug-remove-refuses-awaited-witness.md)
 - [A repair waited out its timeout for a dead target](bug-repair-waits-for-dead-target.md)
 - [A repeated `remove NAME` informed no store](bug-repeated-remove-informs-no-store.md)
+- [Two replicas could split the vote several times in a row](bug-repeated-split-votes.md)
 - [A store discarded its intact disk during a replay](bug-replay-discards-disk.md)
 - [A store that restarted with less memory exceeded it](bug-replay-exceeds-memory.md)
 - [Replayed ClientHellos kept nodes from connecting](bug-replayed-client-hello.md)
@@ -266,16 +280,24 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
 - [A restore skipped garbage records after a merge](bug-restore-skips-garbage-after-merge.md)
 - [A restore undid a delete of a key that it had yet to load](bug-restore-undoes-deletes.md)
+- [A store that had missed every move of the controller never found it](bug-returned-store-finds-no-controller.md)
+- [A returned store stayed fenced after half of the recovered range had left the cell](bug-returned-store-stays-fenced.md)
+- [A range waits for a dead store after all of its witnesses were revoked](bug-revoked-witnesses-beside-dead-store.md)
+- [A voter that was rolled back to a learner lost a write](bug-rolled-back-learner.md)
 - [Salvage applied a write that the range had refused](bug-salvage-applies-refused-write.md)
+- [Uncommitted entries of an earlier release replaced acknowledged objects in a salvage](bug-salvage-applies-uncommitted-format-3-entries.md)
 - [Salvage dropped writes whose outcome the log shows](bug-salvage-drops-decidable-writes.md)
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
+- [Salvage dropped objects that the second release had restored](bug-salvage-drops-objects-restored-by-second-release.md)
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
 - [Salvage would have labelled quarantined data with a later cluster](bug-salvage-labels-quarantined-data.md)
 - [The salvage of two disks without range records regressed keys (partly open)](bug-salvage-of-two-disks-without-range-records.md)
 - [The old deletes of a damaged disk removed another disk's imported objects](bug-salvage-orders-imports-by-time.md)
 - [A salvage queued the location of a live object](bug-salvage-queues-live-location.md)
+- [A refused delete hid the one that had applied in a salvage](bug-salvage-refused-delete-hides-applied-one.md)
 - [Salvage replaced an intact object with an older one across a split or a merge](bug-salvage-repeats-stored-write.md)
 - [A scan of salvage skipped the intact records before a damaged file](bug-salvage-scan-skips-records-before-damage.md)
+- [Salvage skipped nearly all conditional writes of a disk without any range record](bug-salvage-skips-conditions-without-any-range-record.md)
 - [Salvage ignored staged import files if range records were damaged](bug-salvage-skips-staged-import.md)
 - [Salvage skipped the imports and conditional writes of a range that had returned to its store](bug-salvage-skips-writes-of-returned-range.md)
 - [Salvage skipped conditional writes and imports if range records were damaged](bug-salvage-skips-writes-without-range-records.md)
@@ -291,12 +313,14 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Small observations about the gateway and the clients](bug-small-observations-at-the-edge.md)
 - [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
 - [A replica on a full disk never caught up with a large range](bug-snapshot-exceeds-free-space.md)
+- [Snapshots to a hung disk stopped a range with two healthy stores](bug-snapshots-to-hung-disk.md)
 - [Two intact stores deleted the right half of a split](bug-split-last-copy.md)
 - [A crash during an import stopped a range for good](bug-staged-files-deleted-during-replay.md)
 - [All caches failed `/readyz` while the system range could not commit](bug-stalled-controller-unreadies-caches.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)
 - [`status` showed a healthy cell that took no put](bug-status-hides-full-disk.md)
 - [`status` hid the lost majority of a range in the last step of a move](bug-status-misses-old-voters.md)
+- [`status` counted no unavailable range while one waited for a voter](bug-status-misses-waiting-range.md)
 - [`status` and the status page misreported outages and load](bug-status-page.md)
 - [Three stopped clocks gave stale reads](bug-stopped-clocks.md)
 - [The summary of a salvage overcounted the objects](bug-summary-counts-cut-parts.md)
