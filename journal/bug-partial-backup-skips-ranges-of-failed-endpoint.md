@@ -6,10 +6,10 @@
 
 **Cause.** Every retryable error counted as an outage of the range, also a refused connection or a timeout.
 
-**Fix.** A range that was listed as available is skipped only if the endpoint answers its last attempt with `unavailable`. Any other error fails the backup.
+**Fix.** A failed part now fails the backup. The only exception is a range that was listed without a leader, and whose last attempt the endpoint answers with `unavailable`.
 
-**Rejected.** Failing for every listed range would leave no way past one that is listed but has no leader, or is frozen for a merge with a lost range.
+**Wrong guess.** The first fix trusted that answer for any range. A second model-run test showed that the endpoint also gives it for a stalled destination and for busy export slots, so healthy ranges were still skipped.
 
-**Cost.** A partial backup whose last attempt at a part times out must be repeated. An endpoint that is cut off from healthy stores still reports them as unavailable.
+**Cost.** A partial backup must be repeated if an outage begins while it runs. It fails for as long as a range with a leader cannot be read, such as one that is frozen for a merge with a lost range.
 
 **Test.** `TestPartialBackupSkipsNoRangeForAFailedEndpoint`.

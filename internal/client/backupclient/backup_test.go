@@ -122,16 +122,21 @@ func (a *failingAdmin) ExportPart(context.Context, *connect.Request[zephyrv1.Exp
 
 func TestPartialBackupSkipsNoRangeForAFailedEndpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		backUp := func(exportErr error) (*Summary, error) {
-			listings := [][]*zephyrv1.RangeStatus{{{StartKey: userStart, EndKey: userEnd, State: "healthy"}}}
+		backUp := func(state string, exportErr error) (*Summary, error) {
+			listings := [][]*zephyrv1.RangeStatus{{{StartKey: userStart, EndKey: userEnd, State: state}}}
 			source := Cluster{Admin: &failingAdmin{listingsAdmin{listings: listings}, exportErr}, Timeout: time.Minute, SkipsOutages: true}
 			return BackUp(t.Context(), source, &backuptest.Repository{}, Options{Mode: backup.Partial, Progress: io.Discard})
 		}
 		for code, cause := range map[connect.Code]error{connect.CodeUnavailable: syscall.ECONNREFUSED, connect.CodeDeadlineExceeded: context.DeadlineExceeded} {
-			_, err := backUp(connect.NewError(code, cause))
-			require.ErrorIs(t, err, cause)
+			for _, state := range []string{"healthy", "leaderless"} {
+				_, err := backUp(state, connect.NewError(code, cause))
+				require.ErrorIs(t, err, cause)
+			}
 		}
-		summary, err := backUp(connect.NewWireError(connect.CodeUnavailable, errors.New("range 1 has no leader")))
+		busyErr := connect.NewWireError(connect.CodeUnavailable, errors.New("the store is writing other parts of a backup"))
+		_, err := backUp("healthy", busyErr)
+		require.ErrorIs(t, err, busyErr)
+		summary, err := backUp("leaderless", connect.NewWireError(connect.CodeUnavailable, errors.New("range 1 has no leader")))
 		require.NoError(t, err)
 		require.Len(t, summary.MissingSpans, 1)
 	})

@@ -94,9 +94,9 @@ func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReq
 		response, err = c.Admin.ExportPart(ctx, connect.NewRequest(request))
 		return err
 	})
-	// Only an answer shows an outage of the range. Without one, the endpoint itself may be down.
-	isRefused := connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable
-	if isRefused || adminclient.IsRetryable(err) && !c.SkipsOutages {
+	// The error alone shows no outage of the range. A stopped endpoint, a busy store and a slow repository cause it too.
+	isOutage := listed.GetState() == "leaderless" && connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable
+	if isOutage || adminclient.IsRetryable(err) && !c.SkipsOutages {
 		err = fmt.Errorf("%w: %w", backup.UnavailableError{EndBound: request.EndBound}, err)
 	}
 	if err != nil {
