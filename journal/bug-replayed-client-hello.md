@@ -58,4 +58,14 @@ A dialer without a token whose own address floods, or that dials during a flood 
 
 ## Independent checks of the queue limit
 
-With 6,000 flooding sockets per store, a model-run test saw five restarted caches serve after 2.6 to 4.9 s. Another dialed 2,000 Go clients at once at a cache that was paused 80% of the time. Of those, 55, 173, 329 and 98 completed a put, against 242, 421, 562 and 78 on a build without the limit and several other fixes. With 1,000 clients all succeeded in both. Whether the limit causes that difference is unknown.
+With 6,000 flooding sockets per store, a model-run test saw five restarted caches serve after 2.6 to 4.9 s. Another dialed 2,000 Go clients at once at a cache that was paused 80% of the time. Of those, 55, 173, 329 and 98 completed a put, against 242, 421, 562 and 78 on a build without the limit and several other fixes. With 1,000 clients all succeeded in both.
+
+Alternating runs then isolated the limit, with a cluster on one CPU and a cache of 256 MiB. These are the clients, of 2,000, that completed a put:
+
+| Build | Cache not paused | Paused 80% of the time |
+| --- | --- | --- |
+| 07d79ff, with its own client | 1,926; 1,813 | 385; 347 |
+| 3fe7b7f | All, in five runs | 225; 404; 304; 317; 591 |
+| The same without the limit | All, in five runs | 375; 770; 229; 230; 347 |
+
+So no regression shows. In the last three runs of the second row, a build counted the limit's refusals. There were none without the pauses, and 0, 788 and 456 with them. Honest clients can thus be taken for a flood by a starved cache, but those runs were no worse than the others.
