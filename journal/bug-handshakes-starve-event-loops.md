@@ -32,7 +32,7 @@ The simulation pointed to the clients' retries and hedges. It has no run queue, 
 
 ## Cost
 
-On a node without spare CPU, connected clients now come before new ones. While all processors are busy, a port starts one handshake for each round of the run queue, in which a busy loop takes up to 8 ms. Health probes under TLS and other nodes wait in the same queue, and [a flood of handshakes](bug-replayed-client-hello.md) is then detected later or not at all. Neither was measured on such a node.
+On a node without spare CPU, connected clients now come before new ones. While all processors are busy, a port starts one handshake for each round of the run queue, in which a busy loop takes up to 8 ms. Health probes under TLS and other nodes wait in the same queue, and [a flood of handshakes](bug-replayed-client-hello.md) is then detected later or not at all. Such a flood was not run. Beside 1,500 JSON callers that saturated a cache, probes took at most 0.18 s instead of 0.14 s, and 300 new Go clients needed 2.8 and 3.2 s instead of 1.4 s.
 
 These are the seconds until the last of 2,000 clients had a reply, from a whole cluster on one CPU. All got one in every run.
 
