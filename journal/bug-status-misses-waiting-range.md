@@ -8,6 +8,8 @@
 
 **Fix.** The assessment leaves out absent voters, and requires all others while none of the range's witnesses works. After `zephyr remove`, the range changes its descriptor, which ends the count.
 
+**Wrong guess.** The first fix also listed such a range as `unavailable`. An independent model-run test showed that `backup --allow-partial` then skipped it, although its leader could still export it. Only the count includes it now, and `ranges` shows it as leaderless or under-replicated.
+
 **Cost.** A store on a full disk also keeps its quarantined data during these waits.
 
 **Test.** `TestStatusCountsARangeThatWaitsForAVoterAsUnavailable`.

@@ -185,6 +185,11 @@ func TestStatusCountsARangeThatWaitsForAVoterAsUnavailable(t *testing.T) {
 			killVoter(f, stores[3], stores[4])
 			require.Error(t, f.client.PutAndWait("key"))
 			require.EqualValues(t, 1, f.getStatus(1).UnavailableRangeCount)
+			listing := f.requireCall(&wire.Control{Cell: 1, Body: &wire.Control_ListRanges{ListRanges: &wire.ListRanges{}}}).GetListRanges()
+			require.NotEmpty(t, listing.Ranges)
+			for _, listed := range listing.Ranges {
+				require.NotEqual(t, "unavailable", listed.State, "a partial backup would skip a range that may be readable")
+			}
 
 			f.DeclareLost(voterID)
 			f.requireService("key")

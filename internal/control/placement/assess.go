@@ -32,6 +32,8 @@ type NodeUsage struct {
 // Health lists the faults of one range.
 type Health struct {
 	IsUnavailable, IsLeaderless, IsUnderReplicated, IsUnderWitnessed bool
+	// IsWaitingForVoter means that the range commits nothing. Unless IsUnavailable, it may still be readable.
+	IsWaitingForVoter bool
 }
 
 // String names the worst fault.
@@ -70,7 +72,8 @@ func AssessRange(r *Range, replicationFactor int, isWorking func(id uint32) bool
 		requiredCount = max(requiredCount, len(counted))
 	}
 	return Health{
-		IsUnavailable:     countWorking(counted) < requiredCount || len(r.OldStores) > 0 && countWorking(r.OldStores) <= len(r.OldStores)/2,
+		IsWaitingForVoter: countWorking(counted) < requiredCount,
+		IsUnavailable:     voterCount <= len(r.Stores)/2 || len(r.OldStores) > 0 && countWorking(r.OldStores) <= len(r.OldStores)/2,
 		IsLeaderless:      r.Target == nil && (!isWorking(r.Leader) || r.IsLeaderUnconfirmed),
 		IsUnderReplicated: voterCount < max(replicationFactor, len(r.Stores)) || r.IsConfigurationPending,
 		IsUnderWitnessed:  !r.IsSystem && countWorking(r.Witnesses) < routing.WitnessCount,
@@ -101,7 +104,7 @@ func Assess(summary *Summary) *Assessment {
 		countIf(&a.RangeCount, !r.IsSystem)
 		countIf(&a.SystemRangeCount, r.IsSystem)
 		countIf(&a.UnderReplicatedCount, health.IsUnderReplicated)
-		countIf(&a.UnavailableCount, health.IsUnavailable)
+		countIf(&a.UnavailableCount, health.IsUnavailable || health.IsWaitingForVoter)
 		countIf(&a.LeaderlessCount, health.IsLeaderless)
 		countIf(&a.UnderWitnessedCount, health.IsUnderWitnessed)
 	}
