@@ -142,6 +142,26 @@ func TestPartialBackupSkipsNoRangeForAFailedEndpoint(t *testing.T) {
 	})
 }
 
+func TestPartialBackupTriesARangeThatLacksOnlyItsWitnessesAndAMinority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newAdmin := func(downNodes ...string) *listingsAdmin {
+			return &listingsAdmin{listings: [][]*zephyrv1.RangeStatus{{{
+				StartKey: userStart, EndKey: userEnd, State: "unavailable", Voters: []string{"s1", "s2", "s3"}, Witnesses: []string{"w1", "w2"}, DownNodes: downNodes,
+			}}}}
+		}
+		countMissingSpans := func(admin zephyrv1connect.AdminServiceClient) int {
+			source := Cluster{Admin: admin, Timeout: time.Minute, SkipsOutages: true}
+			summary, err := BackUp(t.Context(), source, &backuptest.Repository{}, Options{Mode: backup.Partial, Progress: io.Discard})
+			require.NoError(t, err)
+			return len(summary.MissingSpans)
+		}
+		require.Zero(t, countMissingSpans(newAdmin("s1", "w1", "w2")))
+		require.Equal(t, 1, countMissingSpans(newAdmin("s1", "s2", "w1", "w2")))
+		noLeaderErr := connect.NewWireError(connect.CodeUnavailable, errors.New("range 1 has no leader"))
+		require.Equal(t, 1, countMissingSpans(&failingAdmin{*newAdmin("s1", "w1", "w2"), noLeaderErr}))
+	})
+}
+
 // overtakenSource fails an export after another backup has finished, as if that had deleted its directory.
 type overtakenSource struct {
 	listedSource

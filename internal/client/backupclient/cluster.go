@@ -42,7 +42,7 @@ func (c Cluster) ListRanges(ctx context.Context) (available []*zephyrv1.RangeSta
 		if err != nil || !c.SkipsOutages {
 			return ranges, err
 		}
-		available = append(slices.DeleteFunc(ranges, func(r *zephyrv1.RangeStatus) bool { return r.IsLoadUnknown || r.State == "unavailable" }), available...)
+		available = append(slices.DeleteFunc(ranges, isUnreadable), available...)
 		slices.SortStableFunc(available, compareRanges)
 		available = slices.CompactFunc(available, func(a, b *zephyrv1.RangeStatus) bool { return compareRanges(a, b) == 0 })
 		if isLastListing || coversUserKeys(available) {
@@ -54,6 +54,14 @@ func (c Cluster) ListRanges(ctx context.Context) (available []*zephyrv1.RangeSta
 		case <-time.After(listingInterval):
 		}
 	}
+}
+
+// isUnreadable is false for a range with a majority of its voters and no witness, which may still serve reads.
+func isUnreadable(r *zephyrv1.RangeStatus) bool {
+	countRunning := func(names []string) int {
+		return len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(r.DownNodes, name) }))
+	}
+	return r.IsLoadUnknown || r.State == "unavailable" && (countRunning(r.Witnesses) > 0 || countRunning(r.Voters) <= len(r.Voters)/2)
 }
 
 func compareRanges(a, b *zephyrv1.RangeStatus) int {
@@ -95,7 +103,8 @@ func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReq
 		return err
 	})
 	// The error alone shows no outage of the range. A stopped endpoint, a busy store and a slow repository cause it too.
-	isOutage := listed.GetState() == "leaderless" && connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable
+	mayLackLeader := listed.GetState() == "leaderless" || listed.GetState() == "unavailable"
+	isOutage := mayLackLeader && connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable
 	if isOutage || adminclient.IsRetryable(err) && !c.SkipsOutages {
 		err = fmt.Errorf("%w: %w", backup.UnavailableError{EndBound: request.EndBound}, err)
 	}
