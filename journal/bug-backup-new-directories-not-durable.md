@@ -8,6 +8,8 @@
 
 **Fix.** It syncs the parent of each. None of 10 URLs lost its backups.
 
+A second such test found that a repetition took a directory whose sync had failed for a durable one. That directory is now removed. One that a command leaves if it is killed just before the sync still counts as durable.
+
 **Cost.** One sync for each new directory.
 
-**Test.** `TestCreateSyncsTheParentOfEachNewDirectory`.
+**Tests.** `TestCreateSyncsTheParentOfEachNewDirectory` and `TestCreateLeavesNoUnsyncedDirectory`.

@@ -28,10 +28,15 @@ func (d Directory) createWithParents(syncDirectory func(d Directory, name string
 			return err
 		}
 	}
+	_, statErr := os.Stat(string(d))
 	if err := os.MkdirAll(string(d), directoryMode); err != nil {
 		return err
 	}
-	return syncDirectory(d, "..")
+	err := syncDirectory(d, "..")
+	if err != nil && errors.Is(statErr, fs.ErrNotExist) {
+		return errors.Join(err, os.Remove(string(d))) // The next attempt would take it for durable.
+	}
+	return err
 }
 
 func (d Directory) getPath(name string) string { return filepath.Join(string(d), name) }

@@ -59,3 +59,12 @@ func TestKnownBugHungDirectoryOutlastsItsContext(t *testing.T) {
 	require.NoError(t, err, "Read waits for the writer, which starts after the cancellation")
 	require.NoError(t, <-writerResult)
 }
+
+func TestCreateLeavesNoUnsyncedDirectory(t *testing.T) {
+	root := t.TempDir()
+	for _, name := range []string{"a/b", "."} {
+		require.ErrorIs(t, Directory(filepath.Join(root, name)).createWithParents(func(Directory, string) error { return syscall.EIO }), syscall.EIO)
+		require.NoDirExists(t, filepath.Join(root, "a"))
+		require.DirExists(t, root)
+	}
+}
