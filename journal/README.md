@@ -203,6 +203,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [gRPC clients and proxies could not use some errors](bug-grpc-errors.md)
 - [The controller repeated an impossible hand-off without end](bug-hand-off-to-unreachable-store.md)
 - [A cold start of thousands of clients collapsed](bug-handshake-storm.md)
+- [TLS handshakes starved the event loops of a cache](bug-handshakes-starve-event-loops.md)
 - [A hash counted as identity](bug-hash-collisions.md)
 - [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
 - [Held votes took quadratic time](bug-held-votes-take-quadratic-time.md)
@@ -243,6 +244,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
 - [Observations on stores and overload](bug-overload-observations.md)
 - [One invalid import call kept every store from flushing](bug-oversized-imported-key.md)
+- [A partial backup skipped a range that still served reads](bug-partial-backup-skips-range-without-witnesses.md)
 - [A partial backup skipped healthy ranges when its endpoint stopped](bug-partial-backup-skips-ranges-of-failed-endpoint.md)
 - [A partial backup skipped a healthy range that had just split](bug-partial-backup-skips-splitting-range.md)
 - [Partial partitions and a full disk stopped writes while `status` was healthy](bug-partial-partitions-count-as-health.md)

@@ -10,7 +10,8 @@ returned. `status` named the store in only 27 of 40 samples.
 
 **Not fixed.** A majority is not enough for that entry. Revoked witnesses may only be cut off, and still have their memory. If one of the two disks then loses the entry, they prove to it
 that its log is complete, and it elects a leader with the third store. Witnesses that have returned could acknowledge the entry under their new IDs. That needs
-a second kind of acknowledgement in the commit gate, and was not built. `zephyr remove` of the store ends the wait.
+a second kind of acknowledgement in the commit gate, and was not built. `zephyr remove` of the store ends the wait. If the store returns with one of its links
+cut, the wait continues, and in two of four such runs `status` did not show it.
 
 **Cause of the missing status line.** With three revoked witnesses, every follower counted as reaching a quorum of them. So the two stores kept passing the
 leadership to each other, and each new leader had yet to notice the wait.

@@ -17,4 +17,6 @@ By reading, three replicas are affected too, after two moves and a rollback of a
 **Cost.** One optional field within wire format 4. Stores of the fourth release never set it, so during an upgrade a new learner follows the rule for voters. Beside a lost voter, that skips
 terms and costs an election. Rebuilding a store with 23 small ranges took 5.6 and 5.7 s in such a cell, and at most 2 s after the upgrade.
 
+Among voters of that release, a drain also waits while its upgraded target cannot reach the drained store.
+
 **Tests.** `TestVoterThatIsRolledBackToALearnerLosesNoWrite`, `TestLearnerReplacesALostVoterAmongStoresOfAnEarlierRelease` and `recovery.TestEvaluate`.
