@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
@@ -23,6 +24,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/apply"
@@ -82,6 +84,22 @@ func TestWorkingCopyHasTheClusterOfItsIncarnation(t *testing.T) {
 	require.NoError(t, err)
 	defer c.Close()
 	require.EqualValues(t, 0xa1, c.ClusterID)
+}
+
+// journal/bug-salvage-labels-quarantined-data.md describes the bug.
+func TestKnownBugSalvageGivesUnmarkedQuarantinedDataTheLaterCluster(t *testing.T) {
+	const laterClusterID = 0xb2
+	directory := t.TempDir()
+	identityFile, err := member.OpenIdentity(vfs.Default, directory, &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE}, rand.New(rand.NewPCG(1, 1)))
+	require.NoError(t, err)
+	identity := proto.CloneOf(identityFile.Get())
+	identity.ClusterId = laterClusterID
+	source := filepath.Join(directory, "data-0123456789abcdef.quarantined")
+	require.NoError(t, errors.Join(identityFile.Save(identity), identityFile.Close(), os.Mkdir(source, 0o700)))
+	c, err := NewWorkingCopy(source, t.TempDir())
+	require.NoError(t, err)
+	defer c.Close()
+	require.EqualValues(t, laterClusterID, c.ClusterID)
 }
 
 func TestDamageCostsOnlyTheKeysOfItsFile(t *testing.T) {
