@@ -1,6 +1,6 @@
 # TLS handshakes starved the event loops of a cache
 
-**Found by** a model-run attempt to show [the cold start near the capacity](bug-overload-observations.md#loads-near-the-capacity) on real processes.
+**Found by** a model-run attempt to show [the cold start near the capacity](bug-overload-observations.md#loads-near-the-capacity) on real processes. **It is open:** its fix was reverted.
 
 ## How it showed
 
@@ -10,9 +10,9 @@ Two caches shared one CPU with four busy loops. 1,000 Go clients started at once
 
 A listener accepted connections until its hundreds of handshake slots were full, and started a goroutine for each. An event loop waits in the same run queue, so it ran only once for each round of them. Clients that had finished their handshake got no reply for seconds, closed the connection and dialed again. In one run, 2,000 peers did so 6,674 times. The wait in the run queue is inferred from the effect of the fix, and was not traced.
 
-## Fix
+## The reverted fix
 
-`Budget.Accept` yields the processor before it returns a connection with a complete TLS record. A backlog thus stays in the kernel's queue. Plaintext connections, stalled sockets and refusals cause no yield.
+In 74b5e26, `Budget.Accept` yields the processor before it returns a connection with a complete TLS record. A backlog thus stays in the kernel's queue. Plaintext connections, stalled sockets and refusals cause no yield.
 
 These are the failed calls of the first 30 s, with one figure for each run:
 
@@ -32,7 +32,7 @@ The simulation pointed to the clients' retries and hedges. It has no run queue, 
 
 ## Cost
 
-On a node without spare CPU, connected clients now come before new ones. While all processors are busy, a port starts one handshake for each round of the run queue, in which a busy loop takes up to 8 ms. Health probes under TLS and other nodes wait in the same queue, and [a flood of handshakes](bug-replayed-client-hello.md) is then detected later or not at all. Such a flood was not run. Beside 1,500 JSON callers that saturated a cache, probes took at most 0.18 s instead of 0.14 s, and 300 new Go clients needed 2.8 and 3.2 s instead of 1.4 s.
+None remains. With the fix, on a node without spare CPU, connected clients come before new ones. While all processors are busy, a port starts one handshake for each round of the run queue, in which a busy loop takes up to 8 ms. Health probes under TLS and other nodes wait in the same queue, and [a flood of handshakes](bug-replayed-client-hello.md) is then detected later or not at all. Such a flood was not run. Beside 1,500 JSON callers that saturated a cache, probes took at most 0.18 s instead of 0.14 s, and 300 new Go clients needed 2.8 and 3.2 s instead of 1.4 s.
 
 These are the seconds until the last of 2,000 clients had a reply, from a whole cluster on one CPU. All got one in every run.
 
@@ -41,6 +41,10 @@ These are the seconds until the last of 2,000 clients had a reply, from a whole 
 | Go clients with one put each | 7.4; 6.3; 6.1 | 9.2; 9.8; 10.5, and 8.4 with the fix |
 | JSON callers that keep the cache saturated | 2.4; 2.0 | 2.9; 7.3 |
 
+## Why it was reverted
+
+An independent model-run test saturated a cache on one CPU with 200 callers of listings, and asked `/readyz` over 250 new TLS connections per second. With the fix, 2,066 and 1,474 of 3,000 got no answer within 5 s. Without it, all were answered within 0.7 s. One account's load could thus keep others from connecting, and fail the health probes. A fix must give both the handshakes and the loops a share of the CPU, however long a round of the run queue takes.
+
 ## Test
 
-`budget.TestBacklogOfTLSHandshakesStaysOutOfTheRunQueue`.
+`budget.TestKnownBugBacklogOfTLSHandshakesFillsTheRunQueue` shows the cause, but not the outage.

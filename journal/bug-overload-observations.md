@@ -77,7 +77,7 @@ The handshakes are only the trigger: in the third and the last row there was non
 
 With the last, no call failed after a cold start of 2,000 clients at 24,000 per second, or of 2,200 at 20,000. It is not a whole fix: 2,500 clients at 22,000 per second still failed 31% of their calls, and 3,000 clients 95%. The simulation also gives each client a core. In six real runs on 6 CPUs the load generator was itself over 1 s late, with and without a ramp, so this need not be the only cause there. `fleet.TestKnownBugColdStartNearTheCapacityKeepsFailingALoadThatARampServes` runs the scaled-down cell, because the full one needs minutes. Eight of eight seeds show the bug.
 
-**That change was not kept.** It would leave a lost datagram unrepeated for seconds, so a second version exempted datagrams, and dropped only hedges between two saturated caches. In the scaled-down cell, on two seeds, it ended the failures of the test's load, and lowered those of 2,000 clients at 24,000 per second from about 90% to 30%. Real processes showed no clear gain. With 3,500 clients, 5%, 38% and 47% of the calls failed with it, and 0.1%, 55% and 67% without. With 1,500 clients at slower caches, all failed in two runs with it, and 38% and all without. The load generator's CPUs were nearly saturated in these runs. The latter load failed because [handshakes starved the event loops](bug-handshakes-starve-event-loops.md), which is fixed. The simulation does not model that, and still shows its own failure.
+**That change was not kept.** It would leave a lost datagram unrepeated for seconds, so a second version exempted datagrams, and dropped only hedges between two saturated caches. In the scaled-down cell, on two seeds, it ended the failures of the test's load, and lowered those of 2,000 clients at 24,000 per second from about 90% to 30%. Real processes showed no clear gain. With 3,500 clients, 5%, 38% and 47% of the calls failed with it, and 0.1%, 55% and 67% without. With 1,500 clients at slower caches, all failed in two runs with it, and 38% and all without. The load generator's CPUs were nearly saturated in these runs. The latter load failed because [handshakes starved the event loops](bug-handshakes-starve-event-loops.md), which is open too. The simulation does not model that, and still shows its own failure.
 
 ## Unexplained failures
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -45,13 +44,7 @@ func (b *Budget) AcceptWithExemption(ctx context.Context, listener *net.TCPListe
 			return nil, nil, err
 		}
 		if lease := b.admitHandshake(ctx, tcp, isExempt(tcp)); lease != nil {
-			age, hasFirstRecord, isTLS := inspectSocket(tcp)
-			lease.beginHandshake(age, hasFirstRecord)
-			if hasFirstRecord && isTLS {
-				// An event loop waits in the runtime's run queue behind every runnable handshake. Behind hundreds it
-				// is silent for so long that its clients dial again, so a backlog must stay in the kernel's queue.
-				runtime.Gosched()
-			}
+			lease.beginHandshake(inspectSocket(tcp))
 			return tcp, lease, nil
 		}
 		_ = tcp.Close() // nothing was written
@@ -65,7 +58,7 @@ func (b *Budget) AcceptWithExemption(ctx context.Context, listener *net.TCPListe
 func (b *Budget) admitHandshake(ctx context.Context, tcp *net.TCPConn, isExempt bool) *Lease {
 	address := GetSourceAddress(tcp)
 	if !isExempt && b.isFlooding(address) && b.GetUsage().ConnectionCount > b.config.MaxConnectionCount/8 {
-		if age, _, _ := inspectSocket(tcp); age > maxFloodQueueTime {
+		if age, _ := inspectSocket(tcp); age > maxFloodQueueTime {
 			b.refusalCount.Add(1)
 			return nil
 		}
@@ -153,9 +146,9 @@ func LimitUnsentOutput(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // Without it the budget still holds.
 }
 
-// inspectSocket returns the age of a connection that has been neither read nor written, whether its input is
-// more than a proper prefix of a TLS handshake record, and whether it starts like one.
-func inspectSocket(tcp *net.TCPConn) (age time.Duration, hasFirstRecord, isTLS bool) {
+// inspectSocket returns the age of a connection that has been neither read nor written, and whether its
+// input is more than a proper prefix of a TLS handshake record.
+func inspectSocket(tcp *net.TCPConn) (age time.Duration, hasFirstRecord bool) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
@@ -164,12 +157,11 @@ func inspectSocket(tcp *net.TCPConn) (age time.Duration, hasFirstRecord, isTLS b
 			}
 			var header [5]byte // The type, the version and the length.
 			requiredBytes := uint64(len(header))
-			_, _, _ = unix.Recvfrom(int(fd), header[:], unix.MSG_PEEK)
-			if isTLS = header[0] == handshakeRecordType; isTLS {
+			if _, _, _ = unix.Recvfrom(int(fd), header[:], unix.MSG_PEEK); header[0] == handshakeRecordType {
 				requiredBytes += uint64(binary.BigEndian.Uint16(header[3:]))
 			}
 			age, hasFirstRecord = time.Duration(info.Last_data_sent)*time.Millisecond, info.Bytes_received >= requiredBytes
 		})
 	}
-	return age, hasFirstRecord, isTLS
+	return age, hasFirstRecord
 }

@@ -11,9 +11,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBacklogOfTLSHandshakesStaysOutOfTheRunQueue(t *testing.T) {
-	// The runtime's global queue can overtake its local one, so more than one handshake may be runnable.
-	const record, connectionCount, maxRunnableCount = "\x16\x03\x01\x00\x02ab", 100, 8
+// See journal/bug-handshakes-starve-event-loops.md.
+func TestKnownBugBacklogOfTLSHandshakesFillsTheRunQueue(t *testing.T) {
+	const maxBacklogCount, acceptableRunnableCount = 50, 8
+	// A slow system call lets the runtime empty the run queue, so one backlog may not show the bug.
+	for range maxBacklogCount {
+		if measureRunnableHandshakes(t) > acceptableRunnableCount {
+			return
+		}
+	}
+	t.Fatalf("the bug is gone: at most %d handshakes were runnable at once", acceptableRunnableCount)
+}
+
+// measureRunnableHandshakes accepts a backlog, and returns the most goroutines of it that were runnable at once.
+func measureRunnableHandshakes(t *testing.T) (maxRunnableCount int32) {
+	const record, connectionCount = "\x16\x03\x01\x00\x02ab", 100
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
@@ -37,7 +49,8 @@ func TestBacklogOfTLSHandshakesStaysOutOfTheRunQueue(t *testing.T) {
 		require.NoError(t, err)
 		defer tcp.Close()
 		defer lease.Close()
-		require.LessOrEqual(t, int(runnableCount.Add(1)), maxRunnableCount)
+		maxRunnableCount = max(maxRunnableCount, runnableCount.Add(1))
 		goroutines.Go(func() { runnableCount.Add(-1) })
 	}
+	return maxRunnableCount
 }
