@@ -12,7 +12,9 @@
 | Each cache missed another store. All were blamed, and so all stayed listed. | The stores are blamed instead, if a live one remains that no cache misses. | `TestStoresHandOffTheirRangesIfEveryCacheMissesOne` |
 | A cache missed the controller, and so did the stores that it reached. It took the cell for one without a controller. | It asks the witnesses whether they reach one. | `TestCacheThatReachesOnlyAStoreWithoutTheControllerIsNotReady` |
 
-**Open.** Eleven of the 240 cells still show it. Two have no controller, which alone compares the caches: `TestKnownBugCacheMissesALeaderAndStaysReadyWithoutAController`. In the others every cache misses a store that cannot hand off its ranges, and one must stay listed: `TestKnownBugCachesStayReadyIfEachMissesALeaderWithoutASuccessor`.
+**Open.** Twelve of the 240 cells still show it. Two have no controller, which alone compares the caches: `TestKnownBugCacheMissesALeaderAndStaysReadyWithoutAController`. In the others every cache misses a store that keeps its ranges, and one must stay listed: `TestKnownBugCachesStayReadyIfEachMissesALeaderWithoutASuccessor`.
+
+**Wrong guess.** The fourth fix first applied also beside a store that all caches missed. An independent model-run test showed that one cache which missed its followers then left it without a successor, so its range failed through every cache. The fix now applies only while no store is missed by most caches, or by one and the controller: `TestOneCacheBlocksNoHandOffFromAStoreThatAllCachesMiss`.
 
 **Rejected.** A cache could fail `/readyz` by itself whenever a follower names a leader that it cannot reach. If all caches miss one, a load balancer would then turn the outage of some ranges into that of the cell. Passing a range through a store that other caches miss can leave it there.
 

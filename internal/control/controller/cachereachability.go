@@ -84,12 +84,16 @@ func (s *cacheSet) updateReachability() {
 	hasConnectedStore := slices.ContainsFunc(c.members.nodes, func(n *node) bool {
 		return n.isStore() && n.state == placement.Live && !slices.Contains(namedStores, n)
 	})
-	areNamedStoresFaulty := len(namedStores) == 1 || !hasConnectedCache && hasConnectedStore
+	mustHandOff := func(store *node) bool {
+		reporterCount := len(listReporters(store))
+		searchCount, failureCount := s.countSearches(store)
+		return 2*(reporterCount+failureCount) > len(serving)+searchCount || !store.isWorking() && reporterCount > 0
+	}
+	// A minority of the caches must not take away the successors of a store that must hand off.
+	areNamedStoresFaulty := len(namedStores) == 1 || !hasConnectedCache && hasConnectedStore && !slices.ContainsFunc(c.members.nodes, mustHandOff)
 	for _, store := range c.members.nodes {
 		reporters := listReporters(store)
-		searchCount, failureCount := s.countSearches(store)
-		isFaulty := 2*(len(reporters)+failureCount) > len(serving)+searchCount || areNamedStoresFaulty && slices.Contains(namedStores, store) ||
-			!store.isWorking() && len(reporters) > 0
+		isFaulty := mustHandOff(store) || areNamedStoresFaulty && slices.Contains(namedStores, store)
 		// A leader may reach no successor, or be out of the controller's reach.
 		isHandOffPending := store.isCutOffFromCaches && mayLead(store)
 		if store.cacheFault.update(isFaulty, c.uptime); !store.cacheFault.isActive || isHandOffPending {

@@ -117,6 +117,23 @@ func TestStoresHandOffTheirRangesIfEveryCacheMissesOne(t *testing.T) {
 	}
 }
 
+func TestOneCacheBlocksNoHandOffFromAStoreThatAllCachesMiss(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6, CacheCount: 3})
+	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
+	f.blockPlannedMoves()
+	f.moveRange("key", stores[3:]...)
+	f.transferLeadership("key", stores[3])
+	clients := []*simulation.Client{f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1]), f.NewPinnedClient(caches[2])}
+	f.partitionNodes(stores[3:], caches[:1])
+	f.writeFor(15*time.Second, clients...)
+	require.Equal(t, stores[3].GetID(), f.findRoute("key").LeaderStoreId)
+	f.partitionNodes(stores[3:4], caches[1:])
+	f.writeFor(30*time.Second, clients...)
+	require.NoError(t, clients[1].PutAndWait("key"))
+	require.False(t, caches[0].IsReady())
+	require.True(t, caches[1].IsReady() && caches[2].IsReady())
+}
+
 func TestCacheThatReachesOnlyAStoreWithoutTheControllerIsNotReady(t *testing.T) {
 	f := newFixture(t, simulation.Options{})
 	f.RunFor(2 * time.Second)
