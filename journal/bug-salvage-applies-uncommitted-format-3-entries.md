@@ -6,7 +6,7 @@
 
 **Cause.** Such entries have no generation, so the replay's version counter and their times ordered them. That counter includes the uncommitted puts, and an imported object has the time of its input.
 
-**Fix.** A disk without descriptors adds the last committed position of each term to the stored positions of its parts. An entry beyond those changes no object of a copy with a position, unless a position or a stored version shows that the disk is the later one. Its garbage records go with it.
+**Fix.** A disk without descriptors adds the last committed position of each term to the stored positions of its parts. If the disk has its applied records, an entry beyond those changes no object of a copy with a position, unless a position or a stored version shows that the disk is the later one. Its garbage records go with it.
 
 Times no longer let a write replace an object of a state whose applied position, in the write's range, has reached the write. Conversely, a put with a later time replaces the object of a state whose position precedes it. Two damaged disks used to keep the outdated object there.
 
@@ -14,6 +14,8 @@ With real processes, both cases now keep every object, in either order of the di
 
 **Wrong guess.** The first draft lost the committed positions in the span of a damaged table, and so skipped committed puts there. A throwaway fuzzer found that.
 
-**Cost.** If nothing else shows that such a disk is the later one, it no longer supplies the last writes whose commit it had yet to learn. The span is listed. Each part of such a disk has one more position for each range and term. No format changes.
+**Regression.** The rule first covered disks without applied records too. An independent model-run test then lost the committed puts of 99 of 100 keys on a current disk, because a part keeps only the last logged write of a key, and that was uncommitted. That part was undone (`TestUncommittedPutHidesNoCommittedPutOfItsKey`), so [the bug remains](bug-salvage-of-two-disks-without-range-records.md) for such disks, and for one that has never flushed a put.
+
+**Cost.** Each part of such a disk has one more position for each range and term. No format changes.
 
 **Tests.** `TestUncommittedEntriesChangeNoObjectOfAnIntactDisk`, `TestCommittedPutWithoutAGenerationReplacesTheObjectOfALaggingDisk`, `TestUncommittedPutOfDiskFormat3ReplacesNoLaterImport` and `TestAppliedPositionOrdersThePutOfADiskWithoutPositions`.

@@ -100,3 +100,16 @@ func TestKnownBugSalvageSkipsTheFlushedLogEntriesOfADamagedTable(t *testing.T) {
 	h.addWrites(newPut("x", 1), newPut("x", 2))
 	h.requireSalvagedInEachOrder(map[string]uint64{"x": 1}, diskLayout{logEnd: 1}, diskLayout{0, 2, 2, "o"})
 }
+
+// Without its applied records, nothing shows that the disk of the deposed leader is the older one.
+func TestKnownBugSalvageWithoutPositionsAppliesAnUncommittedDeleteOfDiskFormat3(t *testing.T) {
+	deposed, current := newHistory(t), newHistory(t)
+	deposed.omitsGenerations, deposed.uncommittedCount = true, 1
+	deposed.addWrites(newPut("x", 1), withEnqueuePrevious(newDelete("x")))
+	current.addWrites(newPut("x", 1))
+	current.minTerm = 2
+	current.addWrites(newPut("y", 1))
+	current.splitRange("m")
+	files := deposed.addDisks(current.salvageToRepository(diskLayout{logEnd: 3}), diskLayout{1, 1, 2, "ad"})
+	require.Equal(t, map[string]uint64{"y": 1}, readSizes(t, files))
+}

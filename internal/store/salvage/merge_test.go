@@ -304,7 +304,11 @@ func TestUncommittedEntriesChangeNoObjectOfAnIntactDisk(t *testing.T) {
 		current.addWrites(newPut("y", 1))
 		current.splitRange("m")
 		intact, expected := diskLayout{logEnd: 4}, map[string]uint64{"w": 1, "x": 1, "y": 1}
-		for _, damaged := range []diskLayout{{2, 2, 6, "d"}, {2, 2, 6, "ad"}, {0, 0, 6, "d"}} {
+		layouts := []diskLayout{{2, 2, 6, "d"}, {0, 1, 6, "d"}}
+		if !deposed.omitsGenerations {
+			layouts = append(layouts, diskLayout{2, 2, 6, "ad"}, diskLayout{0, 0, 6, "d"})
+		}
+		for _, damaged := range layouts {
 			require.Equal(t, expected, readSizes(t, deposed.addDisks(current.salvageToRepository(intact), damaged)), "%+v", damaged)
 			require.Equal(t, expected, readSizes(t, current.addDisks(deposed.salvageToRepository(damaged), intact)), "%+v", damaged)
 			require.Equal(t, expected, readSizes(t, current.addDisks(deposed.salvageToRepository(damaged), diskLayout{0, 3, 3, "d"}, intact)), "%+v", damaged)
@@ -352,4 +356,17 @@ func newLegacyRestoreHistory(t *testing.T) *history {
 
 func TestCounterOfAnEarlierDiskHidesNoObjectThatTheSecondReleaseHasRestored(t *testing.T) {
 	newLegacyRestoreHistory(t).requireSalvagedInEachOrder(map[string]uint64{"restored": 7}, diskLayout{logEnd: 2}, diskLayout{4, 4, 4, "d"})
+}
+
+func TestUncommittedPutHidesNoCommittedPutOfItsKey(t *testing.T) {
+	for _, committed := range []*wire.Write{newPut("x", 2), withIfVersion(newPut("x", 2), 3)} {
+		h := newHistory(t)
+		h.omitsGenerations, h.uncommittedCount = true, 1
+		h.addWrites(newPut("x", 1), newPut("y", 1))
+		h.splitRange("m")
+		h.addWrites(newPut("x", 2), committed, newPut("x", 3))
+		for _, kinds := range []string{"d", "ad"} {
+			h.requireSalvagedInEachOrder(map[string]uint64{"x": 3, "y": 1}, diskLayout{2, 2, 2, ""}, diskLayout{3, 3, 6, kinds})
+		}
+	}
 }
