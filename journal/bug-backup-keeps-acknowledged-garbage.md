@@ -22,6 +22,8 @@ No stored format changes. `ExportPart` has three optional fields. With the comma
 | Repeat the key's parts until two rounds agree | The backup need not end while a collector runs. |
 | Read the object first | The result is harmless, but is still no state that the key has had. |
 
+An independent model-run test showed a second effect of the old bounds. After `recover`, an incremental backup that reused one left a version neither live nor garbage. Such bounds are no longer reused.
+
 **Cost.** While such a key is exported, its view pins memtables and files during the writes to the repository too. An interrupted command can delay the next by 10 s. An incremental backup writes all records of such a key again once its oldest are acknowledged: with 3,000 records of 2 KB it took 0.8 s instead of 0.2, in two backups each. The first backup after the upgrade may rewrite the parts next to an old bound of that kind.
 
 **Tests.** `TestBackupHasOneStateOfEachKey`, `TestIncrementalBackupPlansWholeKeys`, `TestKeyRestartsAfterItsViewIsLost`, `TestPartialBackupSkipsAWholeKey` and `TestRetainedViewsKeepTheirSlotsUntilTheTimeout`. On separate processes, 6 of 6 backups of 3fe7b7f had a wrong count of records for some key, and 0 of 16 with the fix, ten of those while stores restarted. 3fe7b7f restored them all.
