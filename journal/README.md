@@ -236,6 +236,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A move kept handing its range to a store without witnesses](bug-move-chooses-blocked-successor.md)
 - [Ranges waited for evidence that they did not need](bug-needless-evidence.md)
 - [A needless wait, and two wrong lines of `status`](bug-needless-waits-in-status.md)
+- [A cell that has just joined is not found (open)](bug-new-cell-is-not-found.md)
 - [One failing link stopped ranges for the clients of a cache](bug-one-link-cuts-cache-off.md)
 - [A witness at the address of a dead cache called valid writes invalid](bug-other-role-at-cache-address.md)
 - [An outdated descriptor hid an unreachable range](bug-outdated-descriptor-hides-range.md)
@@ -292,7 +293,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [Salvage dropped objects that the second release had restored](bug-salvage-drops-objects-restored-by-second-release.md)
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
-- [Salvage would have labelled quarantined data with a later cluster](bug-salvage-labels-quarantined-data.md)
+- [Salvage would have labelled quarantined data with a later cluster (partly open)](bug-salvage-labels-quarantined-data.md)
 - [The salvage of two disks without range records regressed keys (partly open)](bug-salvage-of-two-disks-without-range-records.md)
 - [The old deletes of a damaged disk removed another disk's imported objects](bug-salvage-orders-imports-by-time.md)
 - [A salvage queued the location of a live object](bug-salvage-queues-live-location.md)
