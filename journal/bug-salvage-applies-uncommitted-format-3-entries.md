@@ -16,6 +16,8 @@ With real processes, both cases now keep every object, in either order of the di
 
 **Regression.** The rule first covered disks without applied records too. An independent model-run test then lost the committed puts of 99 of 100 keys on a current disk, because a part keeps only the last logged write of a key, and that was uncommitted. That part was undone (`TestUncommittedPutHidesNoCommittedPutOfItsKey`), so [the bug remains](bug-salvage-of-two-disks-without-range-records.md) for such disks, and for one that has never flushed a put.
 
+Another such test found that the narrower rule missed a disk with applied records and a damaged table of objects, because that table's span omitted those positions. It now has them. A fuzzer of that damage went from 285 wrong results in 956 to 9 in 426, and those nine were not examined.
+
 **Cost.** Each part of such a disk has one more position for each range and term. No format changes.
 
 **Tests.** `TestUncommittedEntriesChangeNoObjectOfAnIntactDisk`, `TestCommittedPutWithoutAGenerationReplacesTheObjectOfALaggingDisk`, `TestUncommittedPutOfDiskFormat3ReplacesNoLaterImport` and `TestAppliedPositionOrdersThePutOfADiskWithoutPositions`.

@@ -40,7 +40,7 @@ The same test found an older loss. After a part without a position, a disk's log
 | Descriptors, and the position of the older copy's range | A copy from before a restore by the second release hides the restored objects with versions up to its counter. | `WithoutPositionsDropsAnObjectThatTheSecondReleaseHasRestored` | The remainder of [a fix](bug-salvage-drops-objects-restored-by-second-release.md) |
 | Descriptors, positions and tombstones | A conditional write is skipped if its key is absent, or its log is from before disk format 4. | `WithoutAnyRangeRecordSkipsAConditionalPutOfDiskFormat3` | [Two attempts](bug-salvage-skips-conditions-without-any-range-record.md). An absent key is undecidable: `TestDiskWithoutAnyRangeRecordDoesNotShowWhetherAKeyWasAbsent` |
 | Descriptors and positions, with a log before disk format 4 | A logged write is skipped unless a position or a version shows that it follows the other copy. | `SkipsUnorderedWritesOfDiskFormat3`, `OfTwoDisksOfFormat3WithoutPositionsKeepsAnOutdatedObject` | The fourth attempt, and [the order by times](bug-salvage-orders-imports-by-time.md). Undecidable without a common range and tombstones: `TestLogOfDiskFormat3DoesNotShowWhetherItFollowsABackup` |
-| Descriptors and positions, with a log before disk format 4 | A write that was never committed changes an object of an intact disk whose range has since split. | `WithoutPositionsAppliesAnUncommittedDeleteOfDiskFormat3` | [A fix was undone](bug-salvage-applies-uncommitted-format-3-entries.md) |
+| Descriptors and positions, with a log before disk format 4 | A write that was never committed changes an object of an intact disk whose range has since split. | `WithoutPositionsAppliesAnUncommittedDeleteOfDiskFormat3`, `WithoutPositionsAppliesAnUncommittedPutOfDiskFormat3` | [A fix was undone](bug-salvage-applies-uncommitted-format-3-entries.md) |
 | A table of objects | The flushed writes of that table are missing, even if the log still has them. | `SkipsTheFlushedLogEntriesOfADamagedTable` | The sixth attempt |
 
 **Failed attempts.** The first gave a flushed delete the counter of the range that had its key after the logged splits and merges. It passed the fuzzer. But an independent model-run test then removed all 100 objects of an intact disk with it. A table of objects was damaged too, a key's first replayed write hid that damage, and the key then looked absent. That cause is fixed, since it also kept the first of two logged puts (`TestKeyOfADamagedFileStaysDamagedDuringTheReplay`). The inference was removed all the same: a log that has lost its end can hide a split, and each such mistake deletes data.

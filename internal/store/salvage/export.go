@@ -108,7 +108,7 @@ func (e *partExport) exportKeys(ctx context.Context) (*zephyrv1.BackupPart, erro
 	withoutState := *e.source
 	withoutState.lastExact = &zephyrv1.RangePosition{}
 	_, incompleteUntil := withoutState.compareWith(e.request.Previous)
-	return e.exportPreviousState(ctx, spanCopy{storedPositions: e.committedPositions, writes: e.own.writes}, incompleteUntil)
+	return e.exportPreviousState(ctx, spanCopy{storedPositions: e.own.storedPositions, writes: e.own.writes}, incompleteUntil)
 }
 
 // exportReadableKeys returns a storage.SpanError if it needs a damaged file of the disk.

@@ -113,3 +113,14 @@ func TestKnownBugSalvageWithoutPositionsAppliesAnUncommittedDeleteOfDiskFormat3(
 	files := deposed.addDisks(current.salvageToRepository(diskLayout{logEnd: 3}), diskLayout{1, 1, 2, "ad"})
 	require.Equal(t, map[string]uint64{"y": 1}, readSizes(t, files))
 }
+
+// The second disk has never flushed an applied record.
+func TestKnownBugSalvageWithoutPositionsAppliesAnUncommittedPutOfDiskFormat3(t *testing.T) {
+	deposed := newHistory(t)
+	deposed.omitsGenerations = true
+	current := forkHistory(t, deposed)
+	for _, damaged := range []diskLayout{{2, 2, 6, "ad"}, {0, 0, 6, "d"}} {
+		files := deposed.addDisks(current.salvageToRepository(diskLayout{logEnd: 4}), damaged)
+		require.EqualValues(t, 9, readSizes(t, files)["w"], "%+v", damaged)
+	}
+}

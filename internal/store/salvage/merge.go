@@ -219,7 +219,8 @@ func (m *spanMerge) hasOlderCounter(write *zephyrv1.LoggedWrite) bool {
 // Its NextVersion proves nothing then, because it counts the uncommitted puts before it. Only the exact counter of an
 // applied record shows that the disk is older. Otherwise write may be all that remains of its key's committed writes.
 func (m *spanMerge) mayBeDiscarded(write *zephyrv1.LoggedWrite) bool {
-	hasExactCounter := write.NextVersion != 0 &&
+	_, applied := m.other.listStoredPositions(write.Position.RangeId)
+	hasExactCounter := len(applied) > 0 || write.NextVersion != 0 &&
 		slices.ContainsFunc(m.other.storedPositions, func(stored *zephyrv1.RangePosition) bool { return stored.LastVersion > 0 })
 	return hasExactCounter && write.HasUnknownOrder && write.Position.RangeId != 0 && !followsPosition(write, m.base.exact) &&
 		write.Position.LastVersion < m.includedVersion && !m.hasLaterObject && !m.other.isCommitted(write)

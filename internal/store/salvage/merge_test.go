@@ -295,16 +295,9 @@ func TestCopiesAreMergedAcrossSeveralParts(t *testing.T) {
 // The uncommitted puts raise the counter of the deposed leader above that of the intact disk.
 func TestUncommittedEntriesChangeNoObjectOfAnIntactDisk(t *testing.T) {
 	runWithEachLogFormat(t, func(t *testing.T, deposed *history) {
-		current := newHistory(t)
-		for _, h := range []*history{deposed, current} {
-			h.addWrites(newPut("w", 1), newPut("x", 1))
-		}
-		deposed.uncommittedCount, deposed.maxUnappliedCount, current.minTerm = 4, 6, 2
-		deposed.addWrites(newPut("z", 1), newPut("z", 1), newPut("w", 9), withEnqueuePrevious(newDelete("x")))
-		current.addWrites(newPut("y", 1))
-		current.splitRange("m")
+		current := forkHistory(t, deposed)
 		intact, expected := diskLayout{logEnd: 4}, map[string]uint64{"w": 1, "x": 1, "y": 1}
-		layouts := []diskLayout{{2, 2, 6, "d"}, {0, 1, 6, "d"}}
+		layouts := []diskLayout{{2, 2, 6, "d"}, {0, 1, 6, "d"}, {2, 2, 6, "do"}}
 		if !deposed.omitsGenerations {
 			layouts = append(layouts, diskLayout{2, 2, 6, "ad"}, diskLayout{0, 0, 6, "d"})
 		}
@@ -365,8 +358,21 @@ func TestUncommittedPutHidesNoCommittedPutOfItsKey(t *testing.T) {
 		h.addWrites(newPut("x", 1), newPut("y", 1))
 		h.splitRange("m")
 		h.addWrites(newPut("x", 2), committed, newPut("x", 3))
-		for _, kinds := range []string{"d", "ad"} {
+		for _, kinds := range []string{"d", "ad", "do"} {
 			h.requireSalvagedInEachOrder(map[string]uint64{"x": 3, "y": 1}, diskLayout{2, 2, 2, ""}, diskLayout{3, 3, 6, kinds})
 		}
 	}
+}
+
+// forkHistory gives deposed two committed and four uncommitted entries, and returns the history of the next leader.
+func forkHistory(t *testing.T, deposed *history) (current *history) {
+	current = newHistory(t)
+	for _, h := range []*history{deposed, current} {
+		h.addWrites(newPut("w", 1), newPut("x", 1))
+	}
+	deposed.uncommittedCount, deposed.maxUnappliedCount, current.minTerm = 4, 6, 2
+	deposed.addWrites(newPut("z", 1), newPut("z", 1), newPut("w", 9), withEnqueuePrevious(newDelete("x")))
+	current.addWrites(newPut("y", 1))
+	current.splitRange("m")
+	return current
 }
