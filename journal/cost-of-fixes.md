@@ -35,7 +35,16 @@ In the last two rows the median rose by 10% and 9%, without an error. The main w
 
 Five later pairs of the main workload gave 27.4, 26.5, 25.5, 25.6 and 25.6 µs for `07d79ff`, and 27.3, 27.2, 27.2, 26.5 and 25.1 for `56c159d`, which also bounds an iteration's time for clients and has larger log entries. So the median rose by 6%. The new build met the latency limits in all five runs, and the old one in three.
 
-The failovers had no error in either build, and the slowest write took 426 ms against 422.
+Three pairs with `3c46ad1` gave these figures, without an error or a wrong answer in the new build. The old build's first run of the hot prefix shed 413,603 requests.
+
+| Workload | Server µs per operation of `07d79ff` | Of `3c46ad1` | Longest attempt of `07d79ff`, ms | Of `3c46ad1` |
+| --- | --- | --- | --- | --- |
+| `hot-prefix-random.json` | 64.5, 42.9, 43.4 | 48.8, 47.4, 48.2 | 2,940, 28, 37 | 50, 42, 36 |
+| `warm-failover.json` | 41.1, 39.3, 41.3 | 41.8, 42.0, 42.1 | 412, 418, 431 | 764, 799, 408 |
+
+So the hot prefix costs 11% more CPU. Two of the failover runs miss the target of 600 ms for a write, for an unknown reason.
+
+With `b9bf654`, the failovers had no error in either build, and the slowest write took 426 ms against 422.
 
 When all witnesses restarted, `07d79ff` shed nothing and its slowest get took 46 to 80 ms. The new build shed 2,023, 0 and 24 requests, and took 152 to 240 ms. That looked like a regression, so the fault ran alone, 16 s after the start, where writes wait 3.3 s and the burst after it is larger. In four pairs, `07d79ff` then shed 20,637 to 32,323 requests and the new build 207 to 31,727, both within one second. So the burst after the return sheds in both. Why the whole workload differs was not found.
 

@@ -207,3 +207,11 @@ how TCP behaves. So each connection has its own queue, and the connections of a 
 1,500 bytes. The fault limits links to between 1 and 128 KiB/s. It found nothing in 3,000 seeds, nor
 in 6,000 more where it made up half of the faults. A seed requires progress only after its faults have
 ended, so work that starves while a link is slow needs a scenario.
+
+## Mutants that the fixes had hidden
+
+In a run of all mutants on `3fe7b7f`, four survived, and six had not been caught when their random seeds were stopped after 5 to 25 minutes.
+Several rules had gained a second guard: the root announces itself to cells, a tag needs a renewal, and an iteration has a time limit.
+Each of the ten now has a deterministic test. For four of them it is a unit test, so the random runs are not shown to cover those rules.
+
+One process with `GOMAXPROCS=1` for each 100 seeds takes about 0.3 s per seed. A process that runs more seeds grows to gigabytes.
