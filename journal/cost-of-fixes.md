@@ -41,6 +41,7 @@ Three pairs with `3c46ad1` gave these figures, without an error or a wrong answe
 | --- | --- | --- | --- | --- |
 | `hot-prefix-random.json` | 64.5, 42.9, 43.4 | 48.8, 47.4, 48.2 | 2,940, 28, 37 | 50, 42, 36 |
 | `warm-failover.json` | 41.1, 39.3, 41.3 | 41.8, 42.0, 42.1 | 412, 418, 431 | 764, 799, 408 |
+| `fall-through.json`, with `28ea138` | 14.0, 13.7, 13.0 | 14.7, 14.2, 14.4 | 907, 905, 908 | 906, 909, 907 |
 
 So the hot prefix costs 11% more CPU. Two of the failover runs miss the target of 600 ms for a write, for an unknown reason.
 

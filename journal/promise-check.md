@@ -201,3 +201,16 @@ These runs do not cover salvage, S3, `min_age`, or a write that keeps its `locat
 One changed test is less strict than before. With hedging, `TestKeysLeaveSlowCacheAndReturn` moves 14 to 16% of the attempts, and its limit rose from 14 to 20%. It gained limits on the number of attempts and on their delay.
 
 On `5bbf9cf`, which has the last change to the product, a run of 12 minutes had 1,674,528 operations, 91 faults and no finding.
+
+## An independent check after the fixes
+
+A model-written checker of its own ran for 30 minutes on `18f4f3f`, with three and five replicas, imports, backups, drains and disks that drop unsynced writes.
+Its first 30 runs had 1.5 million writes, 4.4 million key reads and 2,173 faults, and no lost write or wrong answer. The machine was heavily overloaded.
+Most outages over 5 s were documented waits for witnesses. These were not explained:
+
+| Faults | Seconds |
+| --- | --- |
+| Stores of 32 MiB restarted with stalled memtables | 24.1 and 13.7 |
+| Two wiped witnesses and a rolled-back store | 13.3 |
+| One lost witness, a wiped store and killed caches | 11.1 |
+| A leader cut off from one follower, one witness and one cache | 8.3 |
