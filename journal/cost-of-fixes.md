@@ -43,7 +43,8 @@ Three pairs with `3c46ad1` gave these figures, without an error or a wrong answe
 | `warm-failover.json` | 41.1, 39.3, 41.3 | 41.8, 42.0, 42.1 | 412, 418, 431 | 764, 799, 408 |
 | `fall-through.json`, with `28ea138` | 14.0, 13.7, 13.0 | 14.7, 14.2, 14.4 | 907, 905, 908 | 906, 909, 907 |
 
-So the hot prefix costs 11% more CPU. Two of the failover runs miss the target of 600 ms for a write, for an unknown reason.
+So the hot prefix costs 11% more CPU. The long attempts are unexplained. They recurred in two of three more failover runs with `a8fd0f5`, but no write after a fault took more than 426 ms there, against 434.
+In those pairs the main workload took 27.6, 26.9 and 27.0 µs, against 26.9, 24.7 and 26.2. It met the latency limits in one run, against two.
 
 With `b9bf654`, the failovers had no error in either build, and the slowest write took 426 ms against 422.
 
