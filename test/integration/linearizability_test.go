@@ -41,7 +41,7 @@ func TestHistoryIsNotLinearizableWithoutTheWitnessCheck(t *testing.T) {
 	t.Parallel()
 	mutantPath := filepath.Join(t.TempDir(), "zephyr")
 	require.NoError(t, mutation.BuildBinary(t.Context(), mutantPath, mutation.Mutation{
-		File:        "internal/cache/read.go",
+		Location:    "internal/cache",
 		Original:    "barrier := r.check.getBarrier()",
 		Replacement: "barrier := routing.Position(1)",
 	}))

@@ -19,7 +19,7 @@ import (
 
 // ignoredWitnesses makes a cache serve the entry that it holds, whatever the witnesses report.
 var ignoredWitnesses = mutation.Mutation{
-	File: "internal/cache/read.go", Original: "	r.target.quorumLostAt = 0\n",
+	Location: "internal/cache", Original: "	r.target.quorumLostAt = 0\n",
 	Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
 }
 

@@ -17,9 +17,10 @@ import (
 
 // Mutation replaces one piece of source text.
 type Mutation struct {
-	// File is relative to the module root.
-	File string
-	// Original must occur exactly once in File, so that a mutation cannot silently go stale.
+	// Location is a package's directory, relative to the module root. "DIRECTORY:NAME" narrows it to
+	// the functions and methods of that name. It names no file, so code can move within its package.
+	Location string
+	// Original must occur exactly once in Location, so that a mutation cannot silently go stale.
 	Original    string
 	Replacement string
 }
@@ -79,27 +80,6 @@ func Check(ctx context.Context, mutations ...Mutation) error {
 		}
 	}
 	return nil
-}
-
-// applyMutations returns the mutated source of each affected file, by absolute path.
-func applyMutations(root string, mutations []Mutation) (map[string]string, error) {
-	sources := map[string]string{}
-	for _, mutation := range mutations {
-		path := filepath.Join(root, mutation.File)
-		source, isMutated := sources[path]
-		if !isMutated {
-			content, err := os.ReadFile(path)
-			if err != nil {
-				return nil, err
-			}
-			source = string(content)
-		}
-		if count := strings.Count(source, mutation.Original); count != 1 {
-			return nil, fmt.Errorf("%s has %d occurrences of %q, expected 1", mutation.File, count, mutation.Original)
-		}
-		sources[path] = strings.Replace(source, mutation.Original, mutation.Replacement, 1)
-	}
-	return sources, nil
 }
 
 // writeOverlay writes the mutated files and their overlay file to directory.

@@ -20,36 +20,36 @@ var mutants = []struct {
 	mutation.Mutation
 }{
 	{"entries are served unchecked", []promise{promiseLinearizability}, mutation.Mutation{
-		File: "internal/cache/read.go", Original: "	r.target.quorumLostAt = 0\n",
+		Location: "internal/cache", Original: "	r.target.quorumLostAt = 0\n",
 		Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
 	}},
 	{"requests are not looked up", []promise{promiseAtMostOnce}, mutation.Mutation{
-		File: "internal/store/dedup/table.go", Original: "\tcase r == nil:\n", Replacement: "case true:\n",
+		Location: "internal/store/dedup", Original: "\tcase r == nil:\n", Replacement: "case true:\n",
 	}},
 	{"snapshots lack request records", []promise{promiseAtMostOnce}, mutation.Mutation{
-		File: "internal/store/apply/snapshotwriter.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
+		Location: "internal/store/apply", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
 	}},
 	{"a merge forgets the right range's versions", []promise{promiseVersions}, mutation.Mutation{
-		File: "internal/store/apply/apply.go", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
+		Location: "internal/store/apply", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
 	}},
 	{"an uncertain write is reported as shed", []promise{promiseNoEffect, promiseLinearizability}, mutation.Mutation{
-		File: "internal/cache/operation.go", Original: "o.hasUncertainAttempt = o.isWrite()", Replacement: "",
+		Location: "internal/cache", Original: "o.hasUncertainAttempt = o.isWrite()", Replacement: "",
 	}},
 	{"snapshots lack garbage", []promise{promiseNoLeak}, mutation.Mutation{
-		File: "internal/store/apply/snapshot.go", Original: "remainingSpans: GetSpans(state.Range)", Replacement: "remainingSpans: GetSpans(state.Range)[:1]",
+		Location: "internal/store/apply", Original: "remainingSpans: GetSpans(state.Range)", Replacement: "remainingSpans: GetSpans(state.Range)[:1]",
 	}},
 	{"a failed condition enqueues the object", []promise{promiseNoLiveEntry}, mutation.Mutation{
-		File: "internal/store/apply/apply.go", Original: "result.Code = wire.Code_CODE_FAILED_PRECONDITION",
+		Location: "internal/store/apply", Original: "result.Code = wire.Code_CODE_FAILED_PRECONDITION",
 		Replacement: "if result.Code = wire.Code_CODE_FAILED_PRECONDITION; len(value) > 0 { b.enqueueGarbage(write.Key, value, unixNanoseconds) }",
 	}},
 	{"an import keeps cached misses valid", []promise{promiseImport}, mutation.Mutation{
-		File: "internal/store/replica/entry.go", Original: "command.GetImport() != nil || ", Replacement: "",
+		Location: "internal/store/replica", Original: "command.GetImport() != nil || ", Replacement: "",
 	}},
 	{"a backup reuses the parts of changed ranges", []promise{promiseBackup}, mutation.Mutation{
-		File: "internal/backup/export.go", Original: "previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position", Replacement: "previous != nil",
+		Location: "internal/backup", Original: "previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position", Replacement: "previous != nil",
 	}},
 	{"a restore reuses versions", []promise{promiseVersions}, mutation.Mutation{
-		File: "internal/client/backupclient/clusterstate.go", Original: "+= versionGap + uint64(", Replacement: "= 0 * uint64(",
+		Location: "internal/client/backupclient", Original: "+= versionGap + uint64(", Replacement: "= 0 * uint64(",
 	}},
 }
 

@@ -5,20 +5,20 @@ const dedupPackage, statePackage = "internal/store/dedup", "internal/store/apply
 // clockMutants remove the rules that make a retry safe under delays and wrong clocks, and its
 // record fair.
 var clockMutants = []mutant{
-	{"request-id-needs-no-first-sent-at", "internal/base/keys", replace("base/keys/validate.go", `requestID != "" && firstSentAt == nil`, "false")},
-	{"json-null-is-unset", "internal/server/httpapi", replace("server/httpapi/input.go", "return rejectIgnoredValues(data)", "return nil")},
-	{"expired-request-is-new", simulationPackage, replace("store/dedup/table.go", "t.GetHistory().mayContain(hash.getDigest(), firstSent)", "false")},
-	{"retry-across-upgrade-is-new", "test/scenarios", replace("store/dedup/table.go", "write.LegacyRequestHashLow != 0", "false")},
-	{"history-is-a-horizon", simulationPackage, replace("store/dedup/history.go", "if h.isContinuedBy(b.times, windowStart) {", "if b.times.first = 0; true {")},
-	{"future-write-becomes-a-span", simulationPackage, replace("store/dedup/history.go", "if h.isContinuedBy(b.times, windowStart) {", "if true {")},
-	{"snapshot-omits-history", statePackage, replace("store/apply/snapshot.go", "history: m.requests.table.GetHistory(),", "")},
-	{"history-is-not-loaded", statePackage, replace("store/apply/requests.go", "s.table.MergeHistory(s.history.committed)", "")},
-	{"future-horizon-is-kept", statePackage, replace("store/apply/requesthistory.go", "min(horizon, wallTime.Add(-dedup.Window).UnixMilli())", "horizon")},
-	{"span-grows-into-the-future", dedupPackage, replace("store/dedup/history.go", " && times.last < windowStart", "")},
-	{"section-spans-any-times", dedupPackage, replace("store/dedup/blob.go", " || max(b.maxFirstSent, firstSent)-min(b.minFirstSent, firstSent) > maxSectionSpread", "")},
-	{"future-record-delays-eviction", dedupPackage, replace("store/dedup/table.go", "isInWindow(oldest.times.last, wallTime)", "oldest.times.last >= windowStart")},
-	{"throttle-ignores-account", scenariosPackage, replace("store/writethrottle.go", "\treturn &t.usage[0]", "account = 0\nreturn &t.usage[0]")},
-	{"boot-epoch-repeats", "internal/store/raftlog", replace("store/raftlog/log.go", "+uint64(nanoseconds)%maxStep", "")},
+	{"request-id-needs-no-first-sent-at", "internal/base/keys", replace("base/keys", `requestID != "" && firstSentAt == nil`, "false")},
+	{"json-null-is-unset", "internal/server/httpapi", replace("server/httpapi", "return rejectIgnoredValues(data)", "return nil")},
+	{"expired-request-is-new", simulationPackage, replace("store/dedup", "t.GetHistory().mayContain(hash.getDigest(), firstSent)", "false")},
+	{"retry-across-upgrade-is-new", "test/scenarios", replace("store/dedup", "write.LegacyRequestHashLow != 0", "false")},
+	{"history-is-a-horizon", simulationPackage, replace("store/dedup", "if h.isContinuedBy(b.times, windowStart) {", "if b.times.first = 0; true {")},
+	{"future-write-becomes-a-span", simulationPackage, replace("store/dedup", "if h.isContinuedBy(b.times, windowStart) {", "if true {")},
+	{"snapshot-omits-history", statePackage, replace("store/apply", "history: m.requests.table.GetHistory(),", "")},
+	{"history-is-not-loaded", statePackage, replace("store/apply", "s.table.MergeHistory(s.history.committed)", "")},
+	{"future-horizon-is-kept", statePackage, replace("store/apply", "min(horizon, wallTime.Add(-dedup.Window).UnixMilli())", "horizon")},
+	{"span-grows-into-the-future", dedupPackage, replace("store/dedup", " && times.last < windowStart", "")},
+	{"section-spans-any-times", dedupPackage, replace("store/dedup", " || max(b.maxFirstSent, firstSent)-min(b.minFirstSent, firstSent) > maxSectionSpread", "")},
+	{"future-record-delays-eviction", dedupPackage, replace("store/dedup", "isInWindow(oldest.times.last, wallTime)", "oldest.times.last >= windowStart")},
+	{"throttle-ignores-account", scenariosPackage, replace("store", "\treturn &t.usage[0]", "account = 0\nreturn &t.usage[0]")},
+	{"boot-epoch-repeats", "internal/store/raftlog", replace("store/raftlog", "+uint64(nanoseconds)%maxStep", "")},
 }
 
 func init() { mutants = append(mutants, clockMutants...) }

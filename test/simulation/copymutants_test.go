@@ -4,10 +4,10 @@ func init() { mutants = append(mutants, copyMutants...) }
 
 // copyMutants remove the rules by which a snapshot survives a long copy, and repairs a replica.
 var copyMutants = []mutant{
-	{"lost-chunk-goes-unnoticed", scenariosPackage, replace("store/apply/snapshotwriter.go", "chunk.Index != w.chunkCount", "false")},
-	{"log-tail-is-not-flushed", "internal/store/apply", replace("store/apply/logtail.go", "return t.machine.FlushGeneration()", "return nil")},
-	{"log-tail-is-not-sent", scenariosPackage, replace("store/snapshot/sender.go", "len(tail) < maxLogTailBytes", "len(tail) > maxLogTailBytes")},
-	{"repair-moves-state-back", scenariosPackage, replace("store/install.go", "if position < r.GetApplied() {", "if false {")},
-	{"repair-forgets-log", scenariosPackage, replace("store/localreplica.go", ", Entries: log.GetEntriesAfter(log.GetBase().Index())", "")},
-	{"repair-outlasts-quorum", scenariosPackage, replace("store/repair.go", "len(p.listSources(r)) == 0 || ", "")},
+	{"lost-chunk-goes-unnoticed", scenariosPackage, replace("store/apply", "chunk.Index != w.chunkCount", "false")},
+	{"log-tail-is-not-flushed", "internal/store/apply", replace("store/apply", "return t.machine.FlushGeneration()", "return nil")},
+	{"log-tail-is-not-sent", scenariosPackage, replace("store/snapshot", "len(tail) < maxLogTailBytes", "len(tail) > maxLogTailBytes")},
+	{"repair-moves-state-back", scenariosPackage, replace("store", "if position < r.GetApplied() {", "if false {")},
+	{"repair-forgets-log", scenariosPackage, replace("store", ", Entries: log.GetEntriesAfter(log.GetBase().Index())", "")},
+	{"repair-outlasts-quorum", scenariosPackage, replace("store", "len(p.listSources(r)) == 0 || ", "")},
 }

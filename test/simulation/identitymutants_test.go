@@ -1,7 +1,6 @@
 package simulation
 
 const (
-	bindingFile      = "base/event/identity.go"
 	transportPackage = "internal/net/transport"
 	memberPackage    = "internal/control/member"
 )
@@ -10,18 +9,18 @@ func init() { mutants = append(mutants, identityMutants...) }
 
 // identityMutants remove the rules that keep clusters apart, and those that lead a process back to its own.
 var identityMutants = []mutant{
-	{"connection-to-any-cluster", simulationPackage, replace(bindingFile, "expected.ClusterID != actual.ClusterID:", "false:")},
-	{"only-first-loop-of-cache-is-bound", simulationPackage, replace("cache/membership.go", "w.loop.SetIdentity(event.Identity{ClusterID: clusterID})", "")},
-	{"cluster-id-flag-is-ignored", simulationPackage, replace("control/member/link.go", "if l.config.ClusterID != 0 {", "if false {")},
-	{"connection-to-any-node", scenariosPackage, replace(bindingFile, "expected.NodeID != actual.NodeID:", "false:")},
-	{"cache-without-cluster-admits-requests", scenariosPackage, replace("cache/worker.go", "case w.getClusterID() == 0:", "case false:")},
-	{"cell-ignores-join-addresses", scenariosPackage, replace("control/controller/uplink.go", " c.term.JoinAddresses,", "")},
-	{"first-answer-chooses-cluster", memberPackage, replace("net/rpc/clustervotes.go", "addressCount := pendingCount", "addressCount := 0")},
-	{"silent-address-stays-first", memberPackage, replace("control/member/caller.go", ", failedAt: c.failedAt}", "}")},
-	{"new-identity-keeps-connections", transportPackage, replace("net/transport/identity.go", "\t\t\tc.enforceBinding()\n", "")},
-	{"new-identity-misses-handshake", transportPackage, replace("net/transport/conn.go", "\tc.enforceBinding()\n", "")},
-	{"connection-without-clusters-survives", transportPackage, replace(bindingFile, "if b.Acceptor.ClusterID == 0 {", "if false {")},
-	{"page-token-of-any-cluster", "internal/cache/pagetoken", replace("cache/pagetoken/pagetoken.go", "issuerID != clusterID", "false")},
-	{"client-is-not-bound", "client", replace("client/clientcore/client.go", "loop.SetIdentity(event.Identity{ClusterID: config.ClusterID})", "")},
-	{"client-discovers-once", "client", replace("client/clientcore/watcher.go", "\t\tw.refreshSeeds()\n", "")},
+	{"connection-to-any-cluster", simulationPackage, replace("base/event", "expected.ClusterID != actual.ClusterID:", "false:")},
+	{"only-first-loop-of-cache-is-bound", simulationPackage, replace("cache", "w.loop.SetIdentity(event.Identity{ClusterID: clusterID})", "")},
+	{"cluster-id-flag-is-ignored", simulationPackage, replace("control/member", "if l.config.ClusterID != 0 {", "if false {")},
+	{"connection-to-any-node", scenariosPackage, replace("base/event", "expected.NodeID != actual.NodeID:", "false:")},
+	{"cache-without-cluster-admits-requests", scenariosPackage, replace("cache", "case w.getClusterID() == 0:", "case false:")},
+	{"cell-ignores-join-addresses", scenariosPackage, replace("control/controller", " c.term.JoinAddresses,", "")},
+	{"first-answer-chooses-cluster", memberPackage, replace("net/rpc", "addressCount := pendingCount", "addressCount := 0")},
+	{"silent-address-stays-first", memberPackage, replace("control/member", ", failedAt: c.failedAt}", "}")},
+	{"new-identity-keeps-connections", transportPackage, replace("net/transport", "\t\t\tc.enforceBinding()\n", "")},
+	{"new-identity-misses-handshake", transportPackage, replace("net/transport:attach", "\tc.enforceBinding()\n", "")},
+	{"connection-without-clusters-survives", transportPackage, replace("base/event", "if b.Acceptor.ClusterID == 0 {", "if false {")},
+	{"page-token-of-any-cluster", "internal/cache/pagetoken", replace("cache/pagetoken", "issuerID != clusterID", "false")},
+	{"client-is-not-bound", "client", replace("client/clientcore", "loop.SetIdentity(event.Identity{ClusterID: config.ClusterID})", "")},
+	{"client-discovers-once", "client", replace("client/clientcore", "\t\tw.refreshSeeds()\n", "")},
 }

@@ -4,11 +4,11 @@ func init() { mutants = append(mutants, limitMutants...) }
 
 // limitMutants break the rules that bound what a client can make a node hold or do.
 var limitMutants = []mutant{
-	{"frame-type-is-not-checked", "internal/net/transport", replace("net/transport/frame.go", "err = d.policy.Check(d.payload)", "")},
-	{"frame-size-ignores-role", "internal/net/transport", replace("net/transport/frame.go", "return d.policy.MaxBytes", "")},
-	{"datagram-skips-frame-policy", "internal/net/transport", replace("net/transport/datagram.go", "frameDecoder{policy: c.decoder.policy}", "frameDecoder{}")},
-	{"unread-output-is-free", "internal/net/transport", replace("net/transport/limits.go", " + c.backlog.Cap()", "")},
-	{"iteration-reads-every-client", "internal/net/transport", replace("net/transport/limits.go", "return s.clientWorkBytes < maxClientWorkBytes", "return true")},
-	{"cached-value-is-not-reserved", "internal/cache", replace("cache/operation.go", "if missingBytes <= 0 {", "if true {")},
-	{"http-body-is-not-reserved", "internal/server/httpapi", replace("server/httpapi/reservation.go", "count > 0 && !b", "false && !b")},
+	{"frame-type-is-not-checked", "internal/net/transport", replace("net/transport", "err = d.policy.Check(d.payload)", "")},
+	{"frame-size-ignores-role", "internal/net/transport", replace("net/transport", "return d.policy.MaxBytes", "")},
+	{"datagram-skips-frame-policy", "internal/net/transport", replace("net/transport", "frameDecoder{policy: c.decoder.policy}", "frameDecoder{}")},
+	{"unread-output-is-free", "internal/net/transport", replace("net/transport", " + c.backlog.Cap()", "")},
+	{"iteration-reads-every-client", "internal/net/transport", replace("net/transport", "return s.clientWorkBytes < maxClientWorkBytes", "return true")},
+	{"cached-value-is-not-reserved", "internal/cache", replace("cache", "if missingBytes <= 0 {", "if true {")},
+	{"http-body-is-not-reserved", "internal/server/httpapi", replace("server/httpapi", "count > 0 && !b", "false && !b")},
 }

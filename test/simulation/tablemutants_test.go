@@ -5,11 +5,11 @@ const tablePackage, blockioPackage = "internal/storage/table", "internal/storage
 func init() { mutants = append(mutants, tableMutants...) }
 
 var tableMutants = []mutant{
-	{"frame-checksum-omits-salt", tablePackage, replace("storage/table/frame.go", "(location[8:], id.Salt)", "(location[8:], 0)")},
-	{"frame-checksum-omits-block", tablePackage, replace("storage/table/frame.go", "(location[16:], block)", "(location[16:], 0)")},
-	{"bulk-scan-skips-checksum", tablePackage, replace("storage/table/iterator.go", "it.file.verifyFrame(start, data)", "nil")},
-	{"table-metadata-is-not-compared", tablePackage, replace("storage/table/file.go", "case !bytes.HasSuffix(data, f.appendTrailer(nil)):", "case false:")},
-	{"table-is-not-synced", tablePackage, replace("storage/blockio/writer.go", "w.handle.SyncData()", "nil")},
-	{"pinned-block-is-evicted", blockioPackage, replace("storage/blockio/cache.go", "state&pinMask != 0 || ", "")},
-	{"pin-skips-key-check", blockioPackage, replace("storage/blockio/cache.go", "if header.key == key {", "if true {")},
+	{"frame-checksum-omits-salt", tablePackage, replace("storage/table", "(location[8:], id.Salt)", "(location[8:], 0)")},
+	{"frame-checksum-omits-block", tablePackage, replace("storage/table", "(location[16:], block)", "(location[16:], 0)")},
+	{"bulk-scan-skips-checksum", tablePackage, replace("storage/table", "it.file.verifyFrame(start, data)", "nil")},
+	{"table-metadata-is-not-compared", tablePackage, replace("storage/table", "case !bytes.HasSuffix(data, f.appendTrailer(nil)):", "case false:")},
+	{"table-is-not-synced", tablePackage, replace("storage/blockio", "w.handle.SyncData()", "nil")},
+	{"pinned-block-is-evicted", blockioPackage, replace("storage/blockio", "state&pinMask != 0 || ", "")},
+	{"pin-skips-key-check", blockioPackage, replace("storage/blockio", "if header.key == key {", "if true {")},
 }
