@@ -34,7 +34,7 @@ var layers = [][]string{
 		"internal/base/routing", "internal/net/rpc", "internal/base/admission",
 		"internal/net/budget", "internal/net/certs", "internal/net/h1server", "internal/net/h2server", "internal/base/cgroup", "internal/base/cpuset", "internal/base/goheap", "internal/base/offheap",
 	},
-	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror", "internal/storage"},
+	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/strictbase64", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror", "internal/storage"},
 	{"gen"},
 }
 

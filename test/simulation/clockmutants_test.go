@@ -6,7 +6,7 @@ const dedupPackage, statePackage = "internal/store/dedup", "internal/store/apply
 // record fair.
 var clockMutants = []mutant{
 	{"request-id-needs-no-first-sent-at", "internal/base/keys", replace("base/keys", `requestID != "" && firstSentAt == nil`, "false")},
-	{"json-null-is-unset", "internal/server/httpapi", replace("server/httpapi", "return rejectIgnoredValues(data)", "return nil")},
+	{"json-null-is-unset", "internal/server/httpapi", replace("server/httpapi", "return checkJSONValues(message.ProtoReflect().Descriptor(), data)", "return nil")},
 	{"expired-request-is-new", simulationPackage, replace("store/dedup", "t.GetHistory().mayContain(hash.getDigest(), firstSent)", "false")},
 	{"retry-across-upgrade-is-new", "test/scenarios", replace("store/dedup", "write.LegacyRequestHashLow != 0", "false")},
 	{"history-is-a-horizon", simulationPackage, replace("store/dedup", "if h.isContinuedBy(b.times, windowStart) {", "if b.times.first = 0; true {")},

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bytes"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -16,12 +15,13 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/strictbase64"
 )
 
 // A stored time is a 64-bit count of nanoseconds.
 const minModifiedYear, maxModifiedYear = 1678, 2261
 
-// lineParser accepts what protojson would, in a fraction of its time (journal/import.md).
+// lineParser accepts what the JSON API would, in a fraction of its time (journal/import.md).
 type lineParser struct {
 	line    bytes.Buffer
 	decoder jsontext.Decoder
@@ -157,19 +157,12 @@ func (p *lineParser) readSize() (uint64, error) {
 	return 0, fmt.Errorf("size is %.40s, expected an integer from 0 to 2^64-1", value)
 }
 
-// readBase64 accepts the standard and the URL alphabet, with or without padding.
 func (p *lineParser) readBase64(field string, buffer []byte) ([]byte, error) {
 	text, err := p.readString(field)
 	if err != nil {
 		return nil, err
 	}
-	unpadded := bytes.TrimRight(text, "=")
-	for _, encoding := range []*base64.Encoding{base64.RawStdEncoding, base64.RawURLEncoding} {
-		if decoded, err := encoding.AppendDecode(buffer, unpadded); err == nil {
-			return decoded, nil
-		}
-	}
-	return nil, fmt.Errorf("%s is %.40q, expected base64", field, text)
+	return strictbase64.AppendDecode(buffer, text, field)
 }
 
 func (p *lineParser) readModifiedAt() (int64, error) {

@@ -35,7 +35,8 @@ func FuzzLineMeansWhatItDoesToTheAPI(f *testing.F) {
 		}
 		parsed, err := parser.parseLine([]byte(line))
 		if err != nil {
-			require.ErrorContains(t, err, "unknown field") // one that only a put has
+			// Only a put has the field, or protojson has dropped bits that the API refuses to drop.
+			require.Regexp(t, "unknown field|expected base64", err.Error())
 			return
 		}
 		require.Equal(t, keys.Encode(put.Bucket, put.Key), parsed.key)
@@ -63,6 +64,8 @@ func TestBadLineNamesItsCause(t *testing.T) {
 		start + `"size":1.5}`:                           "size is 1.5",
 		start + `"size":1e999999999}`:                   "size is 1e999999999",
 		start + `"size":"18446744073709551616"}`:        "expected an integer from 0",
+		start + `"location":"disk7/0042"}`:              `location is "disk7/0042", expected base64`,
+		start + `"checksum":"abcd="}`:                   `checksum is "abcd=", expected base64`,
 		start + `"checksum":"a b"}`:                     `checksum is "a b", expected base64`,
 		start + `"user_metadata":{"n":null}}`:           `"n" in user_metadata is null`,
 		start + `"modified_at":"2024-05-06 07:08:09"}`:  "expected an RFC 3339 time",

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"unicode/utf8"
 
@@ -79,7 +78,7 @@ func (strictJSONCodec) Unmarshal(data []byte, value any) error {
 	case *zephyrv1.GetRequest, *zephyrv1.ListRequest: // no field of a read protects data
 		return nil
 	default:
-		return rejectIgnoredValues(data)
+		return checkJSONValues(message.ProtoReflect().Descriptor(), data)
 	}
 }
 
@@ -107,23 +106,4 @@ func tryDecodeSimpleGet(data []byte, request *zephyrv1.GetRequest) bool {
 	}
 	request.Bucket, request.Key = string(bucket), string(key)
 	return true
-}
-
-// rejectIgnoredValues returns an error if the JSON object in data has a field that the protobuf
-// mapping reads as unset: a null, or an empty request_id.
-func rejectIgnoredValues(data []byte) error {
-	const null, emptyString = `null`, `""`
-	if !bytes.Contains(data, []byte(null)) && !bytes.Contains(data, []byte(emptyString)) {
-		return nil
-	}
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(data, &fields); err != nil {
-		return err
-	}
-	for name, value := range fields {
-		if string(value) == null || string(value) == emptyString && (name == "request_id" || name == "requestId") {
-			return fmt.Errorf("%s is %s; give it a value, or omit the field", name, value)
-		}
-	}
-	return nil
 }

@@ -28,6 +28,7 @@ func TestJSONNeverDropsAFieldOfAWrite(t *testing.T) {
 			`"request_id":null`, `"request_id":""`, `"requestId":""`, `"request_id":"r","requestId":""`,
 			`"first_sent_at":null`, `"first_sent_at":""`, `"first_sent_at":0`, `"first_sent_at":{}`,
 			`"return_previous":null`, `"size":null`, `"location":null`, `"user_metadata":{"a":null}`,
+			`"location":"disk7/0042"`, `"loc\u0061tion":"disk7\/0043"`, `"checksum":"0123456789abcdef0123456789abcdef-2"`, `"checksum":"YR=="`,
 		} {
 			text := sendRequest(t, server, http.MethodPost, procedure, "application/json", `{"bucket":"b","key":"k",`+fields+`}`)
 			require.Contains(t, text, "invalid_argument", fields)
@@ -35,10 +36,21 @@ func TestJSONNeverDropsAFieldOfAWrite(t *testing.T) {
 	}
 }
 
+func TestJSONValuesAreCheckedAtAnyDepth(t *testing.T) {
+	for text, expected := range map[string]string{
+		`{"objects":[{"key":"k"},{"location":"disk7/0042"}]}`:  `location is "disk7/0042", expected base64`,
+		`{"objects":[{"userMetadata":{"a":"b"},"size":null}]}`: "size is null",
+	} {
+		require.ErrorContains(t, strictJSONCodec{}.Unmarshal([]byte(text), &zephyrv1.ListResponse{}), expected)
+	}
+	const valid = `{"objects":[{"location":"YQ==","modifiedAt":"2024-05-06T07:08:09Z"}],"common_prefixes":["a/"]}`
+	require.NoError(t, strictJSONCodec{}.Unmarshal([]byte(valid), &zephyrv1.ListResponse{}))
+}
+
 func TestJSONAcceptsHarmlessNullsAndEmptyStrings(t *testing.T) {
 	server := startServer(t, answerRequest)
 	for procedure, body := range map[string]string{
-		zephyrv1connect.MetadataServicePutProcedure:  `{"bucket":"b","key":"null","location":"","user_metadata":{"request_id":""}}`,
+		zephyrv1connect.MetadataServicePutProcedure:  `{"bucket":"b","key":"null","location":"","checksum":"-_8","user_metadata":{"request_id":""}}`,
 		zephyrv1connect.MetadataServiceListProcedure: `{"bucket":"b","page_token":null}`,
 	} {
 		require.NotContains(t, sendRequest(t, server, http.MethodPost, procedure, "application/json", body), "invalid_argument")
