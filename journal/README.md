@@ -110,225 +110,226 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 
 ## Bugs
 
-Each bug has one entry: who found it, how it showed, its cause, the fix and the test. [The README](../README.md#known-issues) lists the open ones.
+Each bug has one entry: who found it, how it showed, its cause, the fix and the test. [The known issues](../docs/known-issues.md) list the open ones.
 
 - [Leads about the controllers that showed no bug](control-leads-without-a-bug.md)
 - [What the correctness fixes cost](cost-of-fixes.md)
 - [Destructive actions in the controllers and commands](destructive-actions-in-controllers.md)
 - [What a store deletes, and on what evidence](destructive-actions-in-stores.md)
 - [Stalled leaders, and two waits in scenarios](stalled-leaders.md)
-- [A majority did not serve because one of its voters was absent](bug-absent-voter.md)
-- [AckGarbage shed itself, and hid partial effects](bug-ack-garbage-sheds-itself.md)
-- [A store that was added to a full cell stayed empty](bug-added-store-stays-empty.md)
-- [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
-- [An adopted snapshot ended an upload without its object](bug-adoption-ends-unfinished-upload.md)
-- [A merge, split or migration cleared the alarm for inconsistent replicas](bug-alarm-is-cleared-by-merge.md)
-- [One replica that awaited a snapshot blocked all checkpoints](bug-awaited-snapshot-blocks-checkpoints.md)
-- [A backup to a full destination exited with 4](bug-backup-exit-code.md)
-- [A hung backup directory blocks other backups and delays a store's exit (open)](bug-backup-hung-directory.md)
-- [The garbage records of one key came from several moments of a backup](bug-backup-keeps-acknowledged-garbage.md)
-- [A power loss removed backups whose URL needed two new directories](bug-backup-new-directories-not-durable.md)
-- [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
-- [An unreadable sector in the log or the manifest was a crash loop](bug-bad-sector-at-boot.md)
-- [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
-- [`bench` could count the servers' work from before the measured interval](bug-bench-counts-warm-up.md)
-- [A store panicked at boot after the removal of a replica](bug-boot-panics-after-removal.md)
-- [One broken link kept a range frozen](bug-broken-link-keeps-range-frozen.md)
-- [The promise check tolerated failed imports, backups and restores](bug-bulk-commands-beside-faults.md)
-- [A restore or an import moved ranges to a lost cell](bug-bulk-load-waits-for-lost-cell.md)
-- [A restored object had no bytes, and a wrong clock shortened the retention](bug-bytes-freed-too-early.md)
-- [Caches that could not reach the store of the controller went unnoticed](bug-caches-cut-off-from-controller.md)
-- [A cell without witnesses stopped at the loss of one store](bug-cell-without-witnesses.md)
-- [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
-- [The backlog in Go clients outlasted a flood](bug-client-backlog-outlasts-flood.md)
-- [Errors outlasted a flood because two waits in the client added up](bug-client-waits-add-up.md)
-- [A Go client kept the routing of an isolated cache](bug-client-watches-isolated-cache.md)
-- [Garbage collectors starved all other requests of a cache with a low limit](bug-collectors-starve-progress-check.md)
-- [The commands weakened a write's protection](bug-command-write-flags.md)
-- [One sender could hold all connections](bug-connection-lockout.md)
-- [A connection to the wrong witness blocked writes for good](bug-connection-to-another-witness.md)
-- [The manual contradicted itself](bug-contradicting-promises.md)
-- [A current disk was quarantined after a boot from an old image](bug-current-disk-taken-for-old.md)
-- [One damaged page during a replay cost the whole store](bug-damage-during-replay.md)
-- [Two damaged stores could give up their data together](bug-damaged-stores-rebuild-together.md)
-- [Datagrams hid a dead TCP connection from the Go client](bug-datagrams-hide-dead-stream.md)
-- [Plain deletes used up the disk reserve](bug-deletes-outrun-compactions.md)
-- [A cache forwarded the requests of its own healthy range to a lost cell](bug-denied-route-is-never-retried.md)
-- [A deposed controller replaced healthy witnesses](bug-deposed-controller-replaces-witnesses.md)
-- [A destroyed voter returned, and its store gave up an intact disk](bug-destroyed-voter-returns.md)
-- [`Dial` failed before its deadline](bug-dial-fails-early.md)
-- [Differing `--witness-lease` values gave stale reads](bug-differing-leases.md)
-- [Stores used up their own disk reserve](bug-disk-reserve.md)
-- [The new limits took distance and pauses for queues](bug-distance-counts-as-queue.md)
-- [Two more paths deleted the last copy of a lost write](bug-diverged-replica-deleted.md)
-- [A drain released stores whose votes a migrated range still needed](bug-drain-ends-before-migration.md)
-- [`drain` ended too early or too late](bug-drain-ends-early-or-late.md)
-- [`drain` called a store drained that held 13 ranges](bug-drain-of-another-cells-node.md)
-- [`remove` failed when repeated, and drain orders were lost](bug-drain-orders-are-lost.md)
-- [`drain` did not say that too few stores remain](bug-drain-stalls-without-reason.md)
-- [A drain waits while the link between two other stores is broken](bug-drain-waits-for-broken-link.md)
-- [`drain` reported stores as drained that were still needed](bug-drain-without-evidence.md)
-- [Errors during a backup](bug-errors-during-backup.md)
-- [An upgrade out of order revoked witnesses within their leases](bug-first-release-leases.md)
-- [A scenario assumed that a replay takes at most 500 ms](bug-flaky-frozen-range-scenario.md)
-- [Tests that failed by chance](bug-flaky-tests.md)
-- [Clients that read no replies stalled the others on a slow cache](bug-flaky-unread-objects.md)
-- [One forgotten election after a skip lost acknowledged writes](bug-forgotten-vote-after-skip.md)
-- [A forwarded List could shed itself](bug-forwarded-list-sheds-itself.md)
-- [A founder with a disk from before `init` never rejoined](bug-founder-never-rejoins.md)
-- [A clock that was ahead causes a later write outage](bug-future-dates-refuse-writes.md)
-- [ListGarbage never answered behind large, recent entries](bug-garbage-listing-timeout.md)
-- [DeleteObjects went on long after its client had gone](bug-gateway-abandoned-deletes.md)
-- [An upload could not be aborted at a store's disk reserve](bug-gateway-abort-at-disk-reserve.md)
-- [Multipart uploads ran a gateway out of memory after many failed PUTs](bug-gateway-complete-loads-all-intents.md)
-- [A copy onto itself undid a later write](bug-gateway-copy-onto-itself.md)
-- [The gateway misjudged a damaged or unsynced directory](bug-gateway-damaged-directory.md)
-- [A gateway accepted an empty mount point as its directory](bug-gateway-empty-directory.md)
-- [The gateway exited when it ran out of file descriptors](bug-gateway-exits-without-descriptors.md)
-- [`100 Continue` revived an abandoned PUT](bug-gateway-expect-continue.md)
-- [The recovery of a failed complete undid a later write](bug-gateway-failed-complete.md)
-- [The gateway took a delay as proof that a write was lost](bug-gateway-late-commit.md)
-- [A listed part's upload failed](bug-gateway-listed-part.md)
-- [The gateway's listings skipped uploads and keys](bug-gateway-listings.md)
-- [A long completion or copy never succeeded](bug-gateway-long-copy.md)
-- [The gateway misread lists of ETags, and ignored a misspelled condition](bug-gateway-misread-conditions.md)
-- [A PUT without a length emptied its object](bug-gateway-missing-content-length.md)
-- [A part number above 32 bits replaced another part](bug-gateway-part-number.md)
-- [A restored cluster freed the blobs of the live one](bug-gateway-restored-cluster.md)
-- [After a restore, the collector removed the blob of a live object](bug-gateway-restored-intent-frees-live-blob.md)
-- [A gateway on an outdated copy of its directory lost acknowledged bytes](bug-gateway-stale-copy.md)
-- [An interrupted S3 upload replaced the object](bug-gateway-truncated-upload.md)
-- [The gateway stored bytes that it had not verified](bug-gateway-unverified-payload.md)
-- [The Go client delayed or refused calls without need](bug-go-client-delays.md)
-- [gRPC clients and proxies could not use some errors](bug-grpc-errors.md)
-- [The controller repeated an impossible hand-off without end](bug-hand-off-to-unreachable-store.md)
-- [A cold start of thousands of clients collapsed](bug-handshake-storm.md)
-- [TLS handshakes starved the event loops of a cache](bug-handshakes-starve-event-loops.md)
-- [A hash counted as identity](bug-hash-collisions.md)
-- [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
-- [Held votes took quadratic time](bug-held-votes-take-quadratic-time.md)
-- [A JSON or gRPC client reached another cluster](bug-http-client-other-cluster.md)
-- [Floods of gRPC and JSON calls keep the goodput low](bug-http-floods.md)
-- [HTTP calls took a cache far past its memory](bug-http-memory.md)
-- [A store with a hung disk blocked the recovery of its peers](bug-hung-voter-blocks-recovery.md)
-- [Two idle cells kept 7 and 5 of 12 ranges, and a test accepted it](bug-idle-cells-stay-uneven.md)
-- [A replica without imported files blocked an election](bug-import-blocks-election.md)
-- [An import trusted a history that disk format 3 had truncated](bug-import-history-of-format-3.md)
-- [Import changed its input, and dump missed damage](bug-import-input-and-dump.md)
-- [Deletes in other buckets stopped an import of more than 64 buckets](bug-import-of-many-buckets.md)
-- [An import or restore outlasted its `--timeout`](bug-import-outlasts-timeout.md)
-- [Imports and restores stalled on a healthy cluster](bug-import-stalls.md)
-- [Tests of imports and salvage were flaky or weakened](bug-import-tests-assumed-speed.md)
-- [A stalled or repeated import or restore undid deletes](bug-import-undoes-deletes.md)
-- [An import undid the deletes that its history did not cover](bug-import-undoes-unrecorded-deletes.md)
-- [A repeated `init` deleted the last copy of a cell](bug-init-deletes-quarantined-data.md)
-- [A repeated `init` failed once all founders had been replaced](bug-init-fails-after-replacement.md)
-- [A leader with long pauses or recurring delays kept its ranges](bug-intermittently-slow-leader.md)
-- [Listings created boundaries that made backups unrestorable](bug-invalid-range-boundaries.md)
-- [A lagging store verified its rolled-back peers](bug-lagging-store-verifies-peers.md)
-- [The last copy of a lost write was deleted without an alert](bug-last-copy-deleted-silently.md)
-- [A write committed after its retry window and after a read](bug-late-commit.md)
-- [A leader that neither a cache nor the controller reached kept its ranges](bug-leader-cut-off-from-cache-and-controller.md)
-- [A gRPC call that waited 10 minutes got `Internal`](bug-long-grpc-call-gets-internal.md)
-- [A store stayed declared as lost after its return](bug-loss-declared-during-return.md)
-- [Noise and pauses in the load caused migrations between cells](bug-migrations-settle-slowly.md)
-- [Ranges whose splits a store had missed returned one at a time](bug-missed-splits-delay-elections.md)
-- [A move kept handing its range to a store without witnesses](bug-move-chooses-blocked-successor.md)
-- [Ranges waited for evidence that they did not need](bug-needless-evidence.md)
-- [A needless wait, and two wrong lines of `status`](bug-needless-waits-in-status.md)
-- [A cell that has just joined is not found (open)](bug-new-cell-is-not-found.md)
-- [One failing link stopped ranges for the clients of a cache](bug-one-link-cuts-cache-off.md)
-- [A witness at the address of a dead cache called valid writes invalid](bug-other-role-at-cache-address.md)
-- [An outdated descriptor hid an unreachable range](bug-outdated-descriptor-hides-range.md)
-- [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
-- [One outdated witness verified a rolled-back cell](bug-outdated-witness.md)
-- [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
-- [Observations on stores and overload](bug-overload-observations.md)
-- [One invalid import call kept every store from flushing](bug-oversized-imported-key.md)
-- [A partial backup skipped a range that still served reads](bug-partial-backup-skips-range-without-witnesses.md)
-- [A partial backup skipped healthy ranges when its endpoint stopped](bug-partial-backup-skips-ranges-of-failed-endpoint.md)
-- [A partial backup skipped a healthy range that had just split](bug-partial-backup-skips-splitting-range.md)
-- [Partial partitions and a full disk stopped writes while `status` was healthy](bug-partial-partitions-count-as-health.md)
-- [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
-- [Quarantined data blocked a rebuild just above the reserve](bug-quarantine-blocks-rebuild.md)
-- [Listings collapsed, and reads were shed from the wrong tenant](bug-read-overload.md)
-- [Caches stayed ready while ranges failed through them](bug-ready-cache-fails-ranges.md)
-- [`recover` ran beside a majority that no fence could reach](bug-recover-beside-running-majority.md)
-- [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
-- [`recover` found no range whose new stores were lost at the end of a migration](bug-recover-finds-no-migrating-range.md)
-- [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
-- [Stale reads after the recovery of a range that was migrating](bug-recover-leaves-foreign-witnesses.md)
-- [`recover` ignored merges and migrations that the survivor had missed](bug-recover-misses-merges-and-migrations.md)
-- [A key's version fell after `recover` from a survivor that had missed a restore](bug-recover-misses-restore-version.md)
-- [`recover` was refused after the loss of a migration target](bug-recover-needs-migration-target.md)
-- [Lost stores that returned between two recoveries destroyed the second range](bug-recover-of-half-a-merge.md)
-- [`recover` refused a survivor that had missed a move](bug-recover-refuses-survivor-of-a-move.md)
-- [`recover` refused an intact survivor that had missed an import](bug-recover-refuses-survivor-without-import.md)
-- [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
-- [`recover` chose a damaged survivor, and deleted the intact one](bug-recover-uses-damaged-survivor.md)
-- [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
-- [`import --recreate-deleted` undid the deletes that followed its start](bug-recreation-undoes-later-deletes.md)
-- [Refused snapshots delayed all others](bug-refused-snapshots.md)
-- [`remove` refused the witnesses that `status` named](bug-remove-refuses-awaited-witness.md)
-- [A repair waited out its timeout for a dead target](bug-repair-waits-for-dead-target.md)
-- [A repeated `remove NAME` informed no store](bug-repeated-remove-informs-no-store.md)
-- [Two replicas could split the vote several times in a row](bug-repeated-split-votes.md)
-- [A store discarded its intact disk during a replay](bug-replay-discards-disk.md)
-- [A store that restarted with less memory exceeded it](bug-replay-exceeds-memory.md)
-- [Replayed ClientHellos kept nodes from connecting](bug-replayed-client-hello.md)
-- [Large replies queued without a bound on their delay](bug-reply-queues.md)
-- [More requests took a node past its memory](bug-request-paths-exceed-memory.md)
-- [A restarted cell waited for its drained witnesses](bug-restart-waits-for-drained-witnesses.md)
-- [Restores and backups misjudged their target](bug-restore-repetition-and-cluster-checks.md)
-- [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
-- [A restore skipped garbage records after a merge](bug-restore-skips-garbage-after-merge.md)
-- [A restore undid a delete of a key that it had yet to load](bug-restore-undoes-deletes.md)
-- [A store that had missed every move of the controller never found it](bug-returned-store-finds-no-controller.md)
-- [A returned store stayed fenced after half of the recovered range had left the cell](bug-returned-store-stays-fenced.md)
-- [A range waits for a dead store after all of its witnesses were revoked](bug-revoked-witnesses-beside-dead-store.md)
-- [A voter that was rolled back to a learner lost a write](bug-rolled-back-learner.md)
-- [Salvage applied a write that the range had refused](bug-salvage-applies-refused-write.md)
-- [Uncommitted entries of an earlier release replaced acknowledged objects in a salvage](bug-salvage-applies-uncommitted-format-3-entries.md)
-- [Salvage dropped writes whose outcome the log shows](bug-salvage-drops-decidable-writes.md)
-- [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
-- [Salvage dropped objects that the second release had restored](bug-salvage-drops-objects-restored-by-second-release.md)
-- [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
-- [Salvage would have labelled quarantined data with a later cluster (partly open)](bug-salvage-labels-quarantined-data.md)
-- [The salvage of two disks without range records regressed keys (partly open)](bug-salvage-of-two-disks-without-range-records.md)
-- [The old deletes of a damaged disk removed another disk's imported objects](bug-salvage-orders-imports-by-time.md)
-- [A salvage queued the location of a live object](bug-salvage-queues-live-location.md)
-- [A refused delete hid the one that had applied in a salvage](bug-salvage-refused-delete-hides-applied-one.md)
-- [Salvage replaced an intact object with an older one across a split or a merge](bug-salvage-repeats-stored-write.md)
-- [A scan of salvage skipped the intact records before a damaged file](bug-salvage-scan-skips-records-before-damage.md)
-- [Salvage skipped nearly all conditional writes of a disk without any range record](bug-salvage-skips-conditions-without-any-range-record.md)
-- [Salvage ignored staged import files if range records were damaged](bug-salvage-skips-staged-import.md)
-- [Salvage skipped the imports and conditional writes of a range that had returned to its store](bug-salvage-skips-writes-of-returned-range.md)
-- [Salvage skipped conditional writes and imports if range records were damaged](bug-salvage-skips-writes-without-range-records.md)
-- [An old damaged disk undid the deletes of an intact one](bug-salvage-undoes-deletes-of-intact-disk.md)
-- [Caches without enough CPU served almost nothing](bug-saturated-caches.md)
-- [One account's writes filled a Go client's window for all](bug-shared-client-window.md)
-- [A short rollback of all stores went unnoticed](bug-short-rollback-of-all-stores.md)
-- [A restart made a range forget that it had skipped a voter](bug-skip-forgotten.md)
-- [A silent voter was skipped without proof](bug-skip-without-proof.md)
-- [Repeated skips could use up a range's terms](bug-skips-use-up-terms.md)
-- [Messages between nodes took stores past their memory](bug-slow-follower-exceeds-memory.md)
-- [An import with a low rate loaded nothing beside other imports](bug-slow-import-starves.md)
-- [Small observations about the gateway and the clients](bug-small-observations-at-the-edge.md)
-- [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
-- [A replica on a full disk never caught up with a large range](bug-snapshot-exceeds-free-space.md)
-- [Snapshots to a hung disk stopped a range with two healthy stores](bug-snapshots-to-hung-disk.md)
-- [Two intact stores deleted the right half of a split](bug-split-last-copy.md)
-- [A crash during an import stopped a range for good](bug-staged-files-deleted-during-replay.md)
-- [All caches failed `/readyz` while the system range could not commit](bug-stalled-controller-unreadies-caches.md)
-- [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)
-- [`status` showed a healthy cell that took no put](bug-status-hides-full-disk.md)
-- [`status` hid the lost majority of a range in the last step of a move](bug-status-misses-old-voters.md)
-- [`status` counted no unavailable range while one waited for a voter](bug-status-misses-waiting-range.md)
-- [`status` and the status page misreported outages and load](bug-status-page.md)
-- [Three stopped clocks gave stale reads](bug-stopped-clocks.md)
-- [The summary of a salvage overcounted the objects](bug-summary-counts-cut-parts.md)
-- [The upgrade passed its space check and filled the disk](bug-upgrade-fills-disk.md)
-- [`verify` skipped the keys of a range that split or merged meanwhile](bug-verify-skips-changed-ranges.md)
-- [Witnesses never spread over the zones again](bug-witnesses-stay-in-one-zone.md)
-- [Three faults of a cache's limit on writes](bug-write-limit-side-effects.md)
-- [A flood of writes left the stores working on abandoned ones](bug-write-overload.md)
+- [Lenient base64 merged different values](bugs/lenient-base64.md)
+- [A majority did not serve because one of its voters was absent](bugs/absent-voter.md)
+- [AckGarbage shed itself, and hid partial effects](bugs/ack-garbage-sheds-itself.md)
+- [A store that was added to a full cell stayed empty](bugs/added-store-stays-empty.md)
+- [Another node at its address retired an intact store](bugs/address-retires-intact-store.md)
+- [An adopted snapshot ended an upload without its object](bugs/adoption-ends-unfinished-upload.md)
+- [A merge, split or migration cleared the alarm for inconsistent replicas](bugs/alarm-is-cleared-by-merge.md)
+- [One replica that awaited a snapshot blocked all checkpoints](bugs/awaited-snapshot-blocks-checkpoints.md)
+- [A backup to a full destination exited with 4](bugs/backup-exit-code.md)
+- [A hung backup directory blocks other backups and delays a store's exit (open)](bugs/backup-hung-directory.md)
+- [The garbage records of one key came from several moments of a backup](bugs/backup-keeps-acknowledged-garbage.md)
+- [A power loss removed backups whose URL needed two new directories](bugs/backup-new-directories-not-durable.md)
+- [An incremental backup built on damaged files](bugs/backup-on-damaged-base.md)
+- [An unreadable sector in the log or the manifest was a crash loop](bugs/bad-sector-at-boot.md)
+- [One unreadable sector caused a crash loop or endless retries](bugs/bad-sector.md)
+- [`bench` could count the servers' work from before the measured interval](bugs/bench-counts-warm-up.md)
+- [A store panicked at boot after the removal of a replica](bugs/boot-panics-after-removal.md)
+- [One broken link kept a range frozen](bugs/broken-link-keeps-range-frozen.md)
+- [The promise check tolerated failed imports, backups and restores](bugs/bulk-commands-beside-faults.md)
+- [A restore or an import moved ranges to a lost cell](bugs/bulk-load-waits-for-lost-cell.md)
+- [A restored object had no bytes, and a wrong clock shortened the retention](bugs/bytes-freed-too-early.md)
+- [Caches that could not reach the store of the controller went unnoticed](bugs/caches-cut-off-from-controller.md)
+- [A cell without witnesses stopped at the loss of one store](bugs/cell-without-witnesses.md)
+- [A certificate that became valid later was never loaded](bugs/certificate-not-yet-valid.md)
+- [The backlog in Go clients outlasted a flood](bugs/client-backlog-outlasts-flood.md)
+- [Errors outlasted a flood because two waits in the client added up](bugs/client-waits-add-up.md)
+- [A Go client kept the routing of an isolated cache](bugs/client-watches-isolated-cache.md)
+- [Garbage collectors starved all other requests of a cache with a low limit](bugs/collectors-starve-progress-check.md)
+- [The commands weakened a write's protection](bugs/command-write-flags.md)
+- [One sender could hold all connections](bugs/connection-lockout.md)
+- [A connection to the wrong witness blocked writes for good](bugs/connection-to-another-witness.md)
+- [The manual contradicted itself](bugs/contradicting-promises.md)
+- [A current disk was quarantined after a boot from an old image](bugs/current-disk-taken-for-old.md)
+- [One damaged page during a replay cost the whole store](bugs/damage-during-replay.md)
+- [Two damaged stores could give up their data together](bugs/damaged-stores-rebuild-together.md)
+- [Datagrams hid a dead TCP connection from the Go client](bugs/datagrams-hide-dead-stream.md)
+- [Plain deletes used up the disk reserve](bugs/deletes-outrun-compactions.md)
+- [A cache forwarded the requests of its own healthy range to a lost cell](bugs/denied-route-is-never-retried.md)
+- [A deposed controller replaced healthy witnesses](bugs/deposed-controller-replaces-witnesses.md)
+- [A destroyed voter returned, and its store gave up an intact disk](bugs/destroyed-voter-returns.md)
+- [`Dial` failed before its deadline](bugs/dial-fails-early.md)
+- [Differing `--witness-lease` values gave stale reads](bugs/differing-leases.md)
+- [Stores used up their own disk reserve](bugs/disk-reserve.md)
+- [The new limits took distance and pauses for queues](bugs/distance-counts-as-queue.md)
+- [Two more paths deleted the last copy of a lost write](bugs/diverged-replica-deleted.md)
+- [A drain released stores whose votes a migrated range still needed](bugs/drain-ends-before-migration.md)
+- [`drain` ended too early or too late](bugs/drain-ends-early-or-late.md)
+- [`drain` called a store drained that held 13 ranges](bugs/drain-of-another-cells-node.md)
+- [`remove` failed when repeated, and drain orders were lost](bugs/drain-orders-are-lost.md)
+- [`drain` did not say that too few stores remain](bugs/drain-stalls-without-reason.md)
+- [A drain waits while the link between two other stores is broken](bugs/drain-waits-for-broken-link.md)
+- [`drain` reported stores as drained that were still needed](bugs/drain-without-evidence.md)
+- [Errors during a backup](bugs/errors-during-backup.md)
+- [An upgrade out of order revoked witnesses within their leases](bugs/first-release-leases.md)
+- [A scenario assumed that a replay takes at most 500 ms](bugs/flaky-frozen-range-scenario.md)
+- [Tests that failed by chance](bugs/flaky-tests.md)
+- [Clients that read no replies stalled the others on a slow cache](bugs/flaky-unread-objects.md)
+- [One forgotten election after a skip lost acknowledged writes](bugs/forgotten-vote-after-skip.md)
+- [A forwarded List could shed itself](bugs/forwarded-list-sheds-itself.md)
+- [A founder with a disk from before `init` never rejoined](bugs/founder-never-rejoins.md)
+- [A clock that was ahead causes a later write outage](bugs/future-dates-refuse-writes.md)
+- [ListGarbage never answered behind large, recent entries](bugs/garbage-listing-timeout.md)
+- [DeleteObjects went on long after its client had gone](bugs/gateway-abandoned-deletes.md)
+- [An upload could not be aborted at a store's disk reserve](bugs/gateway-abort-at-disk-reserve.md)
+- [Multipart uploads ran a gateway out of memory after many failed PUTs](bugs/gateway-complete-loads-all-intents.md)
+- [A copy onto itself undid a later write](bugs/gateway-copy-onto-itself.md)
+- [The gateway misjudged a damaged or unsynced directory](bugs/gateway-damaged-directory.md)
+- [A gateway accepted an empty mount point as its directory](bugs/gateway-empty-directory.md)
+- [The gateway exited when it ran out of file descriptors](bugs/gateway-exits-without-descriptors.md)
+- [`100 Continue` revived an abandoned PUT](bugs/gateway-expect-continue.md)
+- [The recovery of a failed complete undid a later write](bugs/gateway-failed-complete.md)
+- [The gateway took a delay as proof that a write was lost](bugs/gateway-late-commit.md)
+- [A listed part's upload failed](bugs/gateway-listed-part.md)
+- [The gateway's listings skipped uploads and keys](bugs/gateway-listings.md)
+- [A long completion or copy never succeeded](bugs/gateway-long-copy.md)
+- [The gateway misread lists of ETags, and ignored a misspelled condition](bugs/gateway-misread-conditions.md)
+- [A PUT without a length emptied its object](bugs/gateway-missing-content-length.md)
+- [A part number above 32 bits replaced another part](bugs/gateway-part-number.md)
+- [A restored cluster freed the blobs of the live one](bugs/gateway-restored-cluster.md)
+- [After a restore, the collector removed the blob of a live object](bugs/gateway-restored-intent-frees-live-blob.md)
+- [A gateway on an outdated copy of its directory lost acknowledged bytes](bugs/gateway-stale-copy.md)
+- [An interrupted S3 upload replaced the object](bugs/gateway-truncated-upload.md)
+- [The gateway stored bytes that it had not verified](bugs/gateway-unverified-payload.md)
+- [The Go client delayed or refused calls without need](bugs/go-client-delays.md)
+- [gRPC clients and proxies could not use some errors](bugs/grpc-errors.md)
+- [The controller repeated an impossible hand-off without end](bugs/hand-off-to-unreachable-store.md)
+- [A cold start of thousands of clients collapsed](bugs/handshake-storm.md)
+- [TLS handshakes starved the event loops of a cache](bugs/handshakes-starve-event-loops.md)
+- [A hash counted as identity](bugs/hash-collisions.md)
+- [A node that sent heartbeats counted as working](bugs/heartbeats-count-as-health.md)
+- [Held votes took quadratic time](bugs/held-votes-take-quadratic-time.md)
+- [A JSON or gRPC client reached another cluster](bugs/http-client-other-cluster.md)
+- [Floods of gRPC and JSON calls keep the goodput low](bugs/http-floods.md)
+- [HTTP calls took a cache far past its memory](bugs/http-memory.md)
+- [A store with a hung disk blocked the recovery of its peers](bugs/hung-voter-blocks-recovery.md)
+- [Two idle cells kept 7 and 5 of 12 ranges, and a test accepted it](bugs/idle-cells-stay-uneven.md)
+- [A replica without imported files blocked an election](bugs/import-blocks-election.md)
+- [An import trusted a history that disk format 3 had truncated](bugs/import-history-of-format-3.md)
+- [Import changed its input, and dump missed damage](bugs/import-input-and-dump.md)
+- [Deletes in other buckets stopped an import of more than 64 buckets](bugs/import-of-many-buckets.md)
+- [An import or restore outlasted its `--timeout`](bugs/import-outlasts-timeout.md)
+- [Imports and restores stalled on a healthy cluster](bugs/import-stalls.md)
+- [Tests of imports and salvage were flaky or weakened](bugs/import-tests-assumed-speed.md)
+- [A stalled or repeated import or restore undid deletes](bugs/import-undoes-deletes.md)
+- [An import undid the deletes that its history did not cover](bugs/import-undoes-unrecorded-deletes.md)
+- [A repeated `init` deleted the last copy of a cell](bugs/init-deletes-quarantined-data.md)
+- [A repeated `init` failed once all founders had been replaced](bugs/init-fails-after-replacement.md)
+- [A leader with long pauses or recurring delays kept its ranges](bugs/intermittently-slow-leader.md)
+- [Listings created boundaries that made backups unrestorable](bugs/invalid-range-boundaries.md)
+- [A lagging store verified its rolled-back peers](bugs/lagging-store-verifies-peers.md)
+- [The last copy of a lost write was deleted without an alert](bugs/last-copy-deleted-silently.md)
+- [A write committed after its retry window and after a read](bugs/late-commit.md)
+- [A leader that neither a cache nor the controller reached kept its ranges](bugs/leader-cut-off-from-cache-and-controller.md)
+- [A gRPC call that waited 10 minutes got `Internal`](bugs/long-grpc-call-gets-internal.md)
+- [A store stayed declared as lost after its return](bugs/loss-declared-during-return.md)
+- [Noise and pauses in the load caused migrations between cells](bugs/migrations-settle-slowly.md)
+- [Ranges whose splits a store had missed returned one at a time](bugs/missed-splits-delay-elections.md)
+- [A move kept handing its range to a store without witnesses](bugs/move-chooses-blocked-successor.md)
+- [Ranges waited for evidence that they did not need](bugs/needless-evidence.md)
+- [A needless wait, and two wrong lines of `status`](bugs/needless-waits-in-status.md)
+- [A cell that has just joined is not found (open)](bugs/new-cell-is-not-found.md)
+- [One failing link stopped ranges for the clients of a cache](bugs/one-link-cuts-cache-off.md)
+- [A witness at the address of a dead cache called valid writes invalid](bugs/other-role-at-cache-address.md)
+- [An outdated descriptor hid an unreachable range](bugs/outdated-descriptor-hides-range.md)
+- [Caches and cells kept outdated routes for good](bugs/outdated-route-is-kept.md)
+- [One outdated witness verified a rolled-back cell](bugs/outdated-witness.md)
+- [Overlapping or interrupted backups deleted or shadowed the successful one](bugs/overlapping-backups.md)
+- [Observations on stores and overload](bugs/overload-observations.md)
+- [One invalid import call kept every store from flushing](bugs/oversized-imported-key.md)
+- [A partial backup skipped a range that still served reads](bugs/partial-backup-skips-range-without-witnesses.md)
+- [A partial backup skipped healthy ranges when its endpoint stopped](bugs/partial-backup-skips-ranges-of-failed-endpoint.md)
+- [A partial backup skipped a healthy range that had just split](bugs/partial-backup-skips-splitting-range.md)
+- [Partial partitions and a full disk stopped writes while `status` was healthy](bugs/partial-partitions-count-as-health.md)
+- [A manual split lost its pin in a migration](bugs/pin-is-lost-in-migration.md)
+- [Quarantined data blocked a rebuild just above the reserve](bugs/quarantine-blocks-rebuild.md)
+- [Listings collapsed, and reads were shed from the wrong tenant](bugs/read-overload.md)
+- [Caches stayed ready while ranges failed through them](bugs/ready-cache-fails-ranges.md)
+- [`recover` ran beside a majority that no fence could reach](bugs/recover-beside-running-majority.md)
+- [`recover` dropped writes that had survived](bugs/recover-drops-surviving-writes.md)
+- [`recover` found no range whose new stores were lost at the end of a migration](bugs/recover-finds-no-migrating-range.md)
+- [`recover` left the old replicas and their tags valid](bugs/recover-is-not-fenced.md)
+- [Stale reads after the recovery of a range that was migrating](bugs/recover-leaves-foreign-witnesses.md)
+- [`recover` ignored merges and migrations that the survivor had missed](bugs/recover-misses-merges-and-migrations.md)
+- [A key's version fell after `recover` from a survivor that had missed a restore](bugs/recover-misses-restore-version.md)
+- [`recover` was refused after the loss of a migration target](bugs/recover-needs-migration-target.md)
+- [Lost stores that returned between two recoveries destroyed the second range](bugs/recover-of-half-a-merge.md)
+- [`recover` refused a survivor that had missed a move](bugs/recover-refuses-survivor-of-a-move.md)
+- [`recover` refused an intact survivor that had missed an import](bugs/recover-refuses-survivor-without-import.md)
+- [`recover` refused usable replicas](bugs/recover-refuses-usable-replicas.md)
+- [`recover` chose a damaged survivor, and deleted the intact one](bugs/recover-uses-damaged-survivor.md)
+- [Recovered ranges never merged](bugs/recovered-ranges-never-merge.md)
+- [`import --recreate-deleted` undid the deletes that followed its start](bugs/recreation-undoes-later-deletes.md)
+- [Refused snapshots delayed all others](bugs/refused-snapshots.md)
+- [`remove` refused the witnesses that `status` named](bugs/remove-refuses-awaited-witness.md)
+- [A repair waited out its timeout for a dead target](bugs/repair-waits-for-dead-target.md)
+- [A repeated `remove NAME` informed no store](bugs/repeated-remove-informs-no-store.md)
+- [Two replicas could split the vote several times in a row](bugs/repeated-split-votes.md)
+- [A store discarded its intact disk during a replay](bugs/replay-discards-disk.md)
+- [A store that restarted with less memory exceeded it](bugs/replay-exceeds-memory.md)
+- [Replayed ClientHellos kept nodes from connecting](bugs/replayed-client-hello.md)
+- [Large replies queued without a bound on their delay](bugs/reply-queues.md)
+- [More requests took a node past its memory](bugs/request-paths-exceed-memory.md)
+- [A restarted cell waited for its drained witnesses](bugs/restart-waits-for-drained-witnesses.md)
+- [Restores and backups misjudged their target](bugs/restore-repetition-and-cluster-checks.md)
+- [A restore issued versions again, and a repetition chose another backup](bugs/restore-reuses-versions.md)
+- [A restore skipped garbage records after a merge](bugs/restore-skips-garbage-after-merge.md)
+- [A restore undid a delete of a key that it had yet to load](bugs/restore-undoes-deletes.md)
+- [A store that had missed every move of the controller never found it](bugs/returned-store-finds-no-controller.md)
+- [A returned store stayed fenced after half of the recovered range had left the cell](bugs/returned-store-stays-fenced.md)
+- [A range waits for a dead store after all of its witnesses were revoked](bugs/revoked-witnesses-beside-dead-store.md)
+- [A voter that was rolled back to a learner lost a write](bugs/rolled-back-learner.md)
+- [Salvage applied a write that the range had refused](bugs/salvage-applies-refused-write.md)
+- [Uncommitted entries of an earlier release replaced acknowledged objects in a salvage](bugs/salvage-applies-uncommitted-format-3-entries.md)
+- [Salvage dropped writes whose outcome the log shows](bugs/salvage-drops-decidable-writes.md)
+- [Salvage dropped intact writes, and did not list the loss](bugs/salvage-drops-intact-writes.md)
+- [Salvage dropped objects that the second release had restored](bugs/salvage-drops-objects-restored-by-second-release.md)
+- [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bugs/salvage-keeps-one-copy.md)
+- [Salvage would have labelled quarantined data with a later cluster (partly open)](bugs/salvage-labels-quarantined-data.md)
+- [The salvage of two disks without range records regressed keys (partly open)](bugs/salvage-of-two-disks-without-range-records.md)
+- [The old deletes of a damaged disk removed another disk's imported objects](bugs/salvage-orders-imports-by-time.md)
+- [A salvage queued the location of a live object](bugs/salvage-queues-live-location.md)
+- [A refused delete hid the one that had applied in a salvage](bugs/salvage-refused-delete-hides-applied-one.md)
+- [Salvage replaced an intact object with an older one across a split or a merge](bugs/salvage-repeats-stored-write.md)
+- [A scan of salvage skipped the intact records before a damaged file](bugs/salvage-scan-skips-records-before-damage.md)
+- [Salvage skipped nearly all conditional writes of a disk without any range record](bugs/salvage-skips-conditions-without-any-range-record.md)
+- [Salvage ignored staged import files if range records were damaged](bugs/salvage-skips-staged-import.md)
+- [Salvage skipped the imports and conditional writes of a range that had returned to its store](bugs/salvage-skips-writes-of-returned-range.md)
+- [Salvage skipped conditional writes and imports if range records were damaged](bugs/salvage-skips-writes-without-range-records.md)
+- [An old damaged disk undid the deletes of an intact one](bugs/salvage-undoes-deletes-of-intact-disk.md)
+- [Caches without enough CPU served almost nothing](bugs/saturated-caches.md)
+- [One account's writes filled a Go client's window for all](bugs/shared-client-window.md)
+- [A short rollback of all stores went unnoticed](bugs/short-rollback-of-all-stores.md)
+- [A restart made a range forget that it had skipped a voter](bugs/skip-forgotten.md)
+- [A silent voter was skipped without proof](bugs/skip-without-proof.md)
+- [Repeated skips could use up a range's terms](bugs/skips-use-up-terms.md)
+- [Messages between nodes took stores past their memory](bugs/slow-follower-exceeds-memory.md)
+- [An import with a low rate loaded nothing beside other imports](bugs/slow-import-starves.md)
+- [Small observations about the gateway and the clients](bugs/small-observations-at-the-edge.md)
+- [Small requests for large objects exceeded a store's memory](bugs/small-requests-large-values.md)
+- [A replica on a full disk never caught up with a large range](bugs/snapshot-exceeds-free-space.md)
+- [Snapshots to a hung disk stopped a range with two healthy stores](bugs/snapshots-to-hung-disk.md)
+- [Two intact stores deleted the right half of a split](bugs/split-last-copy.md)
+- [A crash during an import stopped a range for good](bugs/staged-files-deleted-during-replay.md)
+- [All caches failed `/readyz` while the system range could not commit](bugs/stalled-controller-unreadies-caches.md)
+- [`status`, `verify` and the alerts called a dead range healthy](bugs/status-calls-dead-range-healthy.md)
+- [`status` showed a healthy cell that took no put](bugs/status-hides-full-disk.md)
+- [`status` hid the lost majority of a range in the last step of a move](bugs/status-misses-old-voters.md)
+- [`status` counted no unavailable range while one waited for a voter](bugs/status-misses-waiting-range.md)
+- [`status` and the status page misreported outages and load](bugs/status-page.md)
+- [Three stopped clocks gave stale reads](bugs/stopped-clocks.md)
+- [The summary of a salvage overcounted the objects](bugs/summary-counts-cut-parts.md)
+- [The upgrade passed its space check and filled the disk](bugs/upgrade-fills-disk.md)
+- [`verify` skipped the keys of a range that split or merged meanwhile](bugs/verify-skips-changed-ranges.md)
+- [Witnesses never spread over the zones again](bugs/witnesses-stay-in-one-zone.md)
+- [Three faults of a cache's limit on writes](bugs/write-limit-side-effects.md)
+- [A flood of writes left the stores working on abandoned ones](bugs/write-overload.md)

@@ -14,10 +14,10 @@ Earlier entries and independent model-run tests left these suspicions. The runs 
 | The benchmark's test counts a range as active at any sample. | By reading. | It asserts that the keys reach all 12 ranges, which one sample of each proves. Its short merge delay is restored. |
 | `verify` briefly named a retired store of a healthy cell. | By reading. | It also asks learners, which `status` does not count, so it can name the target of an abandoned move. It then fails, and claims nothing. |
 | `remove` of a witness fails without a controller. | By reading. | A revocation is a commit of the controller. Stores that wait for the witness are told without one. |
-| Deletes were once unavailable for 40 s under overlapping faults. No record of the run is left. | Twelve runs of 50 s on real processes, with puts and deletes on 12 ranges. One machine was paused again and again, cut off in one direction, or cut off from the caches, the witnesses or one peer. | Not reproduced: deletes waited as long as puts. That was at most 1.3 s, or 20 s if the caches lost the controller's store, apart from [one bug](bug-one-link-cuts-cache-off.md). By reading, a nearly full disk [holds deletes back](bug-disk-reserve.md) until their deduplication records expire, which takes 35 s. |
-| Two running nodes with one advertised address use 2 to 3 IDs a second. | By reading. | A node takes a member's address only if it [answers there itself](bug-address-retires-intact-store.md), which only one of the two does. |
+| Deletes were once unavailable for 40 s under overlapping faults. No record of the run is left. | Twelve runs of 50 s on real processes, with puts and deletes on 12 ranges. One machine was paused again and again, cut off in one direction, or cut off from the caches, the witnesses or one peer. | Not reproduced: deletes waited as long as puts. That was at most 1.3 s, or 20 s if the caches lost the controller's store, apart from [one bug](bugs/one-link-cuts-cache-off.md). By reading, a nearly full disk [holds deletes back](bugs/disk-reserve.md) until their deduplication records expire, which takes 35 s. |
+| Two running nodes with one advertised address use 2 to 3 IDs a second. | By reading. | A node takes a member's address only if it [answers there itself](bugs/address-retires-intact-store.md), which only one of the two does. |
 | A controller whose store alone cannot reach the witnesses revokes all three. | 50 s of that fault on real processes, under puts and deletes. | No write waited over 0.8 s. The witnesses get no lease, so reads go to the leaders until the link returns. That costs cache hits and no answer. |
 | With `--split-pin=30s` and constant splits, a run of 3 minutes under load had no merge. | Two runs of 120 s on real processes without load, with 2,600 splits at random or ascending keys. | Merges kept pace, at about 900 and 670 ranges. The loaded run was not repeated. Neighbours with more than 1 MiB have to be cold for 5 minutes. |
-| The return of a range's left half ends the record of its migration, although the right half is unconfirmed. | A follower in the target cell stayed in the joint configuration, the range split, and its left half returned. The old stores were drained, and the right half lost its leader's disk. | The drains do end then. But the right half served again with and without the old stores, because the majority that has committed the split has left the joint configuration. If the follower had been down, [both waited for `remove`](bug-absent-voter.md). |
+| The return of a range's left half ends the record of its migration, although the right half is unconfirmed. | A follower in the target cell stayed in the joint configuration, the range split, and its left half returned. The old stores were drained, and the right half lost its leader's disk. | The drains do end then. But the right half served again with and without the old stores, because the majority that has committed the split has left the joint configuration. If the follower had been down, [both waited for `remove`](bugs/absent-voter.md). |
 | Superseded replicas of different ranges may block each other's stores after `recover`, or a full disk may block its majority. | By reading. | A replica of another range in those keys is obsolete, and is removed before the recovery, or newer, and prevents it. A full disk makes the controller keep a copy until there is space. |
-| Balancing, drains and repairs may choose targets that the leader cannot reach. | Real processes with 4 or 5 stores and 21 ranges, for 70 s with one link between stores cut. | Balancing spread the ranges, and no put took a second. A repair left only the ranges whose two survivors were on either side of the link. [A drain waits for the link](bug-drain-waits-for-broken-link.md). |
+| Balancing, drains and repairs may choose targets that the leader cannot reach. | Real processes with 4 or 5 stores and 21 ranges, for 70 s with one link between stores cut. | Balancing spread the ranges, and no put took a second. A repair left only the ranges whose two survivors were on either side of the link. [A drain waits for the link](bugs/drain-waits-for-broken-link.md). |

@@ -15,7 +15,7 @@ zephyr bench --local --workload workloads/main.json --import --server-cpus 0-11 
 | `e8585b4` | 25.8, 26.2, 25.8 | 9.7, 9.8, 9.7 | 3.5, 4.0, 3.6 | 11.9, 12.7, 11.9 |
 
 No run had an error or a wrong answer. The median CPU per operation rose by 1%, which is inside the range of the old build.
-The fixes were timed together and not one by one. The HTTP port was not timed, and the gateway has [its own entry](bug-gateway-stale-copy.md).
+The fixes were timed together and not one by one. The HTTP port was not timed, and the gateway has [its own entry](bugs/gateway-stale-copy.md).
 
 ## Later fixes
 

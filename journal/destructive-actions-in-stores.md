@@ -5,7 +5,7 @@ Each place was checked by reading, against a replay, a new controller and outdat
 | Place | Action | Evidence | During a replay | New controller, outdated reports |
 | --- | --- | --- | --- | --- |
 | `replica/applied.go`, `replica/replica.go` | Destroys a replica. | It has applied its own removal. | Repeats what the log says. | Not involved. |
-| `replica/removal.go`, `removal.go` | Destroys a replica. | A later committed descriptor that excludes it. The replica first applies [a split that it may hold alone](bug-split-last-copy.md), no merge needs it, and it has not diverged. | Waits. | The store checks the descriptor itself. An old one proves less, never more. |
+| `replica/removal.go`, `removal.go` | Destroys a replica. | A later committed descriptor that excludes it. The replica first applies [a split that it may hold alone](bugs/split-last-copy.md), no merge needs it, and it has not diverged. | Waits. | The store checks the descriptor itself. An old one proves less, never more. |
 | `install.go` | Replaces replicas by a snapshot. | A later position of the same replica, or else as for a removal. | Replaces only the same replica, and only if that is idle. | Not involved. |
 | `outdatedkeys.go` | Deletes the keys of replicas, and keeps their votes and logs. | A snapshot that could replace them and does not fit the disk, at a position that a majority of other voters report as applied. | Waits. | Not involved. |
 | `applied.go` | Drops an absorbed replica, and keeps its keys. | The committed merge. | Waits for the right replica, or takes a snapshot. | Not involved. |
@@ -23,22 +23,22 @@ Each place was checked by reading, against a replay, a new controller and outdat
 | `upgrade/upgrade.go` | Deletes a converted copy. | It is unfinished, and the original has not been renamed. | Precedes it. | Not involved. |
 | `repair.go` | Clears a damaged span. | No replica or snapshot has its keys. | Waits. | Not involved. |
 | `recover.go` | Replaces a range, and deletes its keys that newer ranges have. | An operator's `recover`, and a scan of the replica that has met no damage. | Waits. | The controller's plan decides. |
-| `evidence.go` | Quarantines the store. | Another node has a durable position that the log lacks. A peer may have it [from a witness](bug-lagging-store-verifies-peers.md). | Reads only the log, which is complete at boot. | Not involved. |
-| `replica/message.go` | Quarantines the store. | A leader has its acknowledgement of an entry that the log lacks. One [in place of a destroyed voter](bug-destroyed-voter-returns.md) does not count. | As above. | Not involved. |
-| `datadir/open.go`, `shutdown.go`, `checkpoint.go` | Quarantines the store. | The log, the manifest or the store's own records are damaged, or other work that cannot be repeated meets damage. | Damage to a range's keys [costs only that replica](bug-damage-during-replay.md). | Not involved. |
+| `evidence.go` | Quarantines the store. | Another node has a durable position that the log lacks. A peer may have it [from a witness](bugs/lagging-store-verifies-peers.md). | Reads only the log, which is complete at boot. | Not involved. |
+| `replica/message.go` | Quarantines the store. | A leader has its acknowledgement of an entry that the log lacks. One [in place of a destroyed voter](bugs/destroyed-voter-returns.md) does not count. | As above. | Not involved. |
+| `datadir/open.go`, `shutdown.go`, `checkpoint.go` | Quarantines the store. | The log, the manifest or the store's own records are damaged, or other work that cannot be repeated meets damage. | Damage to a range's keys [costs only that replica](bugs/damage-during-replay.md). | Not involved. |
 | `datadir/quarantine.go` | Quarantines a data directory. | The identity file names another one, or is missing or corrupt. | Precedes it. | Not involved. |
 | `heartbeat.go` | Quarantines a damaged store. | The controller has committed a grant, while all ranges are replicated. | Not requested. | The grant ends the full replication, so a second store waits. |
 | `heartbeat.go` | Quarantines a retired store. | The controller has seen all its replicas and needs none. None has diverged. | Ignored. | Rests on the controller's confirmed coverage. |
-| `heartbeat.go` | Deletes quarantined data. | The controller reports full replication, in a response after the first. If the disk is full or [lacks the space for a repair](bug-quarantine-blocks-rebuild.md), it is enough that every range has a majority. The directory is marked as [this cell's](bug-init-deletes-quarantined-data.md), and not as [diverged](bug-diverged-replica-deleted.md). | Waits. | Rests on the controller's coverage, in a membership that has the store's new ID. |
+| `heartbeat.go` | Deletes quarantined data. | The controller reports full replication, in a response after the first. If the disk is full or [lacks the space for a repair](bugs/quarantine-blocks-rebuild.md), it is enough that every range has a majority. The directory is marked as [this cell's](bugs/init-deletes-quarantined-data.md), and not as [diverged](bugs/diverged-replica-deleted.md). | Waits. | Rests on the controller's coverage, in a membership that has the store's new ID. |
 
 A blocked merge, and damage that a replay meets, cost only the replica's keys, which a snapshot replaces (`applied.go`).
 
 The list was checked a second time against every call that resets an identity, destroys a replica or removes a file. That added
-eight rows, corrected two statements, and turned its last suspicion into [a bug](bug-destroyed-voter-returns.md). The storage engine's
+eight rows, corrected two statements, and turned its last suspicion into [a bug](bugs/destroyed-voter-returns.md). The storage engine's
 own deletions follow its manifest. [The controllers](destructive-actions-in-controllers.md) have a list of their own.
 
-A third check added five rows and the witnesses, and found that [a new cell deleted the data of an earlier one](bug-init-deletes-quarantined-data.md).
-It also found [two places that deleted a diverged replica](bug-diverged-replica-deleted.md).
+A third check added five rows and the witnesses, and found that [a new cell deleted the data of an earlier one](bugs/init-deletes-quarantined-data.md).
+It also found [two places that deleted a diverged replica](bugs/diverged-replica-deleted.md).
 
 ## Witnesses
 
@@ -58,8 +58,8 @@ None of these depends on a replay or a controller.
 
 | Place | Action | Evidence | Against an old or second actor |
 | --- | --- | --- | --- |
-| `internal/backup/prune.go` | Deletes old backups, and the files of failed ones. | A newer backup is committed, and no kept manifest lists the file. | It deletes nothing that is numbered above [its own backup](bug-overlapping-backups.md). |
-| `examples/s3gateway/internal/catalog/collector.go` | Deletes blobs. | The garbage queue lists the record that had the blob, and the retention has passed by both clocks. | The directory is [bound to its cluster](bug-gateway-restored-cluster.md). |
+| `internal/backup/prune.go` | Deletes old backups, and the files of failed ones. | A newer backup is committed, and no kept manifest lists the file. | It deletes nothing that is numbered above [its own backup](bugs/overlapping-backups.md). |
+| `examples/s3gateway/internal/catalog/collector.go` | Deletes blobs. | The garbage queue lists the record that had the blob, and the retention has passed by both clocks. | The directory is [bound to its cluster](bugs/gateway-restored-cluster.md). |
 | `examples/s3gateway/internal/catalog/intent.go` | Deletes the blob of a failed write. | No record can have referred to it. After an unknown outcome it enters the garbage queue instead, once the earlier writes have ended and no record has it. | As above. |
 | `examples/s3gateway/internal/catalog/adoption.go` | Deletes records without a blob, or blobs without a record, after a restore. | The operator's flag for each. A blob must still have no record after the retention. | The sweep ignores an entry of another cluster, and a later adoption cancels it. |
 

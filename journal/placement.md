@@ -100,4 +100,4 @@ Under constant load, every version stopped within 90 s. Nothing was run on machi
 - Each snapshot install flushes the memtable, and each snapshot reads all deduplication records of its store. Installing a small snapshot through the memtable, with one flush for several, was not tried.
 - Under overload, moves of hot ranges exceeded a timeout of 10 s and were discarded. The timeout is now 20 s. Whether the time goes to the snapshot or to catching up was not measured.
 - Small cold neighbours in different cells never merge.
-- After more than 20 s without load, the first cell to report its start is exempt from the delay. [Noise and shorter pauses](bug-migrations-settle-slowly.md) hardly cause migrations.
+- After more than 20 s without load, the first cell to report its start is exempt from the delay. [Noise and shorter pauses](bugs/migrations-settle-slowly.md) hardly cause migrations.

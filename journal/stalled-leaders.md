@@ -8,7 +8,7 @@ round trips that its peers measure in between are short. A store now also counts
 moved the leader of `TestBusyHostCausesNoElection`, which runs half of the time. The fix costs a store that is starved of CPU its leaderships,
 unless its peers are starved too.
 
-Longer pauses, and delays that come only now and then, have [their own entry](bug-intermittently-slow-leader.md). Two clocks of three that are wrong alike cannot be told from one wrong clock.
+Longer pauses, and delays that come only now and then, have [their own entry](bugs/intermittently-slow-leader.md). Two clocks of three that are wrong alike cannot be told from one wrong clock.
 
 **Controllers that are elected without a fault.** In 10 minutes with 20 sudden pauses of the controller's store, pauses of up to
 300 ms caused no election, 350 ms one, and 400 ms 19. So the elections on 275 machines fit a stall of 0.35 s, and no other

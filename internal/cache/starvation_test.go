@@ -35,7 +35,7 @@ func TestGarbagePagesLeaveCapacityToOtherRequests(t *testing.T) {
 	}
 }
 
-// See journal/bug-collectors-starve-progress-check.md.
+// See journal/bugs/collectors-starve-progress-check.md.
 func TestKnownBugPagesOfManyCollectorsShedThatOfAQuietAccount(t *testing.T) {
 	h := newHarness(t, Config{MaxInFlightCost: 64})
 	h.warmKey("a")

@@ -17,12 +17,14 @@ import (
 var (
 	repository = os.DirFS("../..")
 
-	codeBlockPattern   = regexp.MustCompile("(?s)```.*?```")
-	linkPattern        = regexp.MustCompile(`\[([^\]]+)\]\(([^):#\s]*)(?:#([^)]+))?\)`)
-	headingPattern     = regexp.MustCompile(`(?m)^#+ (.+)$`)
-	punctuationPattern = regexp.MustCompile(`[^\p{L}\p{N}_ -]`)
-	identifierPattern  = regexp.MustCompile("^`(?:\\w+\\.)?(\\w+)`$")
-	pagePathPattern    = regexp.MustCompile(`\s((?:docs|journal)/[\w-]+\.md)`)
+	codeBlockPattern    = regexp.MustCompile("(?s)```.*?```")
+	linkPattern         = regexp.MustCompile(`\[([^\]]+)\]\(([^):#\s]*)(?:#([^)]+))?\)`)
+	headingPattern      = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	punctuationPattern  = regexp.MustCompile(`[^\p{L}\p{N}_ -]`)
+	identifierPattern   = regexp.MustCompile("^`(?:\\w+\\.)?(\\w+)`$")
+	knownBugTestPattern = regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
+	knownBugNamePattern = regexp.MustCompile("`(TestKnownBug\\w+)")
+	pagePathPattern     = regexp.MustCompile(`\s((?:docs|journal|journal/bugs)/[\w-]+\.md)`)
 )
 
 func TestLinksResolve(t *testing.T) {
@@ -59,12 +61,31 @@ func TestCommentsNameExistingPages(t *testing.T) {
 func TestJournalIndexListsEveryEntry(t *testing.T) {
 	const indexPath = "journal/README.md"
 	index := readFile(t, indexPath)
-	entries, err := fs.Glob(repository, "journal/*.md")
-	require.NoError(t, err)
-	for _, entry := range entries {
-		if entry != indexPath && !strings.Contains(index, "("+path.Base(entry)+")") {
+	for _, entry := range findFiles(t, ".md") {
+		target, isInJournal := strings.CutPrefix(entry, "journal/")
+		if isInJournal && entry != indexPath && !strings.Contains(index, "("+target+")") {
 			t.Errorf("%s has no link to %s", indexPath, entry)
 		}
+	}
+}
+
+func TestKnownIssuesNameEveryKnownBugTest(t *testing.T) {
+	const pagePath = "docs/known-issues.md"
+	var declared []string
+	for _, file := range findFiles(t, ".go") {
+		for _, match := range knownBugTestPattern.FindAllStringSubmatch(readFile(t, file), -1) {
+			declared = append(declared, match[1])
+		}
+	}
+	var prefixes []string
+	for _, match := range knownBugNamePattern.FindAllStringSubmatch(readFile(t, pagePath), -1) {
+		prefixes = append(prefixes, match[1])
+		isDeclared := slices.ContainsFunc(declared, func(name string) bool { return strings.HasPrefix(name, match[1]) })
+		assert.True(t, isDeclared, "%s names %s, which does not exist", pagePath, match[1])
+	}
+	for _, name := range declared {
+		isListed := slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		assert.True(t, isListed, "%s does not name %s", pagePath, name)
 	}
 }
 

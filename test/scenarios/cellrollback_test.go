@@ -189,8 +189,8 @@ func TestAnnouncedWriteThatNoStoreHasSyncedIsNoRollback(t *testing.T) {
 	require.Equal(t, latest, s.getValue(leftKey))
 }
 
-// This test must fail once the witnesses reveal the rollback: see journal/bug-short-rollback-of-all-stores.md.
-func TestKnownBugCrashedWitnessesMissARollbackOfTheLastWrite(t *testing.T) {
+// The guarantees assume that this does not happen. See journal/bugs/short-rollback-of-all-stores.md.
+func TestBeyondFaultModelCrashedWitnessesMissARollbackOfTheLastWrite(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	stores := s.GetNodes(1, simulation.RoleStore)
 	older := saveDisks(stores)

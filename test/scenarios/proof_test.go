@@ -333,7 +333,7 @@ func TestPendingSkipAcknowledgesNothingInASkippedTerm(t *testing.T) {
 	}
 }
 
-// See journal/bug-restart-waits-for-drained-witnesses.md.
+// See journal/bugs/restart-waits-for-drained-witnesses.md.
 func TestKnownBugRestartedCellWaitsForDrainedWitnesses(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	s.controller.stop()
@@ -437,7 +437,7 @@ func TestReplacementWitnessesRevealARollback(t *testing.T) {
 	require.False(t, rollBackWitnessReplacement(t, false, false))
 }
 
-// No running node knows of the lost write. See journal/bug-outdated-witness.md.
-func TestKnownBugReplacedWitnessesVerifyARolledBackCell(t *testing.T) {
+// No running node knows of the lost write. See journal/bugs/outdated-witness.md.
+func TestBeyondFaultModelReplacedWitnessesVerifyARolledBackCell(t *testing.T) {
 	require.True(t, rollBackWitnessReplacement(t, false, true))
 }

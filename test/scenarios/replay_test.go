@@ -230,7 +230,7 @@ func TestStoreBootsWithAReplicaThatHasAppliedItsRemoval(t *testing.T) {
 	require.NotZero(t, s.queryEvidence(removed, moved.RangeId)[0].Tombstone)
 }
 
-// The store has lost its identity file, and is no founder. See journal/bug-init-deletes-quarantined-data.md.
+// The store has lost its identity file, and is no founder. See journal/bugs/init-deletes-quarantined-data.md.
 func TestStoreThatJoinsANewClusterKeepsItsEarlierData(t *testing.T) {
 	s := newScenarioWithoutBootstrap(t, simulation.Options{StoreCount: 4})
 	joining := s.GetNodes(1, simulation.RoleStore)[3]

@@ -30,7 +30,7 @@ func newScenarioWithSpareWitnesses(t *testing.T) *scenario {
 	return s
 }
 
-// See journal/bug-revoked-witnesses-beside-dead-store.md.
+// See journal/bugs/revoked-witnesses-beside-dead-store.md.
 func TestKnownBugRangeWithRevokedWitnessesWaitsForADeadVoter(t *testing.T) {
 	s := newScenarioWithSpareWitnesses(t)
 	latest := s.putValue(leftKey)

@@ -45,7 +45,7 @@ func TestCreateSyncsTheParentOfEachNewDirectory(t *testing.T) {
 	require.Equal(t, []string{root, filepath.Join(root, "a"), filepath.Join(root, "a/b")}, syncedPaths)
 }
 
-// A FIFO blocks open as a hung file system does. journal/bug-backup-hung-directory.md describes the bug.
+// A FIFO blocks open as a hung file system does. journal/bugs/backup-hung-directory.md describes the bug.
 func TestKnownBugHungDirectoryOutlastsItsContext(t *testing.T) {
 	directory := Directory(t.TempDir())
 	require.NoError(t, syscall.Mkfifo(directory.getPath("part"), fileMode))

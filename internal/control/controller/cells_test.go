@@ -154,7 +154,7 @@ func TestRootRefusesInvalidCells(t *testing.T) {
 	}
 }
 
-// See journal/bug-new-cell-is-not-found.md.
+// See journal/bugs/new-cell-is-not-found.md.
 func TestKnownBugCellOmitsAnotherThatHasJustJoined(t *testing.T) {
 	t.Parallel()
 	f := &fixture{Cluster: simulation.NewCluster(1, simulation.Options{CellCount: 2}), t: t}

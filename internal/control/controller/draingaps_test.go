@@ -221,7 +221,7 @@ func TestStoreThatKnowsOnlyDrainedStoresFindsTheController(t *testing.T) {
 	f.waitUntil("the return of the store", func() bool { return f.getNodeState(stores[0]) == "live" })
 }
 
-// See journal/bug-drain-waits-for-broken-link.md.
+// See journal/bugs/drain-waits-for-broken-link.md.
 func TestKnownBugDrainWaitsForTheLinkBetweenTheLeaderAndItsOnlyTarget(t *testing.T) {
 	f, stores := newFixtureWithStores(t, 4)
 	f.moveRange("key", stores[:3]...)

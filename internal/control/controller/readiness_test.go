@@ -149,7 +149,7 @@ func TestCacheThatReachesOnlyAStoreWithoutTheControllerIsNotReady(t *testing.T) 
 	f.waitUntil("the return of the cache", caches[0].IsReady)
 }
 
-// See journal/bug-ready-cache-fails-ranges.md.
+// See journal/bugs/ready-cache-fails-ranges.md.
 func TestKnownBugCacheMissesALeaderAndStaysReadyWithoutAController(t *testing.T) {
 	f := newFixture(t, simulation.Options{StoreCount: 6})
 	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)

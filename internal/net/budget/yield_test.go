@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/bug-handshakes-starve-event-loops.md.
+// See journal/bugs/handshakes-starve-event-loops.md.
 func TestKnownBugBacklogOfTLSHandshakesFillsTheRunQueue(t *testing.T) {
 	const maxBacklogCount, acceptableRunnableCount = 50, 8
 	// A slow system call lets the runtime empty the run queue, so one backlog may not show the bug.

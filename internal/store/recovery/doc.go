@@ -46,7 +46,7 @@
 //     leaves out [SkippedTermCount] terms. A vote beyond those cannot be forgotten; see vote.go.
 //
 // Positions on a witness's disk would prove nothing: that may be the very disk that lost its last
-// writes. See journal/bug-skip-without-proof.md.
+// writes. See journal/bugs/skip-without-proof.md.
 //
 // evaluate is the rule as a pure function. A [Collector] gathers the answers for all replicas of a
 // store, and exchanges the store's durable positions with the witnesses.

@@ -11,7 +11,7 @@ import (
 // with each other, and behind a partition no witness or peer tells them. So a store that has booted
 // completes no quorum before it has the controller's list of recoveries. It may join a quorum that is
 // running without it, because a recovery requires the lost voters to be stopped.
-// See journal/bug-recover-beside-running-majority.md.
+// See journal/bugs/recover-beside-running-majority.md.
 
 // requestRecoveryList asks all stores of the system range at once, so that a silent one delays nothing.
 func (c *Collector) requestRecoveryList() {

@@ -17,7 +17,7 @@ import (
 //     exposed before it can skip a voter. A quorum must have the term first. No leader of an earlier term can then
 //     give a baseline to a witness that has lost the position in a crash.
 //
-// See journal/bug-forgotten-vote-after-skip.md.
+// See journal/bugs/forgotten-vote-after-skip.md.
 
 // Vote is a vote that a replica has granted and synced.
 type Vote struct {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// journal/bug-salvage-of-two-disks-without-range-records.md describes these bugs.
+// journal/bugs/salvage-of-two-disks-without-range-records.md describes these bugs.
 
 // The log shows that the store had the range of the key after its delete.
 func TestKnownBugSalvageWithoutDescriptorsKeepsADeletedObject(t *testing.T) {

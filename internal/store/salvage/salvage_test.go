@@ -86,7 +86,7 @@ func TestWorkingCopyHasTheClusterOfItsIncarnation(t *testing.T) {
 	require.EqualValues(t, 0xa1, c.ClusterID)
 }
 
-// journal/bug-salvage-labels-quarantined-data.md describes the bug.
+// journal/bugs/salvage-labels-quarantined-data.md describes the bug.
 func TestKnownBugSalvageGivesUnmarkedQuarantinedDataTheLaterCluster(t *testing.T) {
 	const laterClusterID = 0xb2
 	directory := t.TempDir()
