@@ -6,16 +6,11 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 // startAckGarbage starts a write for each entry. They are routed and retried like any other, and
 // those of one range share a log entry.
 func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
-	if err := keys.ValidateAckGarbage(body); err != nil {
-		w.rejectInvalid(r, err)
-		return
-	}
 	if len(body.Entries) == 0 {
 		w.answerEmptyWrite(r)
 		return

@@ -28,7 +28,7 @@ type garbageList struct {
 
 func (w *worker) startListGarbage(r request, body *zephyrv1.ListGarbageRequest) {
 	start, end, err := pagetoken.GetGarbageSpan(w.getClusterID(), body)
-	if err = cmp.Or(keys.ValidateListGarbage(body), err); err != nil {
+	if err != nil {
 		w.rejectInvalid(r, err)
 		return
 	}

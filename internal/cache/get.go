@@ -29,10 +29,6 @@ type get struct {
 }
 
 func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
-	if err := keys.ValidateGet(body); err != nil {
-		w.rejectInvalid(r, err)
-		return
-	}
 	account := w.hashAccount(body.Account, body.Bucket)
 	if !w.admitRequest(&r, account, getCost, len(body.Key)) {
 		return

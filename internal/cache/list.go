@@ -39,10 +39,6 @@ type list struct {
 }
 
 func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
-	if err := keys.ValidateList(body); err != nil {
-		w.rejectInvalid(r, err)
-		return
-	}
 	startKey, err := pagetoken.GetStartKey(w.getClusterID(), body)
 	if err != nil {
 		w.rejectInvalid(r, err)

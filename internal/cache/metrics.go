@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 var (
@@ -40,11 +41,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter := func(description *prometheus.Desc, selectCounter func(*stats) *counter, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(c.sumCounter(selectCounter)), labels...)
 	}
-	for kind, kindName := range requestKindNames {
+	for _, m := range method.All {
 		for code := range codeCount {
-			emitCounter(requestsMetric, func(s *stats) *counter { return &s.replies[kind][code] }, kindName, formatCode(code))
+			emitCounter(requestsMetric, func(s *stats) *counter { return &s.replies[m.Index][code] }, m.Name, formatCode(code))
 		}
-		metrics <- c.buildHistogram(requestKind(kind))
+		metrics <- c.buildHistogram(m)
 	}
 	emitCounter(hitsMetric, func(s *stats) *counter { return &s.lookups[cacheHit] })
 	for cause := missAbsent; int(cause) < len(missCauseNames); cause++ {
@@ -77,17 +78,17 @@ func (c collector) sumCounter(selectCounter func(*stats) *counter) uint64 {
 	return sum
 }
 
-func (c collector) buildHistogram(kind requestKind) prometheus.Metric {
+func (c collector) buildHistogram(m *method.Method) prometheus.Metric {
 	var count uint64
 	buckets := map[float64]uint64{}
 	for i := range latencyBucketCount {
-		count += c.sumCounter(func(s *stats) *counter { return &s.latencies[kind].buckets[i] })
+		count += c.sumCounter(func(s *stats) *counter { return &s.latencies[m.Index].buckets[i] })
 		if i < latencyBucketCount-1 {
 			buckets[(firstLatencyBound << i).Seconds()] = count
 		}
 	}
-	sum := time.Duration(c.sumCounter(func(s *stats) *counter { return &s.latencies[kind].sumNanoseconds }))
-	return prometheus.MustNewConstHistogram(durationMetric, count, sum.Seconds(), buckets, requestKindNames[kind])
+	sum := time.Duration(c.sumCounter(func(s *stats) *counter { return &s.latencies[m.Index].sumNanoseconds }))
+	return prometheus.MustNewConstHistogram(durationMetric, count, sum.Seconds(), buckets, m.Name)
 }
 
 func formatCode(code wire.Code) string {

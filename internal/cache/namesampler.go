@@ -12,6 +12,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 const (
@@ -59,36 +60,24 @@ func (c *requestCounts) add(name string, reads, writes uint64) {
 }
 
 // observe is called by the worker for each request of a client.
-func (s *nameSampler) observe(request *wire.Message) {
-	if s.skippedCount++; s.skippedCount >= s.stride.Load() {
-		s.addSample(request)
+func (s *nameSampler) observe(m *method.Method, request *wire.Message) {
+	s.skippedCount++
+	if s.skippedCount >= s.stride.Load() {
+		s.addSample(m.Kind, m.GetTarget(request))
 	}
 }
 
-// addSample lets request stand for all those since the last sample.
-func (s *nameSampler) addSample(request *wire.Message) {
-	var names interface {
-		GetAccount() string
-		GetBucket() string
-	}
-	var reads, writes uint64
-	switch body := request.Body.(type) {
-	case *wire.Message_Get:
-		names, reads = body.Get, s.skippedCount
-	case *wire.Message_List:
-		names, reads = body.List, s.skippedCount
-	case *wire.Message_Put:
-		names, writes = body.Put, s.skippedCount
-	case *wire.Message_Delete:
-		names, writes = body.Delete, s.skippedCount
-	default:
-		return
+// addSample lets a request for target stand for all those since the last sample.
+func (s *nameSampler) addSample(kind method.Kind, target method.Target) {
+	reads, writes := s.skippedCount, uint64(0)
+	if kind == method.KindWrite {
+		reads, writes = 0, s.skippedCount
 	}
 	s.skippedCount = 0
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.accounts.add(cmp.Or(names.GetAccount(), names.GetBucket()), reads, writes)
-	s.buckets.add(names.GetBucket(), reads, writes)
+	s.accounts.add(cmp.Or(target.Account, target.Bucket), reads, writes)
+	s.buckets.add(target.Bucket, reads, writes)
 	s.sampleCount++
 	// A fixed stride could be in step with a client's pattern.
 	s.stride.Store(1 + s.random.Uint64()%(1<<(s.sampleCount/samplesPerStride)))

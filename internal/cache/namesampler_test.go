@@ -11,6 +11,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 func newAccountGet(account string) *wire.Message {
@@ -22,9 +23,9 @@ func TestSamplerFindsTheBusiestAccountInBoundedMemory(t *testing.T) {
 	var sampler nameSampler
 	for index := range requestCount {
 		if index%4 == 0 {
-			sampler.observe(newAccountGet("busy"))
+			sampler.observe(method.Get.Method, newAccountGet("busy"))
 		} else {
-			sampler.observe(newAccountGet(fmt.Sprint(index)))
+			sampler.observe(method.Get.Method, newAccountGet(fmt.Sprint(index)))
 		}
 	}
 	accounts, buckets := sampler.takeCounts()
@@ -38,7 +39,7 @@ func TestSamplerFindsTheBusiestAccountInBoundedMemory(t *testing.T) {
 
 func TestSamplerReportsInvalidNamesAsValidText(t *testing.T) {
 	var sampler nameSampler
-	sampler.observe(newAccountGet("\xff" + strings.Repeat("a", 1<<20)))
+	sampler.observe(method.Get.Method, newAccountGet("\xff"+strings.Repeat("a", 1<<20)))
 	accounts, _ := sampler.takeCounts()
 	require.Equal(t, "?"+strings.Repeat("a", keys.MaxAccountBytes-1), accounts.listBusiest(time.Second)[0].Name)
 }
@@ -68,6 +69,6 @@ func TestSamplerReportsAWriterBesideBusierReaders(t *testing.T) {
 
 func TestShedWritesAreNotReportedAsWrites(t *testing.T) {
 	h := newHarness(t, Config{})
-	h.cache.workers[0].stats.countReply(&request{kind: putKind}, wire.Code_CODE_RESOURCE_EXHAUSTED)
+	h.cache.workers[0].stats.countReply(&request{method: method.Put.Method}, wire.Code_CODE_RESOURCE_EXHAUSTED)
 	require.Zero(t, sumTotals(h.cache.workers).writes)
 }

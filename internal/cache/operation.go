@@ -6,6 +6,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 const (
@@ -150,9 +151,7 @@ func (o *operation) recordUncertainAttempt() {
 	o.hasUncertainAttempt = o.isWrite()
 }
 
-func (o *operation) isWrite() bool {
-	return o.kind == putKind || o.kind == deleteKind || o.kind == ackGarbageKind
-}
+func (o *operation) isWrite() bool { return o.method.Kind == method.KindWrite }
 
 // retryLater abandons the current attempt. The next poll starts another.
 func (o *operation) retryLater(cause string) {
@@ -197,12 +196,12 @@ func (o *operation) fail(code wire.Code, text string) {
 func (o *operation) finish(reply *wire.Message) {
 	w := o.worker
 	var delay time.Duration
-	if o.kind != getKind {
+	if o.method.Kind != method.KindLookup {
 		// A datagram costs more than the rest of a get, and the next batch probably has a get of this client.
 		delay = w.loop.GetPacingInterval()
 	}
 	w.sendReply(o.request, reply, delay)
-	w.stats.latencies[o.kind].observe(w.loop.Now() - o.arrivedAt)
+	w.stats.latencies[o.method.Index].observe(w.loop.Now() - o.arrivedAt)
 	o.client.Release(o.reservedBytes)
 	w.requestLimiter.Release(o.account, o.cost)
 	if o.stalledIn != nil {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 func TestFirstPollFollowsTheLatenessOfTheLoop(t *testing.T) {
@@ -15,7 +17,7 @@ func TestFirstPollFollowsTheLatenessOfTheLoop(t *testing.T) {
 		p := newPoller(loop, func(_, _ time.Duration) {})
 		p.scheduledAt = loop.Now() - tickInterval - lateness
 		p.pollOperations()
-		p.add(&operation{operationState: operationState{request: request{deadline: time.Hour}}})
+		p.add(&operation{operationState: operationState{request: request{method: method.Get.Method, deadline: time.Hour}}})
 		require.Equal(t, expected, p.entries[0].dueAt, "lateness %v", lateness)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 // retryAfterMilliseconds is the delay that a refusal suggests. Clients add jitter and backoff.
@@ -19,11 +20,11 @@ type replier interface {
 
 // request is the envelope of a client's message and the way back to the client.
 type request struct {
+	method     *method.Method
 	client     replier
 	callID     uint64
 	deadline   time.Duration
 	hopCount   uint32
-	kind       requestKind
 	mayBeLost  bool
 	isIndirect bool
 	// reservedBytes is held in client's budget from admission until the reply.

@@ -6,22 +6,8 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
-
-type requestKind uint8
-
-const (
-	getKind requestKind = iota
-	listKind
-	putKind
-	deleteKind
-	listGarbageKind
-	ackGarbageKind // one entry of the request
-)
-
-var requestKindNames = [...]string{
-	getKind: "get", listKind: "list", putKind: "put", deleteKind: "delete", listGarbageKind: "list_garbage", ackGarbageKind: "ack_garbage",
-}
 
 // lookupOutcome says why a Get did or did not need a store. A cache with perfect invalidation would
 // have had hits for the misses that are unchanged or unchecked.
@@ -97,10 +83,10 @@ func (c *counter) Add(delta uint64) { c.value += delta }
 
 func (c *counter) Load() uint64 { return atomic.LoadUint64(&c.value) }
 
-// stats holds one worker's counters. Only that worker writes them.
+// stats holds one worker's counters. Only that worker writes them. Each entry of an AckGarbage counts as a request.
 type stats struct {
-	replies   [len(requestKindNames)][codeCount]counter
-	latencies [len(requestKindNames)]latencyHistogram
+	replies   [method.MaxCount][codeCount]counter
+	latencies [method.MaxCount]latencyHistogram
 	lookups   [len(missCauseNames)]counter
 	fallbacks [len(fallbackReasonNames)]counter
 	shed      [len(shedReasons)]counter
@@ -108,7 +94,7 @@ type stats struct {
 	retries, forwards, joinedFills, hedgedFetches counter
 
 	// These leave out what other caches have forwarded, so that a sum over caches counts a request once.
-	clientReplies [len(requestKindNames)]counter
+	clientReplies [method.MaxCount]counter
 	clientErrors  counter
 	names         nameSampler
 }
@@ -117,9 +103,9 @@ func (s *stats) countReply(r *request, code wire.Code) {
 	if code < 0 || code >= codeCount {
 		code = wire.Code_CODE_UNAVAILABLE
 	}
-	s.replies[r.kind][code].Add(1)
+	s.replies[r.method.Index][code].Add(1)
 	if r.hopCount == 0 && code != wire.Code_CODE_RESOURCE_EXHAUSTED {
-		s.clientReplies[r.kind].Add(1)
+		s.clientReplies[r.method.Index].Add(1)
 		if code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_DEADLINE_EXCEEDED {
 			s.clientErrors.Add(1)
 		}
@@ -149,8 +135,15 @@ func sumTotals(workers []*worker) totals {
 	var t totals
 	for _, w := range workers {
 		s := &w.stats
-		t.reads += s.clientReplies[getKind].Load() + s.clientReplies[listKind].Load()
-		t.writes += s.clientReplies[putKind].Load() + s.clientReplies[deleteKind].Load()
+		for _, m := range method.All {
+			switch count := s.clientReplies[m.Index].Load(); {
+			case m.IsQueueCall:
+			case m.Kind == method.KindWrite:
+				t.writes += count
+			default:
+				t.reads += count
+			}
+		}
 		t.errors += s.clientErrors.Load()
 		t.hits += s.lookups[cacheHit].Load()
 		t.lookups += sumCounters(s.lookups[:])

@@ -7,7 +7,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
@@ -26,7 +25,8 @@ const (
 // worker is the part of a cache that belongs to one loop. It handles inbound connections, and
 // holds the components that the loop's operations share.
 type worker struct {
-	loop event.Loop
+	loop     event.Loop
+	handlers handlerTable
 
 	entries *entryBatcher
 	router  *router
@@ -79,6 +79,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 	w.writer = newWriter(loop, w.router, config)
 	w.getPool, w.writePool = newPool[get](config), newPool[write](config)
 	w.replies.initialize()
+	w.registerHandlers()
 	return w
 }
 
@@ -102,48 +103,12 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 			message.HopCount = 0 // A forwarded request can pass the request limit.
 		}
 		w.handleRequest(conn, message)
-		if message.GetList() == nil && message.GetListGarbage() == nil { // The other operations copy what they need.
-			w.loop.RecycleMessage(message)
-		}
+		w.loop.RecycleMessage(message)
 	}
 }
 
 // HandleClose implements event.Handler. The connection's operations run to their end.
 func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.feed.removeWatcher(conn) }
-
-func (w *worker) handleRequest(client replier, message *wire.Message) {
-	r := request{
-		client: client, callID: message.CallId, mayBeLost: message.MayBeLost, isIndirect: message.IsIndirect,
-		deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount,
-	}
-	if r.hopCount == 0 {
-		w.stats.names.observe(message)
-	}
-	switch body := message.Body.(type) {
-	case *wire.Message_Get:
-		r.kind = getKind
-		w.startGet(r, body.Get)
-	case *wire.Message_Put:
-		r.kind = putKind
-		w.startPut(r, body.Put)
-	case *wire.Message_Delete:
-		r.kind = deleteKind
-		w.startDelete(r, body.Delete)
-	case *wire.Message_List:
-		r.kind = listKind
-		w.startList(r, body.List)
-	case *wire.Message_ListGarbage:
-		r.kind = listGarbageKind
-		w.startListGarbage(r, body.ListGarbage)
-	case *wire.Message_AckGarbage:
-		r.kind = ackGarbageKind
-		w.startAckGarbage(r, body.AckGarbage)
-	default:
-		reply := rpc.NewWrongRoleError("cache", message)
-		reply.CallId = message.CallId
-		client.SendWithin(reply, 0)
-	}
-}
 
 // admitRequest acquires cost for account and reserves memory for r, or answers r with a refusal.
 // dataBytes is what the request and its reply need beyond operationBytes.

@@ -27,10 +27,6 @@ type write struct {
 }
 
 func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
-	if err := keys.ValidatePut(body); err != nil {
-		w.rejectInvalid(r, err)
-		return
-	}
 	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, keys.GetBodySize(body), body.ReturnPrevious); put != nil {
 		e := &put.encoded
 		put.identify(body.RequestId, body.FirstSentAt)
@@ -43,10 +39,6 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 }
 
 func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
-	if err := keys.ValidateDelete(body); err != nil {
-		w.rejectInvalid(r, err)
-		return
-	}
 	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, 0, body.ReturnPrevious); deletion != nil {
 		e := &deletion.encoded
 		deletion.identify(body.RequestId, body.FirstSentAt)

@@ -203,7 +203,7 @@ var mutants = []mutant{
 	{"page-is-recycled-with-its-reply", simulationPackage, replace("cache", "if batch.request.Scan == nil {", "{")},
 	{"candidate-aliases-reply", simulationPackage, replace("cache", "value: r.valueBuffer, page", "value: offer.value, page")},
 	{"pooled-command-keeps-writes", simulationPackage, replace("store", "decoded.ResetVT()", "")},
-	{"recycled-put-keeps-metadata", "internal/net/rpc", replace("net/rpc", "\t\tclear(metadata)\n", "")},
+	{"recycled-put-keeps-metadata", "internal/net/rpc", replace("net/method", "\tclear(metadata)\n", "")},
 	{"queued-check-aliases-message", simulationPackage, replace("witness",
 		"append(check.request.KeyHashes[:0], request.KeyHashes...)", "request.KeyHashes")},
 	{"range-index-ignores-updates", "internal/cache", replace("base/routing", "t.version++", "")},

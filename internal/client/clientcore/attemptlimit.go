@@ -6,7 +6,6 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 const (
@@ -139,24 +138,4 @@ func (o *Operation) releaseAdmission() {
 		o.admittedBy.Release(o.account, 1)
 		o.admittedBy = nil
 	}
-}
-
-func (o *Operation) hashAccount() uint32 {
-	var request interface {
-		GetAccount() string
-		GetBucket() string
-	}
-	switch body := o.message.Body.(type) {
-	case *wire.Message_Get:
-		request = body.Get
-	case *wire.Message_Put:
-		request = body.Put
-	case *wire.Message_Delete:
-		request = body.Delete
-	case *wire.Message_List:
-		request = body.List
-	default:
-		return 0
-	}
-	return keys.HashAccount(0, request.GetAccount(), request.GetBucket())
 }

@@ -141,7 +141,7 @@ func (c *Client) Close() {
 	}
 }
 
-// startOperation sends the first attempt of o, whose message and keyHash are set.
+// startOperation sends the first attempt of o, which routeOperation has routed.
 func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation {
 	if c.isClosed {
 		return c.rejectOperation(o, newClosedError())
@@ -151,7 +151,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 			"more than %d bytes are waiting to be sent to %s", maxUnsentBytes, cache.peer.Address()))
 	}
-	if o.account = o.hashAccount(); !c.accounts.TryAcquire(o.account, 1) {
+	if !c.accounts.TryAcquire(o.account, 1) {
 		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 			"the client has reached its limit of %d outstanding operations", c.maxOutstanding))
 	}

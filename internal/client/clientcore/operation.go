@@ -11,16 +11,18 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 // Operation is a request with all its attempts.
 type Operation struct {
 	// client is set while the operation is outstanding.
 	client   *Client
+	method   *method.Method
 	message  wire.Message
 	receiver receiver
 	deadline time.Duration
-	// account is the result of hashAccount.
+	// account is the hash of the account of the request.
 	account uint32
 	// sentAt is the start of the latest attempt.
 	sentAt time.Duration
@@ -59,10 +61,7 @@ func (o *Operation) Cancel() {
 	}
 }
 
-func (o *Operation) isWrite() bool {
-	_, isWrite := o.receiver.(writeReceiver)
-	return isWrite
-}
+func (o *Operation) isWrite() bool { return o.method.Kind == method.KindWrite }
 
 func (o *Operation) complete(reply *wire.Message, failure *wire.Error) {
 	if !o.isCanceled {
@@ -138,7 +137,7 @@ func (c *Client) Get(
 	a.request.Bucket, a.request.Key, a.request.Account = request.Bucket, request.Key, request.Account
 	o := &a.operation
 	a.body.Get, o.message.Body, o.receiver = &a.request, &a.body, getReceiver(done)
-	c.router.locateKey(o, request.Bucket, request.Key)
+	c.routeOperation(o, method.Get.Method)
 	o.rank = c.getRank
 	c.router.spreadHotKey(o)
 	return c.startOperation(o, timeout)
@@ -161,7 +160,7 @@ func (c *Client) Put(
 	a.body.Put, o.message.Body, o.receiver = &a.request, &a.body, writeReceiver(done)
 	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
 	a.request.FirstSentAt = o.firstSentAt
-	c.router.locateKey(o, request.Bucket, request.Key)
+	c.routeOperation(o, method.Put.Method)
 	return c.startInWindow(o, timeout, &c.getWindows(o.cell).writes, a.request.SizeVT())
 }
 
@@ -181,7 +180,7 @@ func (c *Client) Delete(
 	a.body.Delete, o.message.Body, o.receiver = &a.request, &a.body, writeReceiver(done)
 	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
 	a.request.FirstSentAt = o.firstSentAt
-	c.router.locateKey(o, request.Bucket, request.Key)
+	c.routeOperation(o, method.Delete.Method)
 	return c.startInWindow(o, timeout, &c.getWindows(o.cell).writes, a.request.SizeVT())
 }
 
@@ -189,14 +188,31 @@ func (c *Client) Delete(
 func (c *Client) List(
 	request *zephyrv1.ListRequest, timeout time.Duration, done func(*wire.ListReply, *wire.Error),
 ) *Operation {
-	if err := keys.ValidateList(request); err != nil {
-		return c.rejectInvalidRequest(listReceiver(done), err)
+	return startCall(c, method.List, request.CloneVT(), timeout, listReceiver(done))
+}
+
+// startCall validates request, takes ownership of it, and starts it. Get, Put and Delete bypass it to allocate less.
+func startCall[Request any](c *Client, m method.Typed[Request], request *Request, timeout time.Duration, receiver receiver) *Operation {
+	o := &Operation{receiver: receiver}
+	o.message.Body = m.Wrap(request).Body
+	if err := m.Validate(&o.message); err != nil {
+		return c.rejectInvalidRequest(receiver, err)
 	}
-	o := &Operation{receiver: listReceiver(done)}
-	o.message.Body = &wire.Message_List{List: request.CloneVT()}
-	c.router.locateKey(o, request.Bucket, max(request.Prefix, request.StartAfter))
-	o.keyHash = c.loop.Rand().Uint64() // Pages are not cached, so any cache of the cell will do.
-	return c.startInWindow(o, timeout, &c.getWindows(o.cell).pages, keys.EstimatePageBytes(request))
+	c.routeOperation(o, m.Method)
+	if m.Kind == method.KindWrite {
+		return c.startInWindow(o, timeout, &c.getWindows(o.cell).writes, o.message.SizeVT())
+	}
+	return c.startInWindow(o, timeout, &c.getWindows(o.cell).pages, m.EstimateReplyBytes(&o.message))
+}
+
+// routeOperation sets the method, the account, the cell and the key hash of o, whose message is a request of m.
+func (c *Client) routeOperation(o *Operation, m *method.Method) {
+	target := m.GetTarget(&o.message)
+	o.method, o.account = m, keys.HashAccount(0, target.Account, target.Bucket)
+	c.router.locateKey(o, target.Bucket, target.Key)
+	if m.Kind == method.KindPage {
+		o.keyHash = c.loop.Rand().Uint64() // Pages are not cached, so any cache of the cell will do.
+	}
 }
 
 func (c *Client) rejectInvalidRequest(receiver receiver, err error) *Operation {

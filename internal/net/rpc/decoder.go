@@ -4,38 +4,14 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-)
-
-// Field numbers of wire.Message.
-const (
-	callIDField          = 1
-	getField             = 4
-	getReplyField        = 5
-	putField             = 6
-	deleteField          = 7
-	listField            = 9
-	readRequestField     = 11
-	readResponseField    = 12
-	writeRequestField    = 13
-	writeResponseField   = 14
-	storeBatchField      = 15
-	checkRequestField    = 16
-	checkResponseField   = 17
-	announceRequestField = 18
-	watchRoutingField    = 21
-	pingField            = 23
-	controlField         = 24
-	storeRequestField    = 26
-	lastBodyField        = 30
-	listGarbageField     = 41
-	ackGarbageField      = 42
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 const (
+	// fieldLimit is above the number of every field of wire.Message.
+	fieldLimit = 128
 	// maxRecycledBytes bounds the encoded size of a recycled message, and so the memory that it keeps.
 	maxRecycledBytes = 64 << 10
-	// A map never shrinks, and the time to clear or iterate it grows with its capacity.
-	maxRecycledMapLength = 8
 )
 
 // Decoder decodes the messages of one loop. It reuses those that their handlers recycle, because a
@@ -45,8 +21,10 @@ const (
 type Decoder struct {
 	// latest is the last message decoded, unless it has been recycled.
 	latest decodedMessage
+	// latestField is the field number of the body of latest.
+	latestField protowire.Number
 	// spares holds empty messages by the field number of their body. Index 0 stays empty.
-	spares [lastBodyField + 1]decodedMessage
+	spares [fieldLimit]decodedMessage
 }
 
 type decodedMessage struct {
@@ -64,9 +42,11 @@ func (d *Decoder) TakeBuffer(prefix []byte, size int) (buffer []byte) {
 
 // Decode returns the message that payload encodes. It takes ownership of payload, up to its capacity.
 func (d *Decoder) Decode(payload []byte) (*wire.Message, error) {
-	spare := &d.spares[findBodyField(payload)]
+	d.latestField = findBodyField(payload)
+	spare := &d.spares[d.latestField]
 	message := spare.message
-	if spare.message = nil; message == nil {
+	spare.message = nil
+	if message == nil {
 		message = &wire.Message{}
 	}
 	d.latest = decodedMessage{message, payload}
@@ -81,71 +61,53 @@ func (d *Decoder) DecodeCopy(payload []byte) (*wire.Message, error) {
 // Recycle empties message for reuse and returns its encoding, which may be overwritten. It does
 // nothing unless message is the last one decoded and its type is one that [resetBody] knows.
 func (d *Decoder) Recycle(message *wire.Message) (buffer []byte) {
-	if message != d.latest.message || cap(d.latest.buffer) > maxRecycledBytes {
+	if message != d.latest.message || cap(d.latest.buffer) > maxRecycledBytes || d.latestField == 0 {
 		return nil
 	}
-	field := resetBody(message)
-	if field == 0 {
+	isReset := resetBody(message)
+	if !isReset {
 		return nil
 	}
 	*message = wire.Message{Body: message.Body}
-	spare, buffer := &d.spares[field], d.latest.buffer
-	if spare.message = message; cap(buffer) > cap(spare.buffer) {
+	spare, buffer := &d.spares[d.latestField], d.latest.buffer
+	spare.message = message
+	if cap(buffer) > cap(spare.buffer) {
 		spare.buffer = buffer
 	}
 	d.latest = decodedMessage{}
 	return buffer
 }
 
-// resetBody empties the body of message and returns its field number, or returns 0 for a type that
-// is too rare to recycle. The generated code merges into a body of the type that it decodes.
-func resetBody(message *wire.Message) protowire.Number {
+// resetBody empties the body of message, or returns false for a type that is too rare to recycle.
+// The generated code merges into a body of the type that it decodes.
+func resetBody(message *wire.Message) bool {
 	switch body := message.Body.(type) {
-	case *wire.Message_Get:
-		body.Get.Reset()
-		return getField
 	case *wire.Message_GetReply:
 		body.GetReply.Reset()
-		return getReplyField
-	case *wire.Message_Put:
-		metadata := body.Put.UserMetadata
-		if len(metadata) > maxRecycledMapLength {
-			metadata = nil
-		}
-		clear(metadata)
-		body.Put.Reset()
-		body.Put.UserMetadata = metadata
-		return putField
-	case *wire.Message_Delete:
-		body.Delete.Reset()
-		return deleteField
 	case *wire.Message_ReadRequest:
 		body.ReadRequest.ResetVT()
-		return readRequestField
 	case *wire.Message_WriteRequest:
 		body.WriteRequest.ResetVT()
-		return writeRequestField
 	case *wire.Message_ReadResponse:
 		body.ReadResponse.ResetVT()
-		return readResponseField
 	case *wire.Message_WriteResponse:
 		body.WriteResponse.ResetVT()
-		return writeResponseField
 	case *wire.Message_StoreBatch:
 		body.StoreBatch.ResetVT()
-		return storeBatchField
 	case *wire.Message_CheckRequest:
 		body.CheckRequest.ResetVT()
-		return checkRequestField
 	case *wire.Message_CheckResponse:
 		body.CheckResponse.ResetVT()
-		return checkResponseField
 	case *wire.Message_AnnounceRequest:
 		body.AnnounceRequest.ResetVT()
-		return announceRequestField
 	default:
-		return 0
+		m := method.Find(message)
+		if m == nil || m.Reset == nil {
+			return false
+		}
+		m.Reset(message)
 	}
+	return true
 }
 
 // findBodyField returns the field number of the body in payload, whose other fields are all varints.
@@ -153,7 +115,7 @@ func resetBody(message *wire.Message) protowire.Number {
 func findBodyField(payload []byte) protowire.Number {
 	for {
 		field, fieldType, tagBytes := protowire.ConsumeTag(payload)
-		if fieldType == protowire.BytesType && field <= lastBodyField {
+		if fieldType == protowire.BytesType && field < fieldLimit {
 			return field
 		}
 		if tagBytes < 0 || fieldType != protowire.VarintType {

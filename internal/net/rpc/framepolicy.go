@@ -4,9 +4,11 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 const (
@@ -18,10 +20,27 @@ const (
 	maxRefusedFrameBytes = 256
 	// A frame of up to maxUncheckedFrameBytes cannot hold maxNestedMessageCount messages.
 	maxUncheckedFrameBytes = 2 * maxNestedMessageCount
+)
 
-	clientBodies = 1<<getField | 1<<putField | 1<<deleteField | 1<<listField | 1<<listGarbageField | 1<<ackGarbageField |
-		1<<watchRoutingField | 1<<pingField
-	adminBodies = clientBodies | 1<<controlField | 1<<storeRequestField
+var (
+	messageFields = (*wire.Message)(nil).ProtoReflect().Descriptor().Fields()
+	callIDField   = messageFields.ByName("call_id").Number()
+
+	// bodyRoles has, by field number, the roles other than RoleNode that may send a body.
+	bodyRoles = func() (roles [fieldLimit]event.Role) {
+		for _, m := range method.All {
+			roles[m.Field] = event.RoleClient | event.RoleAdmin
+		}
+		for name, role := range map[protoreflect.Name]event.Role{
+			"watch_routing": event.RoleClient | event.RoleAdmin,
+			"ping":          event.RoleClient | event.RoleAdmin,
+			"control":       event.RoleAdmin,
+			"store_request": event.RoleAdmin,
+		} {
+			roles[messageFields.ByName(name).Number()] = role
+		}
+		return roles
+	}()
 )
 
 // FramePolicy says which frames a sender that is not a node may send. It works on the encoding,
@@ -29,19 +48,19 @@ const (
 type FramePolicy struct {
 	// MaxBytes is the limit on the encoded size of a message.
 	MaxBytes int
-	// bodies has a bit for the field number of each permitted body.
-	bodies uint64
+	// role selects the permitted bodies in bodyRoles. It is 0 for a sender that may send nothing.
+	role event.Role
 }
 
 // GetFramePolicy returns the policy for a sender with role. Only a cache serves clients.
 func GetFramePolicy(role event.Role, servesClients bool) *FramePolicy {
 	switch {
 	case role&event.RoleAdmin != 0 && servesClients:
-		return &FramePolicy{maxRequestFrameBytes, adminBodies}
+		return &FramePolicy{maxRequestFrameBytes, event.RoleAdmin}
 	case role&event.RoleAdmin != 0:
-		return &FramePolicy{MaxAdminFrameBytes, adminBodies}
+		return &FramePolicy{MaxAdminFrameBytes, event.RoleAdmin}
 	case servesClients:
-		return &FramePolicy{maxRequestFrameBytes, clientBodies}
+		return &FramePolicy{maxRequestFrameBytes, event.RoleClient}
 	default:
 		return &FramePolicy{MaxBytes: maxRefusedFrameBytes}
 	}
@@ -55,7 +74,7 @@ type ForbiddenFrameError struct {
 
 func (e *ForbiddenFrameError) Error() string {
 	name := fmt.Sprintf("body field %d", e.field)
-	if field := (&wire.Message{}).ProtoReflect().Descriptor().Fields().ByNumber(e.field); field != nil {
+	if field := messageFields.ByNumber(e.field); field != nil {
 		name = string(field.Name())
 	}
 	return "the role in the certificate does not permit " + name + " on this node"
@@ -76,7 +95,7 @@ func (p *FramePolicy) Check(payload []byte) error {
 			switch payload = payload[length:]; {
 			case field == callIDField && fieldType == protowire.VarintType:
 				callID, length = protowire.ConsumeVarint(payload)
-			case fieldType != protowire.VarintType && p.bodies>>field&1 == 0:
+			case fieldType != protowire.VarintType && (field >= fieldLimit || bodyRoles[field]&p.role == 0):
 				return &ForbiddenFrameError{callID, field}
 			default:
 				length = protowire.ConsumeFieldValue(field, fieldType, payload)
@@ -87,7 +106,7 @@ func (p *FramePolicy) Check(payload []byte) error {
 		}
 		payload = payload[length:]
 	}
-	if p.bodies == 0 {
+	if p.role == 0 {
 		return &ForbiddenFrameError{CallID: callID}
 	}
 	return nil

@@ -67,3 +67,9 @@ func TestFrameOfEmptyMessagesIsRefusedBeforeItIsDecoded(t *testing.T) {
 	entries := slices.Repeat([]*zephyrv1.ObjectVersion{{Bucket: "clips", Key: "a", Version: 1}}, keys.MaxListKeys)
 	require.NoError(t, checkMessage(&wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: &zephyrv1.AckGarbageRequest{Entries: entries}}}))
 }
+
+func TestFieldNumbersAreBelowTheLimit(t *testing.T) {
+	for index := range messageFields.Len() {
+		require.Less(t, int(messageFields.Get(index).Number()), fieldLimit)
+	}
+}

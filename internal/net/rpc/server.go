@@ -8,6 +8,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 // DefaultTimeout applies to a call that states none.
@@ -32,9 +33,11 @@ func (s server) HandleMessage(conn event.Conn, message *wire.Message) {
 }
 
 func getPermittedRoles(message *wire.Message) event.Role {
+	if method.Find(message) != nil {
+		return event.RoleAny
+	}
 	switch body := message.Body.(type) {
-	case *wire.Message_Get, *wire.Message_Put, *wire.Message_Delete, *wire.Message_List,
-		*wire.Message_ListGarbage, *wire.Message_AckGarbage, *wire.Message_WatchRouting:
+	case *wire.Message_WatchRouting:
 		return event.RoleAny
 	case *wire.Message_StoreRequest:
 		switch body.StoreRequest.GetOperation().(type) {

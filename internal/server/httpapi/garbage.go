@@ -6,13 +6,13 @@ import (
 	"connectrpc.com/connect"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 func (s service) ListGarbage(
 	ctx context.Context, request *connect.Request[zephyrv1.ListGarbageRequest],
 ) (*connect.Response[zephyrv1.ListGarbageResponse], error) {
-	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: request.Msg}})
+	reply, err := s.callBackend(ctx, method.ListGarbage.Wrap(request.Msg))
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +23,7 @@ func (s service) ListGarbage(
 func (s service) AckGarbage(
 	ctx context.Context, request *connect.Request[zephyrv1.AckGarbageRequest],
 ) (*connect.Response[zephyrv1.AckGarbageResponse], error) {
-	if _, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: request.Msg}}); err != nil {
+	if _, err := s.callBackend(ctx, method.AckGarbage.Wrap(request.Msg)); err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(&zephyrv1.AckGarbageResponse{}), nil

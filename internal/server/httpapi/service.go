@@ -13,11 +13,10 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/listing"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 const (
-	// acknowledgementBytes is the write that the backend starts for each entry of an AckGarbage.
-	acknowledgementBytes = 1 << 10
 	// A reply is held as the backend's message, and in the codec's buffer, which is up to twice as large.
 	replyCopyCount = 3
 	// typicalExpansion is by how much the items of a LIST reply grow when their objects are decompressed.
@@ -108,7 +107,7 @@ func (c *backendCall) submitAndWait(ctx context.Context, backend Backend, reques
 }
 
 func (s service) Get(ctx context.Context, request *connect.Request[zephyrv1.GetRequest]) (*connect.Response[zephyrv1.GetResponse], error) {
-	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_Get{Get: request.Msg}})
+	reply, err := s.callBackend(ctx, method.Get.Wrap(request.Msg))
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +121,7 @@ func (s service) Get(ctx context.Context, request *connect.Request[zephyrv1.GetR
 
 func (s service) Put(ctx context.Context, request *connect.Request[zephyrv1.PutRequest]) (*connect.Response[zephyrv1.PutResponse], error) {
 	put := request.Msg
-	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_Put{Put: put}})
+	reply, err := s.callBackend(ctx, method.Put.Wrap(put))
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +134,7 @@ func (s service) Put(ctx context.Context, request *connect.Request[zephyrv1.PutR
 func (s service) Delete(
 	ctx context.Context, request *connect.Request[zephyrv1.DeleteRequest],
 ) (*connect.Response[zephyrv1.DeleteResponse], error) {
-	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_Delete{Delete: request.Msg}})
+	reply, err := s.callBackend(ctx, method.Delete.Wrap(request.Msg))
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +145,7 @@ func (s service) Delete(
 func (s service) List(
 	ctx context.Context, request *connect.Request[zephyrv1.ListRequest],
 ) (*connect.Response[zephyrv1.ListResponse], error) {
-	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_List{List: request.Msg}})
+	reply, err := s.callBackend(ctx, method.List.Wrap(request.Msg))
 	if err != nil {
 		return nil, err
 	}
@@ -163,12 +162,12 @@ func (s service) List(
 
 // callBackend waits for the reply to request, and turns an error reply into a Connect error.
 func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.Message, error) {
-	call := s.getCall(ctx)
-	reservation, replyBytes := call.reservation, estimateReplyBytes(request)
+	call, m := s.getCall(ctx), method.Find(request)
+	reservation, replyBytes := call.reservation, m.EstimateReplyBytes(request)
 	if !reservation.tryGrow(replyBytes) {
 		return nil, newMemoryError()
 	}
-	if request.GetList() != nil || request.GetListGarbage() != nil {
+	if m.Kind == method.KindPage {
 		reservation.grow(replyBytes) // The backend holds the page that it has fetched, and a copy for this call.
 		replyBytes *= 2
 	}
@@ -180,21 +179,10 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 	}
 	// Only a read may still be refused.
 	reservation.shrink(replyBytes)
-	if heldBytes := replyCopyCount * reply.SizeVT(); reply.GetWriteReply() != nil {
+	if heldBytes := replyCopyCount * reply.SizeVT(); m.Kind == method.KindWrite {
 		reservation.grow(heldBytes)
 	} else if !reservation.tryGrow(heldBytes) {
 		return nil, newMemoryError()
 	}
 	return reply, nil
-}
-
-// estimateReplyBytes returns the memory that the backend may use to reply to request.
-func estimateReplyBytes(request *wire.Message) int {
-	if list := request.GetList(); list != nil {
-		return keys.EstimatePageBytes(list)
-	}
-	if request.GetListGarbage() != nil {
-		return keys.MaxPageBytes
-	}
-	return keys.MaxObjectBytes + acknowledgementBytes*min(len(request.GetAckGarbage().GetEntries()), keys.MaxListKeys)
 }

@@ -1,0 +1,46 @@
+package cache
+
+import (
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/method"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// handlerTable has, by method.Method.Index, the function that starts a valid request.
+type handlerTable [method.MaxCount]func(request, *wire.Message)
+
+func (w *worker) registerHandlers() {
+	registerHandler(&w.handlers, method.Get, w.startGet)
+	registerHandler(&w.handlers, method.Put, w.startPut)
+	registerHandler(&w.handlers, method.Delete, w.startDelete)
+	registerHandler(&w.handlers, method.List, w.startList)
+	registerHandler(&w.handlers, method.ListGarbage, w.startListGarbage)
+	registerHandler(&w.handlers, method.AckGarbage, w.startAckGarbage)
+}
+
+func registerHandler[Body any](handlers *handlerTable, m method.Typed[Body], start func(request, *Body)) {
+	handlers[m.Index] = func(r request, message *wire.Message) { start(r, m.Unwrap(message)) }
+}
+
+// handleRequest validates a call of a client, and passes it to the handler of its method.
+func (w *worker) handleRequest(client replier, message *wire.Message) {
+	m := method.Find(message)
+	if m == nil {
+		reply := rpc.NewWrongRoleError("cache", message)
+		reply.CallId = message.CallId
+		client.SendWithin(reply, 0)
+		return
+	}
+	r := request{
+		method: m, client: client, callID: message.CallId, mayBeLost: message.MayBeLost, isIndirect: message.IsIndirect,
+		deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount,
+	}
+	if r.hopCount == 0 && !m.IsQueueCall {
+		w.stats.names.observe(m, message)
+	}
+	if err := m.Validate(message); err != nil {
+		w.rejectInvalid(r, err)
+		return
+	}
+	w.handlers[m.Index](r, message)
+}

@@ -1,0 +1,116 @@
+// Package method is the table of the calls of zephyr.v1.MetadataService. The frame policy, the decoder,
+// the cache, the HTTP API and the client read from it what differs between calls.
+package method
+
+import (
+	"reflect"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+)
+
+// MaxCount is an upper bound of len(All), for arrays that [Method.Index] indexes.
+const MaxCount = 24
+
+// Kind says how a call is executed, and so how it is batched, retried and answered.
+type Kind uint8
+
+const (
+	// KindLookup reads one key.
+	KindLookup Kind = iota
+	// KindPage reads one page of a span.
+	KindPage
+	// KindWrite passes through the log. An attempt without a definite reply may have been applied.
+	KindWrite
+)
+
+// Properties are the attributes of a call that do not depend on its request.
+type Properties struct {
+	Kind  Kind
+	Class admission.Class
+	// MinVersion is the lowest cluster version at which the call is served.
+	MinVersion uint32
+	// IsQueueCall marks the calls of a queue's consumer, which the request rates in a status leave out.
+	IsQueueCall bool
+}
+
+// Target is what a request addresses. Its strings alias the request, and need not be valid.
+type Target struct {
+	// Account is empty if it defaults to Bucket.
+	Account string
+	// Bucket and Key name the first key that the request concerns, by which a client routes it.
+	Bucket, Key string
+}
+
+// Method is one row of the table. Its functions take a message for which [Find] returns it.
+type Method struct {
+	Properties
+	// Index is the index in All.
+	Index int
+	// Name and Field identify the request in wire.Message. Name is also the label in metrics.
+	Name  string
+	Field protowire.Number
+
+	// Validate returns an error that names the first invalid field of the request.
+	Validate  func(*wire.Message) error
+	GetTarget func(*wire.Message) Target
+	// EstimateReplyBytes returns the memory that a cache may use to answer the request.
+	EstimateReplyBytes func(*wire.Message) int
+	// Reset empties the request for reuse. If it is not nil, the cache must not retain the request.
+	Reset func(*wire.Message)
+
+	bodyType reflect.Type
+}
+
+// Typed is a Method together with the type of its request.
+type Typed[Request any] struct {
+	*Method
+	Wrap   func(*Request) *wire.Message
+	Unwrap func(*wire.Message) *Request
+}
+
+// All lists the methods in the order of their definition.
+var All []*Method
+
+// Find returns the method whose request is the body of message, or nil.
+func Find(message *wire.Message) *Method {
+	// Each comparison is one of two pointers, and the frequent methods come first. A map would be slower.
+	bodyType := reflect.TypeOf(message.Body)
+	for _, m := range All {
+		if m.bodyType == bodyType {
+			return m
+		}
+	}
+	return nil
+}
+
+// definition is the typed form of a Method. Only reset may be nil.
+type definition[Request any] struct {
+	Properties
+	wrap               func(*Request) *wire.Message
+	unwrap             func(*wire.Message) *Request
+	validate           func(*Request) error
+	getTarget          func(*Request) Target
+	estimateReplyBytes func(*Request) int
+	reset              func(*Request)
+}
+
+// define adds a method to All.
+func define[Request any](d definition[Request]) Typed[Request] {
+	sample := d.wrap(new(Request))
+	reflected := sample.ProtoReflect()
+	field := reflected.WhichOneof(reflected.Descriptor().Oneofs().ByName("body"))
+	m := &Method{
+		Properties: d.Properties, Index: len(All), Name: string(field.Name()), Field: field.Number(), bodyType: reflect.TypeOf(sample.Body),
+		Validate:           func(message *wire.Message) error { return d.validate(d.unwrap(message)) },
+		GetTarget:          func(message *wire.Message) Target { return d.getTarget(d.unwrap(message)) },
+		EstimateReplyBytes: func(message *wire.Message) int { return d.estimateReplyBytes(d.unwrap(message)) },
+	}
+	if d.reset != nil {
+		m.Reset = func(message *wire.Message) { d.reset(d.unwrap(message)) }
+	}
+	All = append(All, m)
+	return Typed[Request]{m, d.wrap, d.unwrap}
+}

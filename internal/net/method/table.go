@@ -1,0 +1,106 @@
+package method
+
+import (
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+const (
+	// firstVersion is the lowest version of a running cluster.
+	firstVersion = 4
+	// acknowledgementBytes is the write that a cache starts for each entry of an AckGarbage.
+	acknowledgementBytes = 1 << 10
+	// A map never shrinks, and the time to clear or iterate it grows with its capacity.
+	maxRecycledMapLength = 8
+)
+
+// The methods, most frequent first.
+var (
+	Get = define(definition[zephyrv1.GetRequest]{
+		Properties:         Properties{Kind: KindLookup, Class: admission.ClassForeground, MinVersion: firstVersion},
+		wrap:               func(r *zephyrv1.GetRequest) *wire.Message { return &wire.Message{Body: &wire.Message_Get{Get: r}} },
+		unwrap:             (*wire.Message).GetGet,
+		validate:           keys.ValidateGet,
+		getTarget:          func(r *zephyrv1.GetRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
+		estimateReplyBytes: estimateObjectBytes[zephyrv1.GetRequest],
+		reset:              (*zephyrv1.GetRequest).Reset,
+	})
+	Put = define(definition[zephyrv1.PutRequest]{
+		Properties:         Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: firstVersion},
+		wrap:               func(r *zephyrv1.PutRequest) *wire.Message { return &wire.Message{Body: &wire.Message_Put{Put: r}} },
+		unwrap:             (*wire.Message).GetPut,
+		validate:           keys.ValidatePut,
+		getTarget:          func(r *zephyrv1.PutRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
+		estimateReplyBytes: estimateObjectBytes[zephyrv1.PutRequest],
+		reset:              resetPut,
+	})
+	Delete = define(definition[zephyrv1.DeleteRequest]{
+		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: firstVersion},
+		wrap: func(r *zephyrv1.DeleteRequest) *wire.Message {
+			return &wire.Message{Body: &wire.Message_Delete{Delete: r}}
+		},
+		unwrap:             (*wire.Message).GetDelete,
+		validate:           keys.ValidateDelete,
+		getTarget:          func(r *zephyrv1.DeleteRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
+		estimateReplyBytes: estimateObjectBytes[zephyrv1.DeleteRequest],
+		reset:              (*zephyrv1.DeleteRequest).Reset,
+	})
+	List = define(definition[zephyrv1.ListRequest]{
+		Properties: Properties{Kind: KindPage, Class: admission.ClassForeground, MinVersion: firstVersion},
+		wrap:       func(r *zephyrv1.ListRequest) *wire.Message { return &wire.Message{Body: &wire.Message_List{List: r}} },
+		unwrap:     (*wire.Message).GetList,
+		validate:   keys.ValidateList,
+		getTarget: func(r *zephyrv1.ListRequest) Target {
+			return Target{r.GetAccount(), r.GetBucket(), max(r.GetPrefix(), r.GetStartAfter())}
+		},
+		estimateReplyBytes: keys.EstimatePageBytes,
+	})
+	ListGarbage = define(definition[zephyrv1.ListGarbageRequest]{
+		Properties: Properties{Kind: KindPage, Class: admission.ClassBackground, MinVersion: firstVersion, IsQueueCall: true},
+		wrap: func(r *zephyrv1.ListGarbageRequest) *wire.Message {
+			return &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: r}}
+		},
+		unwrap:   (*wire.Message).GetListGarbage,
+		validate: keys.ValidateListGarbage,
+		getTarget: func(r *zephyrv1.ListGarbageRequest) Target {
+			return Target{Account: r.GetAccount(), Bucket: r.GetBucket()}
+		},
+		estimateReplyBytes: func(*zephyrv1.ListGarbageRequest) int { return keys.MaxPageBytes },
+	})
+	// Acknowledgements free disk space, so they are not background work.
+	AckGarbage = define(definition[zephyrv1.AckGarbageRequest]{
+		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: firstVersion, IsQueueCall: true},
+		wrap: func(r *zephyrv1.AckGarbageRequest) *wire.Message {
+			return &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: r}}
+		},
+		unwrap:    (*wire.Message).GetAckGarbage,
+		validate:  keys.ValidateAckGarbage,
+		getTarget: getAckGarbageTarget,
+		estimateReplyBytes: func(r *zephyrv1.AckGarbageRequest) int {
+			return keys.MaxObjectBytes + acknowledgementBytes*min(len(r.GetEntries()), keys.MaxListKeys)
+		},
+	})
+)
+
+func estimateObjectBytes[Request any](*Request) int { return keys.MaxObjectBytes }
+
+// resetPut keeps a small map of user_metadata for the next request.
+func resetPut(request *zephyrv1.PutRequest) {
+	metadata := request.UserMetadata
+	if len(metadata) > maxRecycledMapLength {
+		metadata = nil
+	}
+	clear(metadata)
+	request.Reset()
+	request.UserMetadata = metadata
+}
+
+// getAckGarbageTarget names the first entry. The entries of one page are in one cell, whose cache forwards any others.
+func getAckGarbageTarget(request *zephyrv1.AckGarbageRequest) Target {
+	if len(request.GetEntries()) == 0 {
+		return Target{Account: request.GetAccount()}
+	}
+	return Target{request.GetAccount(), request.Entries[0].GetBucket(), request.Entries[0].GetKey()}
+}
