@@ -213,6 +213,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [HTTP calls took a cache far past its memory](bugs/http-memory.md)
 - [A store with a hung disk blocked the recovery of its peers](bugs/hung-voter-blocks-recovery.md)
 - [Two idle cells kept 7 and 5 of 12 ranges, and a test accepted it](bugs/idle-cells-stay-uneven.md)
+- [An abandoned import keeps its span open, which loses no data](bugs/abandoned-import.md)
 - [A replica without imported files blocked an election](bugs/import-blocks-election.md)
 - [An import trusted a history that disk format 3 had truncated](bugs/import-history-of-format-3.md)
 - [Import changed its input, and dump missed damage](bugs/import-input-and-dump.md)
@@ -246,6 +247,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bugs/overlapping-backups.md)
 - [Observations on stores and overload](bugs/overload-observations.md)
 - [One invalid import call kept every store from flushing](bugs/oversized-imported-key.md)
+- [A partial backup with older spans passed as complete](bugs/partial-backup-hides-older-spans.md)
 - [A partial backup skipped a range that still served reads](bugs/partial-backup-skips-range-without-witnesses.md)
 - [A partial backup skipped healthy ranges when its endpoint stopped](bugs/partial-backup-skips-ranges-of-failed-endpoint.md)
 - [A partial backup skipped a healthy range that had just split](bugs/partial-backup-skips-splitting-range.md)
@@ -280,6 +282,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Large replies queued without a bound on their delay](bugs/reply-queues.md)
 - [More requests took a node past its memory](bugs/request-paths-exceed-memory.md)
 - [A restarted cell waited for its drained witnesses](bugs/restart-waits-for-drained-witnesses.md)
+- [A restore into an emptied cluster repeated versions](bugs/restore-into-emptied-cluster.md)
 - [Restores and backups misjudged their target](bugs/restore-repetition-and-cluster-checks.md)
 - [A restore issued versions again, and a repetition chose another backup](bugs/restore-reuses-versions.md)
 - [A restore skipped garbage records after a merge](bugs/restore-skips-garbage-after-merge.md)

@@ -70,8 +70,8 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore --from URL",
 		Short: "Load a backup into a new cluster",
-		Long: `Load the newest backup into an empty cluster of any shape. All files are verified
-before anything is loaded. Objects keep their versions, and new ones get versions that
+		Long: `Load the newest backup into a cluster of any shape that has never had an object. All files
+are verified before anything is loaded. Objects keep their versions, and new ones get versions that
 the old cluster never issued. Repeat the command to complete an interrupted run, even if
 there is a newer backup by then, and keep clients away until it has succeeded.` + backupURLHelp,
 		Args: cobra.NoArgs,
@@ -82,7 +82,7 @@ there is a newer backup by then, and keep clients away until it has succeeded.` 
 	flags.String("from", "", "`URL` of the backups")
 	var options backupclient.RestoreOptions
 	flags.Uint32Var(&options.Number, "number", 0, "restore this backup instead of the newest")
-	flags.BoolVar(&options.AllowsGaps, "allow-partial", false, "accept a backup that lacks some spans of keys")
+	flags.BoolVar(&options.AllowsGaps, "allow-partial", false, "accept a backup that lacks some spans of keys, or has them only from an earlier backup")
 	flags.BoolVar(&options.IsVerificationOnly, "verify-only", false, "check all files of the backup, without a cluster")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {

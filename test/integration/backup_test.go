@@ -252,7 +252,8 @@ func TestSalvagedDiskCompletesTheBackupOfTheOtherCell(t *testing.T) {
 	hashes := hashFiles(t, survivor)
 	require.Contains(t, runZephyr(t, "salvage", survivor, "--to", url).requireSuccess(t), "from an earlier backup: clips/m to (end) (backup 1)")
 	require.Equal(t, hashes, hashFiles(t, survivor))
-	target.runClientCommand("restore", "--from", url).requireSuccess(t)
+	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "backup 2 is incomplete: it has 1 spans only from earlier backups")
+	target.runClientCommand("restore", "--from", url, "--allow-partial").requireSuccess(t)
 	require.Equal(t, expected, target.readContent())
 }
 

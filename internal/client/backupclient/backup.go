@@ -63,8 +63,8 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 		return nil, err
 	}
 	summary := summarize(manifest)
-	if len(summary.listLosses()) > 0 && options.KeepCount > 0 {
-		fmt.Fprintf(options.Progress, "keeping all earlier backups, because backup %d lacks some spans\n", manifest.Number)
+	if err := summary.checkCompleteness(); err != nil && options.KeepCount > 0 {
+		fmt.Fprintf(options.Progress, "keeping all earlier backups, because %v\n", err)
 		options.KeepCount = 0
 	}
 	if err := backup.Prune(ctx, files, manifest, options.KeepCount); err != nil {

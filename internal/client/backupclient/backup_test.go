@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -50,6 +51,22 @@ func TestBackupWithMissingSpansDeletesNoEarlierOne(t *testing.T) {
 	}
 	_, err := backup.FindManifest(t.Context(), files, 1)
 	require.NoError(t, err)
+}
+
+func TestBackupWithOlderSpansIsIncomplete(t *testing.T) {
+	files, options := &backuptest.Repository{}, Options{Mode: backup.Partial, KeepCount: 1, Progress: io.Discard}
+	for _, state := range []string{"healthy", "unavailable"} {
+		source := listedSource{{StartKey: userStart, EndKey: []byte("m"), State: "healthy"}, {StartKey: []byte("m"), EndKey: userEnd, State: state}}
+		_, err := BackUp(t.Context(), source, files, options)
+		require.NoError(t, err)
+	}
+	verify := func(number uint32, allowsGaps bool) error {
+		_, err := Restore(t.Context(), files, RestoreOptions{Number: number, AllowsGaps: allowsGaps, IsVerificationOnly: true, Progress: io.Discard})
+		return err
+	}
+	assert.NoError(t, verify(1, false), "the last complete backup must remain")
+	assert.ErrorContains(t, verify(2, false), "backup 2 is incomplete: it has 1 spans only from earlier backups")
+	assert.NoError(t, verify(2, true))
 }
 
 // emptyAdmin lists no range.

@@ -3,9 +3,9 @@ package backupclient
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -42,8 +42,26 @@ func computeInputID(manifest *zephyrv1.BackupManifest) []byte {
 	return fmt.Appendf(nil, "%x/%d/%x", manifest.ClusterId, manifest.Number, manifest.StartedAt.AsTime().UnixNano())
 }
 
-func (s clusterState) isEmpty() bool {
-	return !slices.ContainsFunc(s, func(target *wire.ImportTarget) bool { return !bytes.Equal(target.GapEnd, target.SpanEnd) })
+// hasIssuedVersions reports whether the range of target may ever have had an object. The marker of a restore
+// raises its last version before that.
+func hasIssuedVersions(target *wire.ImportTarget) bool {
+	marker := target.ImportHistory.GetRestore()
+	restored := importhistory.ListSpans(&wire.ImportRun{InputId: marker.GetInputId()}, []*wire.ImportHistory{target.ImportHistory}, importhistory.Loaded)
+	return target.LastVersion != marker.GetVersion() || len(restored) > 0
+}
+
+// checkRestoreTarget returns an error unless the restore with markerVersion may load s. Restored objects keep
+// their versions, so a range may have had objects only under that restore, which knows all their deletes.
+func (s clusterState) checkRestoreTarget(markerVersion uint64) error {
+	if err := checkEmptiness(s, markerVersion); err != nil {
+		return err
+	}
+	for _, target := range s {
+		if hasIssuedVersions(target) && target.ImportHistory.GetRestore().GetVersion() != markerVersion {
+			return errors.New("the cluster has had objects, whose versions the backup may repeat; restore into a new cluster")
+		}
+	}
+	return nil
 }
 
 // findInterruptedRestore returns nil unless a range still has the version of its marker.
@@ -90,9 +108,6 @@ func (s clusterState) newRun(inputID []byte) *wire.ImportRun {
 		histories = append(histories, target.ImportHistory)
 	}
 	run := importhistory.NewRun(inputID, histories)
-	isRepetition := bytes.Equal(s.findInterruptedRestore().GetInputId(), inputID)
-	if run.Sequence += uint64(rand.Uint32()); s.isEmpty() && !isRepetition && len(importhistory.ListLoaded(run, histories...)) > 0 {
-		run.Round++
-	}
+	run.Sequence += uint64(rand.Uint32())
 	return run
 }

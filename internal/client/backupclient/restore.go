@@ -56,7 +56,7 @@ type restorer struct {
 	run      *wire.ImportRun
 }
 
-// Restore loads a backup into an empty cluster, or completes an interrupted restore. It changes nothing
+// Restore loads a backup into a cluster that has never had an object, or completes an interrupted restore. It changes nothing
 // before it has verified every file.
 func Restore(ctx context.Context, files repository.Repository, options RestoreOptions) (*Summary, error) {
 	manifest, err := backup.FindManifest(ctx, files, options.Number)
@@ -78,7 +78,7 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 	if earlier == nil {
 		earlier, description = state.findCompletedRestore(), "a completed"
 	}
-	if earlier != nil && !state.isEmpty() {
+	if earlier != nil && slices.ContainsFunc(state, hasIssuedVersions) {
 		if options.Number == 0 && !earlier.IsComplete {
 			manifest, err = backup.FindManifest(ctx, files, earlier.BackupNumber)
 		}
@@ -94,8 +94,8 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 		}
 	}
 	r := &restorer{RestoreOptions: options, files: files, manifest: manifest, summary: summarize(manifest), cells: cells}
-	if missing := r.summary.listLosses(); len(missing) > 0 && !options.AllowsGaps {
-		return nil, fmt.Errorf("backup %d is incomplete: it lacks all or some of %d spans, the first from %s; --allow-partial restores the rest", manifest.Number, len(missing), missing[0])
+	if err := r.summary.checkCompleteness(); err != nil && !options.AllowsGaps {
+		return nil, fmt.Errorf("%w; --allow-partial restores what it has", err)
 	}
 	if options.IsVerificationOnly {
 		return r.summary, r.verifyFiles(ctx)
@@ -124,7 +124,7 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 		return err
 	}
 	marker := state.chooseMarker(r.manifest, r.Loader.Now())
-	if err := checkEmptiness(state, marker.Version); err != nil {
+	if err := state.checkRestoreTarget(marker.Version); err != nil {
 		return err
 	}
 	// The ranges record the deletes in an open span, and the streams skip those keys. A truncated history has lost
@@ -166,7 +166,7 @@ func checkEmptiness(ranges []*wire.ImportTarget, marker uint64) error {
 }
 
 func (r *restorer) checkCluster(ctx context.Context, state clusterState) error {
-	if err := checkEmptiness(state, state.chooseMarker(r.manifest, r.Loader.Now()).Version); err != nil {
+	if err := state.checkRestoreTarget(state.chooseMarker(r.manifest, r.Loader.Now()).Version); err != nil {
 		return err
 	}
 	return adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -30,7 +31,22 @@ type Summary struct {
 	IncompleteSpans []string `json:"incomplete_spans,omitempty"`
 }
 
-func (s *Summary) listLosses() []string { return slices.Concat(s.MissingSpans, s.IncompleteSpans) }
+// checkCompleteness returns an error unless the backup has every write that was acknowledged before it began.
+func (s *Summary) checkCompleteness() error {
+	var reasons []string
+	addReason := func(format string, spans []string) {
+		if len(spans) > 0 {
+			reasons = append(reasons, fmt.Sprintf(format, len(spans))+", the first from "+spans[0])
+		}
+	}
+	addReason("it lacks %d spans", s.MissingSpans)
+	addReason("it may lack writes in %d spans", s.IncompleteSpans)
+	addReason("it has %d spans only from earlier backups", s.OlderSpans)
+	if len(reasons) == 0 {
+		return nil
+	}
+	return fmt.Errorf("backup %d is incomplete: %s", s.Number, strings.Join(reasons, "; "))
+}
 
 func summarize(manifest *zephyrv1.BackupManifest) *Summary {
 	s := &Summary{

@@ -20,10 +20,7 @@ func AddDeletes(history *wire.ImportHistory, deletedKeys [][]byte) *wire.ImportH
 			continue
 		}
 		for _, key := range deletedKeys {
-			excludesKey := func(record *wire.LoadedSpan) bool {
-				return record.Kind != Open && getSpan(record).Contains(key) && appliesToRun(record, open.Run)
-			}
-			if getSpan(open).Contains(key) && mayHaveBucket(open.BucketFilter, key) && !slices.ContainsFunc(history.Spans, excludesKey) {
+			if getSpan(open).Contains(key) && mayHaveBucket(open.BucketFilter, key) && !isExcluded(history, open.Run, key) {
 				added = append(added, NewSpan(open.Run, Deleted, storage.Span{Start: bytes.Clone(key), End: slices.Concat(key, []byte{0})}))
 			}
 		}
@@ -36,6 +33,17 @@ func AddDeletes(history *wire.ImportHistory, deletedKeys [][]byte) *wire.ImportH
 		return history
 	}
 	return Merge(history, &wire.ImportHistory{Spans: added, Restore: marker})
+}
+
+// isExcluded reports whether history already keeps run from creating key. It searches backward, because the
+// blocked spans of a run follow its deleted keys, and get most deletes once the run is abandoned.
+func isExcluded(history *wire.ImportHistory, run *wire.ImportRun, key []byte) bool {
+	for _, record := range slices.Backward(history.Spans) {
+		if record.Kind != Open && getSpan(record).Contains(key) && appliesToRun(record, run) {
+			return true
+		}
+	}
+	return false
 }
 
 // removeCoveredSpans returns the spans that still matter beside the loaded ones. spans is the result of joinSpans.
