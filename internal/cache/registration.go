@@ -64,9 +64,13 @@ func (r *registration) handleResponse(response *wire.HeartbeatResponse, sentSinc
 	}
 }
 
-// distributeGrant calls done once every loop has applied granted.
+// distributeGrant calls done once every loop has applied granted, and has the cluster version.
 func (r *registration) distributeGrant(granted grant, done func()) {
+	identity := r.loop.GetIdentity()
 	runOnWorkers(r.workers, func(w *worker, finish func()) {
+		if identity.ClusterVersion > w.loop.GetIdentity().ClusterVersion {
+			w.loop.SetIdentity(identity)
+		}
 		w.checker.grants.set(r.cell, granted)
 		finish()
 	}, done)

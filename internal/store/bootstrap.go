@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
@@ -18,6 +19,7 @@ func (s *Store) handleProbe(c call) {
 	c.Reply(&wire.Message{Body: &wire.Message_ProbeResponse{ProbeResponse: &wire.ProbeResponse{
 		Address: s.self.Address, Cell: identity.Cell, Incarnation: identity.Incarnation,
 		ClusterId: identity.ClusterId, Bootstrap: identity.Bootstrap, HasQuarantinedData: s.hasQuarantinedData,
+		SupportedVersion: clusterversion.Latest.Encode(), ClusterVersion: s.config.Identity.GetClusterVersion().Encode(),
 	}}})
 }
 
@@ -46,6 +48,7 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 		return
 	}
 	identity.ClusterId, identity.NodeId, identity.Bootstrap = bootstrap.ClusterId, bootstrap.Stores[index].Id, bootstrap
+	identity.FormatVersion = max(identity.FormatVersion, bootstrap.ClusterVersion)
 	for _, founder := range bootstrap.Stores {
 		identity.ControllerAddresses = append(identity.ControllerAddresses, founder.Address)
 	}
@@ -54,6 +57,7 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 		return
 	}
 	s.adoptIdentity()
+	s.publishClusterVersion()
 	s.createFoundingRanges()
 	c.Reply(&wire.Message{})
 }
@@ -112,6 +116,7 @@ func getFoundingDescriptors(bootstrap *wire.Bootstrap) []*wire.Descriptor {
 	add := func(rangeID uint64, start, end []byte) {
 		d := &wire.Descriptor{
 			RangeId: rangeID, StartKey: start, EndKey: end, Generation: 1, Cell: bootstrap.Cell, WitnessEpoch: 1,
+			StateMachineVersion: bootstrap.ClusterVersion,
 		}
 		assignVoters(d, bootstrap.Stores)
 		descriptors = append(descriptors, d)

@@ -2,6 +2,7 @@ package store
 
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/replica"
@@ -28,6 +29,9 @@ func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosit
 }
 
 func (s *Store) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
+	if !s.adoptClusterVersion(clusterversion.Decode(batch.ClusterVersion)) {
+		return
+	}
 	for index, message := range s.peers.HandleBatch(conn, batch) {
 		prefetchReplicas(batch.Messages, index, func(message **wire.RaftMessage) *localReplica { return s.replicas.get((*message).RangeId) })
 		s.handleRaftMessage(batch.From.Id, message)

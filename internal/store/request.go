@@ -27,7 +27,7 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 	case *wire.StoreRequest_GetRecoveryStatus:
 		c.Reply(&wire.Message{Body: &wire.Message_RecoveryStatus{RecoveryStatus: s.getRecoveryStatus()}})
 	case *wire.StoreRequest_OfferSnapshot:
-		s.receiver.HandleOffer(c, operation.OfferSnapshot)
+		s.handleSnapshotOffer(c, operation.OfferSnapshot)
 	case *wire.StoreRequest_SnapshotChunk:
 		s.receiver.HandleChunk(c, operation.SnapshotChunk)
 	case *wire.StoreRequest_UploadChunk:

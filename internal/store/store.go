@@ -147,7 +147,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 func (s *Store) adoptIdentity() {
 	identity := s.config.Identity.Get()
 	s.self = &wire.Member{Id: identity.NodeId, Address: s.self.Address}
-	s.loop.SetIdentity(event.Identity{ClusterID: identity.ClusterId, NodeID: identity.NodeId})
+	member.BindLoop(s.loop, identity)
 	if err := datadir.MarkCell(s.config.getDataConfig()); err != nil { // The next boot repeats it.
 		s.logger.Warn("recording the cell in the data directory failed", "error", err)
 	}

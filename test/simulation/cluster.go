@@ -18,6 +18,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 	"github.com/zephyrline/zephyr/internal/base/batching"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache"
@@ -45,6 +46,8 @@ type Options struct {
 	// ReplicationFactor is 3 or 5.
 	ReplicationFactor int
 	LoopsPerCache     int
+	// InitialVersion is clusterversion.Latest by default. See [Cluster.FinalizeUpgrade].
+	InitialVersion clusterversion.Version
 	// CacheIntake defaults to that of a real cache.
 	CacheIntake batching.Stage
 
@@ -59,7 +62,7 @@ type Options struct {
 
 func (o Options) applyDefaults() Options {
 	o.CellCount, o.CacheCount = cmp.Or(o.CellCount, 1), cmp.Or(o.CacheCount, 2)
-	o.ReplicationFactor = cmp.Or(o.ReplicationFactor, 3)
+	o.ReplicationFactor, o.InitialVersion = cmp.Or(o.ReplicationFactor, 3), cmp.Or(o.InitialVersion, clusterversion.Latest)
 	o.StoreCount, o.WitnessCount = cmp.Or(o.StoreCount, o.ReplicationFactor), cmp.Or(o.WitnessCount, routing.WitnessCount)
 	o.Store.MemoryBytes = cmp.Or(o.Store.MemoryBytes, 4<<20)
 	o.Witness.MemoryBytes = cmp.Or(o.Witness.MemoryBytes, 64<<10)
@@ -139,7 +142,7 @@ func (c *Cluster) startBootstrap() {
 	var joinAddresses []string
 	for cell := range uint32(c.options.CellCount) {
 		founders := c.GetNodes(cell+1, RoleStore)[:c.options.ReplicationFactor]
-		record := &wire.Bootstrap{ClusterId: c.id, Cell: cell + 1, JoinAddresses: joinAddresses}
+		record := &wire.Bootstrap{ClusterId: c.id, Cell: cell + 1, JoinAddresses: joinAddresses, ClusterVersion: c.options.InitialVersion.Encode()}
 		for i, founder := range founders {
 			record.Stores = append(record.Stores, &wire.Member{Id: routing.NewNodeID(cell+1, uint32(i+1)), Address: founder.Address})
 			record.Incarnations = append(record.Incarnations, founder.identity.Get().Incarnation)

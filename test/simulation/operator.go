@@ -18,12 +18,13 @@ const operatorTimeout = 3 * time.Second
 type Operator struct {
 	stores      *rpc.Pool
 	controllers *member.Caller
+	cellCount   int
 }
 
 func newOperator(c *Cluster) *Operator {
 	process := c.startBoundProcess("operator")
 	return &Operator{
-		stores: rpc.NewPool(process),
+		stores: rpc.NewPool(process), cellCount: c.options.CellCount,
 		controllers: member.NewCaller(process, func(cell uint32) []string {
 			return getAddresses(c.GetNodes(cell, RoleStore))
 		}),

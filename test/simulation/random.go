@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/batching"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
@@ -41,6 +42,9 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	options.Store.BackupPartBytes = int(seed % 5 * 8) // the default, or a few records
 	if seed%importSeedInterval == 0 {                 // Otherwise the controller would merge the imported ranges that the stores split.
 		options.Controller.Policy.MaxRangeBytes = options.Store.MaxRangeBytes
+	}
+	if seed%upgradeSeedInterval == 3 {
+		options.InitialVersion = clusterversion.Oldest
 	}
 	options.Log = log
 	datagramFaults := chooseDatagramFaults(rand.New(rand.NewPCG(seed, 1)), &options)
@@ -87,6 +91,9 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 	}
 	faults, changes := newInjector(c, duration), newChanger(c, clients.keys)
 	imports := startImports(faults)
+	if c.options.InitialVersion < clusterversion.Latest {
+		c.After(duration/2, c.startFinalization)
+	}
 	if takesBackups {
 		startBackups(clients)
 	}
@@ -110,6 +117,9 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 		return err
 	}
 	if err := imports.stopAndCheck(); err != nil {
+		return err
+	}
+	if err := c.WaitUntil("the end of the upgrade", c.CheckUpgrade); err != nil {
 		return err
 	}
 	return c.WaitUntilConsistent()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 )
 
 // Loop runs callbacks one at a time. An iteration handles the messages, posted functions and
@@ -57,7 +58,7 @@ type Loop interface {
 	// GetIdentity returns the argument of the last SetIdentity, or the zero value.
 	GetIdentity() Identity
 	// SetIdentity sets the identity for later handshakes. It closes at once the connections whose
-	// [Binding] that breaks, and their handlers learn of it as of any failure.
+	// [Binding] that breaks or that fail [Identity.CheckPeerVersion], and their handlers learn of it as of any failure.
 	SetIdentity(identity Identity)
 
 	// Dial returns a connection to the node with nodeID, which may be AnyNode, at address. It returns
@@ -86,6 +87,9 @@ type Conn interface {
 	// GetPathRoundTrip returns the network's round trip when the connection was established, without any wait
 	// for the peer's process. It is 0 until then. Only the dialer calls it.
 	GetPathRoundTrip() time.Duration
+	// GetPeerVersion returns the highest version that the peer's binary supports, whatever the cluster version
+	// is. It is 0 until the connection is established. An inbound connection has it from its first message on.
+	GetPeerVersion() clusterversion.Version
 	// IsHandshaking reports whether the dial waits only for this machine or for a peer's machine that has accepted
 	// it. A new dial would wait as long, and repeat the work. The transport's own timeout ends this state.
 	IsHandshaking() bool

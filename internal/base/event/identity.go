@@ -3,6 +3,8 @@ package event
 import (
 	"fmt"
 	"strconv"
+
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 )
 
 // AnyNode is the node ID with which a dialer accepts whichever node has the address.
@@ -14,6 +16,9 @@ type Identity struct {
 	ClusterID uint64
 	// NodeID is 0 for a cache, a client, and a store or witness that has not joined.
 	NodeID uint32
+	// ClusterVersion never falls. A store or witness has persisted it. It is 0 for a client, and for a cache
+	// that has not registered.
+	ClusterVersion clusterversion.Version
 }
 
 // Binding is what the two ends of a connection have told each other in their handshake. Every
@@ -76,4 +81,13 @@ func ParseClusterID(text string) (uint64, error) {
 		return 0, fmt.Errorf("cluster ID is %q, expected the 16 hexadecimal digits that \"zephyr init\" prints", text)
 	}
 	return clusterID, nil
+}
+
+// CheckPeerVersion returns an error if the process must not exchange messages with a node, or an operator's
+// command, whose binary supports peerVersion. It does not apply to clients.
+func (i Identity) CheckPeerVersion(peerVersion clusterversion.Version) error {
+	if peerVersion < i.ClusterVersion {
+		return fmt.Errorf("the peer runs a release of version %d, and the cluster is finalized at version %d; upgrade the peer", peerVersion, i.ClusterVersion)
+	}
+	return nil
 }

@@ -139,7 +139,7 @@ func LacksBoundaryID(left, right *wire.Descriptor) bool {
 // CanMerge reports whether right can be frozen for a merge into left.
 func CanMerge(left, right *wire.Descriptor) bool {
 	return (left.NextRangeId == GetBoundaryID(right) || LacksBoundaryID(left, right)) && left.Cell == right.Cell &&
-		IsSettled(left) && IsSettled(right) && len(left.Replicas) == len(right.Replicas) &&
+		left.StateMachineVersion == right.StateMachineVersion && IsSettled(left) && IsSettled(right) && len(left.Replicas) == len(right.Replicas) &&
 		!slices.ContainsFunc(left.Replicas, func(replica *wire.Replica) bool {
 			return FindReplicaOnStore(right, replica.Store.GetId()) == nil
 		})

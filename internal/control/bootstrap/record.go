@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -81,7 +83,22 @@ func createRecord(probes []*wire.ProbeResponse, joined *wire.ProbeResponse, join
 	default:
 		record.ClusterId = joined.ClusterId
 	}
-	return record, nil
+	version, err := chooseClusterVersion(probes, joined)
+	record.ClusterVersion = version.Encode()
+	return record, err
+}
+
+// chooseClusterVersion returns the version of the joined cluster, or the highest that all founders of a new one support.
+func chooseClusterVersion(probes []*wire.ProbeResponse, joined *wire.ProbeResponse) (clusterversion.Version, error) {
+	oldest := slices.MinFunc(probes, func(a, b *wire.ProbeResponse) int { return cmp.Compare(a.SupportedVersion, b.SupportedVersion) })
+	supported, required := clusterversion.Decode(oldest.SupportedVersion), clusterversion.Decode(joined.GetClusterVersion())
+	switch {
+	case joined == nil:
+		return supported, nil
+	case supported < required:
+		return 0, fmt.Errorf("store %s runs a release of version %d, and the cluster is finalized at version %d", oldest.Address, supported, required)
+	}
+	return required, nil
 }
 
 func newCellExistsError(cell uint32) error {

@@ -199,6 +199,7 @@ func (c *cellController) getIdleInterval() (milliseconds uint32) {
 // replyToHeartbeat completes response and sends it once all that it may reveal is committed.
 func (c *cellController) replyToHeartbeat(r request, response *wire.HeartbeatResponse) {
 	response.ClusterId, response.ControllerAddresses = c.term.Bootstrap.ClusterId, c.getAddresses()
+	response.ClusterVersion = c.getClusterVersion().Encode()
 	c.storage.runAfterCommits(func() {
 		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Heartbeat{Heartbeat: response}})
 	})

@@ -83,6 +83,8 @@ func (c *rootController) handleRequest(r request, control *wire.Control) {
 	switch body := control.Body.(type) {
 	case *wire.Control_CellReport:
 		c.handleCellReport(r, body.CellReport)
+	case *wire.Control_FinalizeUpgrade:
+		c.handleFinalizeUpgrade(r, body.FinalizeUpgrade)
 	case *wire.Control_ListCells:
 		c.directory.handleListCells(r, body.ListCells)
 	default:
@@ -128,7 +130,7 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 
 	response := c.getMissingChanges(report)
 	response.RootAddresses, response.Total, response.MigrationTargets = c.getAddresses(), c.total, c.migrationTargets[cell]
-	response.RootRange = c.term.Range.GetDescriptor()
+	response.RootRange, response.ClusterVersion = c.term.Range.GetDescriptor(), c.getClusterVersion().Encode()
 	if report.Cell.State == wire.CellState_CELL_STATE_DRAINING {
 		response.MigrationTargets = c.drainTargets
 	} else if len(response.MigrationTargets) > 0 {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
@@ -45,6 +46,9 @@ type uplink struct {
 	announcedRootAddresses []string
 	// isDirectoryCurrent means that the root's last response has left no change of the directory out.
 	isDirectoryCurrent bool
+
+	// clusterVersion is the highest that the root has sent.
+	clusterVersion clusterversion.Version
 
 	reportedMigratedLoad migratedLoad
 
@@ -159,6 +163,7 @@ func (u *uplink) finishReport() {
 func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 	c := u.cell
 	u.lastFailure, u.announcedRootAddresses = "", nil
+	u.clusterVersion = max(u.clusterVersion, clusterversion.Decode(response.ClusterVersion))
 	header := &wire.DirectoryRecord{Version: response.DirectoryVersion, RootAddresses: response.RootAddresses}
 	if u.listingVersion, u.listingKey = response.DirectoryVersion, response.ListingKey; len(u.listingKey) > 0 {
 		header.Version = c.directory.header.Version

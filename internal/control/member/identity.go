@@ -21,13 +21,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
 const (
-	// diskFormatVersion covers the whole data directory. A node reads all earlier versions, and raises
-	// the number before it writes anything else, so that an earlier release refuses the directory.
-	diskFormatVersion = 4
-
 	// IdentityFileName is the file that holds an encoded wire.Identity and then its xxh3 checksum.
 	IdentityFileName  = "IDENTITY"
 	temporaryFileName = "IDENTITY.tmp"
@@ -99,13 +97,10 @@ func (f *IdentityFile) open() error {
 	}
 	if identity != nil {
 		f.current.Store(identity)
-		if err := f.checkOwner(identity); err != nil || identity.FormatVersion == diskFormatVersion {
+		if err := f.checkOwner(identity); err != nil {
 			return err
 		}
-		return f.Update(func(identity *wire.Identity) *wire.Identity {
-			identity.FormatVersion = diskFormatVersion
-			return identity
-		})
+		return f.RaiseClusterVersion(clusterversion.Oldest)
 	}
 	err = f.fs.Rename(f.fs.PathJoin(f.directory, IdentityFileName), f.fs.PathJoin(f.directory, damagedFileName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -179,8 +174,8 @@ func ReadIdentity(fs vfs.FS, path string) (*wire.Identity, error) {
 }
 
 func (f *IdentityFile) checkOwner(identity *wire.Identity) error {
-	if identity.FormatVersion == 0 || identity.FormatVersion > diskFormatVersion {
-		return fmt.Errorf("unknown format version %d, expected 1 to %d", identity.FormatVersion, diskFormatVersion)
+	if identity.FormatVersion == 0 || f.GetClusterVersion() > clusterversion.Latest {
+		return fmt.Errorf("unknown format version %d, expected 1 to %d", identity.FormatVersion, clusterversion.Latest)
 	}
 	switch err := f.checkRole(identity.Role); {
 	case err != nil:
@@ -208,6 +203,22 @@ func FormatRole(role wire.NodeRole) string {
 // Get returns the durable identity without blocking. The caller must clone it to modify it.
 func (f *IdentityFile) Get() *wire.Identity { return f.current.Load() }
 
+// GetClusterVersion returns the durable cluster version, which is the format version of the whole data directory.
+func (f *IdentityFile) GetClusterVersion() clusterversion.Version {
+	return clusterversion.Version(f.Get().FormatVersion)
+}
+
+// RaiseClusterVersion makes the releases before version refuse the directory. It precedes any write that they cannot read.
+func (f *IdentityFile) RaiseClusterVersion(version clusterversion.Version) error {
+	if version <= f.GetClusterVersion() {
+		return nil
+	}
+	return f.Update(func(identity *wire.Identity) *wire.Identity {
+		identity.FormatVersion = max(identity.FormatVersion, uint32(version))
+		return identity
+	})
+}
+
 // Save replaces the identity atomically and durably.
 func (f *IdentityFile) Save(identity *wire.Identity) error {
 	return f.Update(func(*wire.Identity) *wire.Identity { return proto.CloneOf(identity) })
@@ -222,7 +233,7 @@ func (f *IdentityFile) Reset() error {
 			addresses = appendMissing(addresses, founder.Address)
 		}
 		return &wire.Identity{
-			FormatVersion: diskFormatVersion, Role: f.node.Role, Cell: f.node.Cell, Address: f.node.Address,
+			FormatVersion: uint32(clusterversion.Decode(old.GetFormatVersion())), Role: f.node.Role, Cell: f.node.Cell, Address: f.node.Address,
 			Incarnation: max(1, f.random.Uint64()+old.GetIncarnation()), ClusterId: old.GetClusterId(), ControllerAddresses: addresses,
 			StoreDurablePositions: old.GetStoreDurablePositions(),
 		}
@@ -238,6 +249,9 @@ func (f *IdentityFile) Update(modify func(*wire.Identity) *wire.Identity) error 
 		return errIdentityClosed
 	}
 	identity := modify(proto.CloneOf(f.Get()))
+	if version := clusterversion.Version(identity.FormatVersion); version > clusterversion.Latest {
+		return fmt.Errorf("the cluster has version %d, and this release supports up to %d", version, clusterversion.Latest)
+	}
 	if err := f.write(identity); err != nil {
 		return fmt.Errorf("write %s: %w", IdentityFileName, err)
 	}
@@ -283,4 +297,10 @@ func (f *IdentityFile) Close() error {
 	}
 	f.lock = nil
 	return lock.Close()
+}
+
+// BindLoop gives loop the identity of its node. It keeps a higher cluster version, which a cache's link to another cell has set.
+func BindLoop(loop event.Loop, identity *wire.Identity) {
+	version := max(loop.GetIdentity().ClusterVersion, clusterversion.Version(identity.FormatVersion))
+	loop.SetIdentity(event.Identity{ClusterID: identity.ClusterId, NodeID: identity.NodeId, ClusterVersion: version})
 }

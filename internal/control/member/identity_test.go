@@ -71,7 +71,7 @@ func TestOpenIdentityNamesTheCause(t *testing.T) {
 		"unknown format version 99": func(fs vfs.FS, node *wire.Node) {
 			file, err := openTestIdentity(fs, node)
 			require.NoError(t, err)
-			require.NoError(t, file.Save(&wire.Identity{FormatVersion: 99}))
+			require.NoError(t, file.write(&wire.Identity{FormatVersion: 99}))
 			require.NoError(t, file.Close())
 		},
 		`not a Zephyr data directory: it has "notes.txt"`: func(fs vfs.FS, _ *wire.Node) {
@@ -105,6 +105,6 @@ func TestOpenRaisesTheFormatVersion(t *testing.T) {
 
 	saved, err := ReadIdentity(fs, "/data/"+IdentityFileName)
 	require.NoError(t, err)
-	older.FormatVersion = diskFormatVersion
+	older.FormatVersion = 4
 	require.True(t, proto.Equal(older, saved))
 }

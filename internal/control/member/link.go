@@ -8,6 +8,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -138,10 +139,7 @@ func (l *Link) getIdentity() *wire.Identity {
 	return l.config.Identity.Get()
 }
 
-func (l *Link) bindLoop() {
-	identity := l.getIdentity()
-	l.loop.SetIdentity(event.Identity{ClusterID: identity.ClusterId, NodeID: identity.NodeId})
-}
+func (l *Link) bindLoop() { BindLoop(l.loop, l.getIdentity()) }
 
 func (l *Link) getSeeds() []string {
 	seeds := appendMissing(nil, l.GetControllerAddresses()...)
@@ -283,7 +281,9 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 		witnessAddresses = l.getIdentity().WitnessAddresses
 	}
 	drainRosterVersion := getDrainRosterVersion(l.getIdentity(), response)
+	formatVersion := uint32(clusterversion.Decode(response.ClusterVersion))
 	modify := func(identity *wire.Identity) *wire.Identity {
+		identity.FormatVersion = max(identity.FormatVersion, formatVersion)
 		if identity.Incarnation == incarnation {
 			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
 			identity.WitnessAddresses, identity.DrainRosterVersion = witnessAddresses, drainRosterVersion
@@ -298,7 +298,8 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	}
 	identity := l.getIdentity()
 	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) &&
-		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil && identity.DrainRosterVersion == drainRosterVersion {
+		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil && identity.DrainRosterVersion == drainRosterVersion &&
+		identity.FormatVersion >= formatVersion {
 		done()
 		return
 	}

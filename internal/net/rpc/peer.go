@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
@@ -288,3 +289,11 @@ func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 }
 
 func (h peerHandler) HandleClose(_ event.Conn, err error) { h.peer.disconnect(err) }
+
+// GetVersion returns event.Conn.GetPeerVersion of the current connection, or 0 without one.
+func (p *Peer) GetVersion() clusterversion.Version {
+	if p.conn == nil {
+		return 0
+	}
+	return p.conn.GetPeerVersion()
+}

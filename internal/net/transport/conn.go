@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 )
@@ -51,6 +53,8 @@ type conn struct {
 	role      event.Role
 	isInbound bool
 	isClosed  bool
+	// isClientOnly is that of the preambles.
+	isClientOnly bool
 	// isDirty is set while the connection is in set.dirty.
 	isDirty bool
 	// needsStream is set if a message in frames must not be lost.
@@ -89,6 +93,8 @@ type conn struct {
 }
 
 func (c *conn) Role() event.Role { return c.role }
+
+func (c *conn) GetPeerVersion() clusterversion.Version { return c.decoder.senderVersion }
 
 func (c *conn) GetPathRoundTrip() time.Duration { return c.pathRoundTrip }
 
@@ -144,8 +150,13 @@ func (c *conn) attach(result *handshakeResult) {
 		return
 	}
 	c.socket, c.tls, c.datagrams, c.binding = result.socket, result.tls, result.datagrams, result.binding
+	c.isClientOnly, c.decoder.senderVersion = result.isClientOnly, result.peerVersion
 	if !c.isInbound {
 		c.pathRoundTrip = c.socket.getMinRoundTrip()
+		if result.peerVersion >= clusterversion.V5 {
+			c.frames = append(binary.BigEndian.AppendUint32(nil, versionFrameFlag|uint32(clusterversion.Latest)), c.frames...)
+			c.needsStream = true
+		}
 	}
 	c.set.add(c)
 	c.enforceBinding()

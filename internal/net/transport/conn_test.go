@@ -14,6 +14,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
@@ -217,13 +218,13 @@ func TestHandshakeFailuresNameTheCause(t *testing.T) {
 func TestIncompatiblePreambleIsRefused(t *testing.T) {
 	metrics := NewMetrics(nil)
 	_, address := startServer(t, LoopConfig{Metrics: metrics}, newRecorder(nil))
-	for _, header := range []string{"ZPHR\x00\x01\x00", "ZPHR\x00\x05\x00", "GET / H"} {
+	for _, header := range []string{"ZPHR\x00\x01\x00", "ZPHR\x00\x06\x00", "GET / H"} {
 		conn := dialTCP(t, address)
 		_, err := io.WriteString(conn, header)
 		require.NoError(t, err)
 		peer, err := readPreamble(conn)
 		require.NoError(t, err)
-		require.Equal(t, address, peer.address)
+		require.Equal(t, clusterversion.Latest, peer.binaryVersion)
 		_, err = conn.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
 	}

@@ -3,14 +3,18 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // A frame is the big-endian 32-bit length of an encoded wire.Message, followed by that message.
+// A version frame is only a header: versionFrameFlag and the version of the dialer's binary.
 const (
 	frameHeaderBytes = 4
+	versionFrameFlag = 0xffff_0000
 	// MaxMessageBytes is the limit on the encoded size of one message.
 	MaxMessageBytes = 16 << 20
 	// growthFactor lets a full LIST page fit in the buffer that its first TLS record allocates.
@@ -43,6 +47,9 @@ type frameDecoder struct {
 	policy *rpc.FramePolicy
 	// lastFrameBytes is the size of the last message returned.
 	lastFrameBytes int
+	// senderVersion is from the handshake, or from a version frame.
+	senderVersion   clusterversion.Version
+	hasVersionFrame bool
 }
 
 func (d *frameDecoder) getMaxBytes() int {
@@ -62,6 +69,10 @@ func (d *frameDecoder) decode(data []byte, pool *bufferPool, messages *rpc.Decod
 	}
 	size := binary.BigEndian.Uint32(d.header[:])
 	if maxBytes := d.getMaxBytes(); int(size) > maxBytes {
+		if version := clusterversion.Version(size - versionFrameFlag); size > versionFrameFlag && size < math.MaxUint32 && !d.hasVersionFrame {
+			d.headerLength, d.senderVersion, d.hasVersionFrame = 0, version, true
+			return d.decode(data[copied:], pool, messages)
+		}
 		return nil, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, maxBytes)
 	}
 	data = data[copied:]

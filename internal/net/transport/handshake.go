@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
@@ -27,6 +28,9 @@ type handshakeResult struct {
 	// peerAddress is the address that the peer advertised. It is empty for a client.
 	peerAddress string
 	remoteIP    net.IP
+	// peerVersion is, for an acceptor, the lowest version with which the dialer can have accepted its preamble.
+	peerVersion  clusterversion.Version
+	isClientOnly bool
 }
 
 // handshake is one end's part in establishing a connection. After the TLS handshake, the dialer and
@@ -71,8 +75,12 @@ func (h handshake) perform(ctx context.Context, tcp *net.TCPConn) (*handshakeRes
 		result.role = event.RoleClient
 	}
 	result.peerAddress, result.binding = peer.address, event.Binding{Expected: peer.identity, Acceptor: h.own.identity}
+	result.isClientOnly, result.peerVersion = peer.isClientOnly, clusterversion.Oldest
 	if h.isDialer {
 		result.binding = event.Binding{Expected: h.own.identity, Acceptor: peer.identity}
+		result.peerVersion = max(result.peerVersion, peer.binaryVersion)
+	} else if !peer.isClientOnly {
+		result.peerVersion = max(result.peerVersion, h.own.identity.ClusterVersion)
 	}
 	if err := result.binding.Check(); err != nil {
 		return nil, err

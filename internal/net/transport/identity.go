@@ -25,7 +25,12 @@ func (l *Loop) SetIdentity(identity event.Identity) {
 
 // enforceBinding fails an established connection that the loop's identity no longer permits.
 func (c *conn) enforceBinding() {
-	if err := c.binding.Recheck(c.set.loop.GetIdentity(), !c.isInbound); err != nil {
+	identity := c.set.loop.GetIdentity()
+	err := c.binding.Recheck(identity, !c.isInbound)
+	if err == nil && !c.isClientOnly {
+		err = identity.CheckPeerVersion(c.GetPeerVersion())
+	}
+	if err != nil {
 		c.fail(err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/certs"
@@ -118,7 +119,7 @@ func (l *Listener) Close() {
 func (l *Listener) acceptConnection(tcp *net.TCPConn, lease *budget.Lease, loopIndex int, loop *Loop, handler event.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
-	own := preamble{identity: loop.GetIdentity(), address: loop.config.Address}
+	own := preamble{identity: loop.GetIdentity(), binaryVersion: clusterversion.Latest}
 	servesClients := l.limits.ServesClients || l.limits.Clients == nil
 	result, err := handshake{tlsConfig: l.tlsConfig, own: own, servesClients: servesClients, loopIndex: loopIndex}.perform(ctx, tcp)
 	if err != nil {

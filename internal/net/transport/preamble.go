@@ -6,36 +6,46 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
 // A preamble is encoded as
 //
-//	magic(4) wire format version(2) address length(1) cluster ID(8) node ID(4) advertised address
+//	magic(4) wire format version(2) trailer length(1) cluster ID(8) node ID(4) trailer
 //
 // The first three fields are the header. Every version starts with it, so any two can name each other.
+//
+// The dialer's trailer is its advertised address. A dialer of version 4 ignores the acceptor's trailer, and
+// refuses a header with another version than its own. So the acceptor's trailer is
+//
+//	0x00 version of the binary(2)
+//
+// and its header has the cluster version, which makes a node of an earlier release give up with a clear error.
+// A dialer that receives such a trailer starts its stream with a version frame.
 const (
 	preambleMagic       = "ZPHR"
 	preambleHeaderBytes = len(preambleMagic) + 2 + 1
 	identityBytes       = 8 + 4
 	maxAddressBytes     = 255
+	versionTrailerBytes = 1 + 2
 )
 
-const (
-	// wireFormatVersion covers all messages. Nodes and the operator's commands offer it.
-	wireFormatVersion = 4
-	// clientFormatVersion is the last version that changed the calls of the Go client, which offers it.
-	clientFormatVersion = 2
-)
+// clientFormatVersion is the last version that broke the calls of the Go client, which offers it.
+// Nodes and the operator's commands offer clusterversion.Oldest.
+const clientFormatVersion = 2
 
-var errWireFormat = errors.New("nodes and clients of different wire formats cannot connect; restart all of them with one release")
+var errWireFormat = errors.New("the two releases cannot connect; upgrade the older one")
 
 // preamble is what each end of a connection sends first.
 type preamble struct {
 	// identity is event.Binding.Expected from the dialer, and event.Binding.Acceptor from the acceptor.
+	// Only an acceptor has a ClusterVersion.
 	identity event.Identity
-	// address is the sender's advertised address. It is empty for a client.
+	// address is the dialer's advertised address. It is empty for a client.
 	address string
+	// binaryVersion is 0 for a dialer, and for an acceptor of version 4.
+	binaryVersion clusterversion.Version
 	// isClientOnly restricts the connection to the calls of the client role.
 	isClientOnly bool
 }
@@ -44,7 +54,22 @@ func (p preamble) getVersion() uint16 {
 	if p.isClientOnly {
 		return clientFormatVersion
 	}
-	return wireFormatVersion
+	return uint16(max(clusterversion.Oldest, p.identity.ClusterVersion))
+}
+
+func (p preamble) encodeTrailer() []byte {
+	if p.binaryVersion == 0 {
+		return []byte(p.address)
+	}
+	return binary.BigEndian.AppendUint16([]byte{0}, uint16(p.binaryVersion))
+}
+
+func (p *preamble) decodeTrailer(trailer []byte) {
+	if len(trailer) >= versionTrailerBytes && trailer[0] == 0 {
+		p.binaryVersion = clusterversion.Version(binary.BigEndian.Uint16(trailer[1:]))
+	} else {
+		p.address = string(trailer)
+	}
 }
 
 func newVersionError(actual, expected uint16) error {
@@ -75,10 +100,11 @@ func answerPreamble(stream io.ReadWriter, own preamble, servesClients bool) (pee
 
 func writePreamble(writer io.Writer, own preamble) error {
 	data := binary.BigEndian.AppendUint16([]byte(preambleMagic), own.getVersion())
-	data = append(data, byte(len(own.address)))
+	trailer := own.encodeTrailer()
+	data = append(data, byte(len(trailer)))
 	data = binary.BigEndian.AppendUint64(data, own.identity.ClusterID)
 	data = binary.BigEndian.AppendUint32(data, own.identity.NodeID)
-	if _, err := writer.Write(append(data, own.address...)); err != nil {
+	if _, err := writer.Write(append(data, trailer...)); err != nil {
 		return fmt.Errorf("write the preamble: %w", err)
 	}
 	return nil
@@ -94,15 +120,17 @@ func readPreamble(reader io.Reader) (preamble, error) {
 		return preamble{}, fmt.Errorf("the peer does not use the native protocol: received %q, expected %q", magic, preambleMagic)
 	}
 	version := binary.BigEndian.Uint16(fields)
-	if version != wireFormatVersion && version != clientFormatVersion {
-		return preamble{}, newVersionError(version, wireFormatVersion)
+	if version != clientFormatVersion && (version < uint16(clusterversion.Oldest) || version > uint16(clusterversion.Latest)) {
+		return preamble{}, newVersionError(version, uint16(clusterversion.Oldest))
 	}
 	body := make([]byte, identityBytes+int(fields[2]))
 	if _, err := io.ReadFull(reader, body); err != nil {
 		return preamble{}, fmt.Errorf("read the preamble: %w", err)
 	}
-	return preamble{
-		identity: event.Identity{ClusterID: binary.BigEndian.Uint64(body), NodeID: binary.BigEndian.Uint32(body[8:])},
-		address:  string(body[identityBytes:]), isClientOnly: version == clientFormatVersion,
-	}, nil
+	peer := preamble{
+		identity:     event.Identity{ClusterID: binary.BigEndian.Uint64(body), NodeID: binary.BigEndian.Uint32(body[8:])},
+		isClientOnly: version == clientFormatVersion,
+	}
+	peer.decodeTrailer(body[identityBytes:])
+	return peer, nil
 }

@@ -76,6 +76,7 @@ func (t *Tracker) flush() {
 func (t *Tracker) newBatchHeader(p *peer, isBulk bool) *wire.StoreBatch {
 	durablePosition := t.config.GetDurablePosition()
 	header := &wire.StoreBatch{From: t.config.GetSelf(), ToStoreId: p.member.Id, BootEpoch: durablePosition.BootEpoch, IsBulk: isBulk}
+	header.ClusterVersion = t.loop.GetIdentity().ClusterVersion.Encode()
 	if p.hasConfirmed && t.config.IsDiskVerified() { // Sent any earlier, it could replace the proof of a rollback.
 		header.DurablePosition = durablePosition
 	}

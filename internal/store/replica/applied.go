@@ -12,7 +12,8 @@ func (r *Replica) GetState() *wire.RangeState { return r.state }
 func (r *Replica) GetDescriptor() *wire.Descriptor { return r.state.Range }
 
 // GetSummary returns the fields of the descriptor that requests are checked against, without a CPU
-// cache miss: RangeId, WitnessEpoch, StartKey, EndKey, FrozenFor and Witnesses. The caller must not retain them.
+// cache miss: RangeId, WitnessEpoch, StartKey, EndKey, FrozenFor, Witnesses and StateMachineVersion.
+// The caller must not retain them.
 func (r *Replica) GetSummary() *wire.Descriptor { return &r.index.summary }
 
 // GetApplied returns the position of the last applied entry.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
@@ -51,6 +52,8 @@ type Environment struct {
 	FindRouteBefore func(key []byte) *wire.Route
 	// AllocateRangeIDs returns the first of count consecutive new range IDs, or 0 if it has none now.
 	AllocateRangeIDs func(count int) (firstID uint64)
+	// ClusterVersion is the one that the store has persisted. [Replica.HandleClusterVersionChange] follows a change.
+	ClusterVersion clusterversion.Version
 
 	// campaignCount counts the campaigns since StartTick.
 	campaignCount int

@@ -164,6 +164,7 @@ func (l *Leader) tick(hasWaitingRequests bool) {
 	l.advanceReconfiguration()
 	l.advanceMerge()
 	l.resumeAbandonedMerge()
+	l.raiseVersion()
 	r.replicatedIndex = max(r.replicatedIndex, r.raft.GetReplicatedIndex())
 	r.TruncateLog(r.replicatedIndex)
 	if l.idleTicks++; l.idleTicks >= quiesceTicks && !hasWaitingRequests && l.canQuiesce() {
@@ -186,7 +187,7 @@ func (l *Leader) canQuiesce() bool {
 		hasBacklog := l.applyBacklogs[member.replicaID] > 0 // Only heartbeats reveal its end.
 		return (hasBacklog || r.raft.GetMatchIndex(member.replicaID) < r.log.GetLastIndex()) && r.env.Peers.IsLive(member.storeID)
 	}
-	return l.CanPropose() && l.reconfiguration == nil && l.readRound == ReadRound{} &&
+	return l.CanPropose() && l.reconfiguration == nil && l.readRound == ReadRound{} && !r.isVersionOutdated() &&
 		r.GetSummary().FrozenFor == nil && r.applied.Index() == r.log.GetLastIndex() &&
 		!slices.ContainsFunc(r.index.addresses, isLagging) && r.HasLiveQuorum()
 }

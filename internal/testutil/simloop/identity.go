@@ -1,8 +1,10 @@
 package simloop
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
@@ -23,6 +25,18 @@ func (l *Loop) SetIdentity(identity event.Identity) {
 			c.abort(err)
 		}
 	}
+}
+
+// SetBinaryVersion sets what event.Conn.GetPeerVersion returns to the peers of the process, in place of
+// clusterversion.Latest. The process still runs the code of this release, and no peer refuses it.
+func (p *Process) SetBinaryVersion(version clusterversion.Version) { p.binaryVersion = version }
+
+// GetPeerVersion implements [event.Conn].
+func (c *conn) GetPeerVersion() clusterversion.Version {
+	if c.remote == nil {
+		return 0
+	}
+	return cmp.Or(c.remote.loop.process.binaryVersion, clusterversion.Latest)
 }
 
 // abort closes the connection at once, and reports err unless the handler closes it first.

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 )
 
 // wallEpoch is the wall clock of a process without skew when the world starts.
@@ -26,6 +28,8 @@ type Process struct {
 	conns []*conn
 	// machine is nil for a process without costs.
 	machine *machine
+	// binaryVersion is the argument of SetBinaryVersion, or 0.
+	binaryVersion clusterversion.Version
 
 	isCrashed bool
 	// isHostDown is set by a crash that takes the machine along. Nothing answers at the address.

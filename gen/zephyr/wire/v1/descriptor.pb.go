@@ -291,8 +291,11 @@ type Descriptor struct {
 	PendingChildIds []uint64 `protobuf:"fixed64,21,rep,packed,name=pending_child_ids,json=pendingChildIds,proto3" json:"pending_child_ids,omitempty"`
 	// The first entries after the range's most recent skips of a voter, in ascending order.
 	SkipPositions []uint64 `protobuf:"fixed64,22,rep,packed,name=skip_positions,json=skipPositions,proto3" json:"skip_positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The version of the range's entries and records. 0 means 4, here and in every other field with a version
+	// of package clusterversion.
+	StateMachineVersion uint32 `protobuf:"varint,30,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -435,6 +438,13 @@ func (x *Descriptor) GetSkipPositions() []uint64 {
 		return x.SkipPositions
 	}
 	return nil
+}
+
+func (x *Descriptor) GetStateMachineVersion() uint32 {
+	if x != nil {
+		return x.StateMachineVersion
+	}
+	return 0
 }
 
 // Tag scopes witness state and cache entries.
@@ -920,7 +930,7 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05store\x18\x02 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12/\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x1b.zephyr.wire.v1.ReplicaRoleR\x04role\x12\x1b\n" +
-	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\x9e\x05\n" +
+	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xd2\x05\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1b\n" +
@@ -942,7 +952,8 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x11original_range_id\x18\x0f \x01(\x06R\x0foriginalRangeId\x12E\n" +
 	"\x12recovery_witnesses\x18\x14 \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\x12*\n" +
 	"\x11pending_child_ids\x18\x15 \x03(\x06R\x0fpendingChildIds\x12%\n" +
-	"\x0eskip_positions\x18\x16 \x03(\x06R\rskipPositions\"E\n" +
+	"\x0eskip_positions\x18\x16 \x03(\x06R\rskipPositions\x122\n" +
+	"\x15state_machine_version\x18\x1e \x01(\rR\x13stateMachineVersion\"E\n" +
 	"\x03Tag\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\"Z\n" +

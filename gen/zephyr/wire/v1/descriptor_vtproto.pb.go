@@ -72,6 +72,7 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.NextRangeId = m.NextRangeId
 	r.FrozenFor = m.FrozenFor.CloneVT()
 	r.OriginalRangeId = m.OriginalRangeId
+	r.StateMachineVersion = m.StateMachineVersion
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -482,6 +483,9 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 			return false
 		}
 	}
+	if this.StateMachineVersion != that.StateMachineVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -882,6 +886,13 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StateMachineVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateMachineVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.SkipPositions) > 0 {
 		for iNdEx := len(m.SkipPositions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1559,6 +1570,9 @@ func (m *Descriptor) SizeVT() (n int) {
 	}
 	if len(m.SkipPositions) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SkipPositions)*8)) + len(m.SkipPositions)*8
+	}
+	if m.StateMachineVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateMachineVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2460,6 +2474,25 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkipPositions", wireType)
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateMachineVersion", wireType)
+			}
+			m.StateMachineVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateMachineVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -4253,6 +4286,25 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkipPositions", wireType)
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateMachineVersion", wireType)
+			}
+			m.StateMachineVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateMachineVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -88,9 +88,11 @@ type StoreBatch struct {
 	Messages        []*RaftMessage      `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
 	BootEpoch       uint64              `protobuf:"varint,7,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
 	// The batch is on the connection for appends, which says nothing about the one for heartbeats.
-	IsBulk        bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBulk bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// The sender's cluster version, which the receiver persists before it handles messages.
+	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreBatch) Reset() {
@@ -170,6 +172,13 @@ func (x *StoreBatch) GetIsBulk() bool {
 		return x.IsBulk
 	}
 	return false
+}
+
+func (x *StoreBatch) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type StoreHeartbeat struct {
@@ -1729,8 +1738,11 @@ type ProbeResponse struct {
 	Bootstrap *Bootstrap `protobuf:"bytes,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	// At boot, the data directory had the data of an earlier incarnation.
 	HasQuarantinedData bool `protobuf:"varint,6,opt,name=has_quarantined_data,json=hasQuarantinedData,proto3" json:"has_quarantined_data,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The highest version of the store's binary, and the one that the store has persisted.
+	SupportedVersion uint32 `protobuf:"varint,7,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	ClusterVersion   uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -1805,6 +1817,20 @@ func (x *ProbeResponse) GetHasQuarantinedData() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // Bootstrap founds a cell. It is idempotent, and only the listed incarnations accept it, so a
 // store with an emptied disk can never take its old ID back.
 type Bootstrap struct {
@@ -1817,8 +1843,10 @@ type Bootstrap struct {
 	// Stores of the existing cluster. If empty, this cell also creates the root range and one
 	// user range, without witnesses, that holds every key.
 	JoinAddresses []string `protobuf:"bytes,5,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The version of the cell's first ranges, and the lowest cluster version of its stores.
+	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Bootstrap) Reset() {
@@ -1886,11 +1914,18 @@ func (x *Bootstrap) GetJoinAddresses() []string {
 	return nil
 }
 
+func (x *Bootstrap) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xd6\x02\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xff\x02\n" +
 	"\n" +
 	"StoreBatch\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1e\n" +
@@ -1900,7 +1935,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
-	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\x9d\x06\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\x12'\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\x9d\x06\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
 	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
@@ -2024,7 +2060,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x1a.zephyr.wire.v1.RangeStateR\x05state\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\a\n" +
-	"\x05Probe\"\xe9\x01\n" +
+	"\x05Probe\"\xbf\x02\n" +
 	"\rProbeResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12 \n" +
@@ -2032,14 +2068,17 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x127\n" +
 	"\tbootstrap\x18\x05 \x01(\v2\x19.zephyr.wire.v1.BootstrapR\tbootstrap\x120\n" +
-	"\x14has_quarantined_data\x18\x06 \x01(\bR\x12hasQuarantinedData\"\xb9\x01\n" +
+	"\x14has_quarantined_data\x18\x06 \x01(\bR\x12hasQuarantinedData\x12+\n" +
+	"\x11supported_version\x18\a \x01(\rR\x10supportedVersion\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\xe2\x01\n" +
 	"\tBootstrap\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x12\"\n" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12%\n" +
-	"\x0ejoin_addresses\x18\x05 \x03(\tR\rjoinAddresses*\x92\x01\n" +
+	"\x0ejoin_addresses\x18\x05 \x03(\tR\rjoinAddresses\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion*\x92\x01\n" +
 	"\fDiskPressure\x12\x1d\n" +
 	"\x19DISK_PRESSURE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aDISK_PRESSURE_REFUSES_PUTS\x10\x01\x12 \n" +
