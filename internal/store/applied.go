@@ -12,6 +12,7 @@ import (
 // finishApplyTask answers the writes among entries, and tells the replica its new state.
 func (s *Store) finishApplyTask(task *applyTask, entries []jobEntry) {
 	r, last := task.replica, &entries[len(entries)-1]
+	r.published.PublishApplied(last.outcome.State)
 	s.proposer.rounds.RecordApplied(task.writeCount)
 	s.compactor.countDeletes(r, task.deleteCount, task.deletedKeyBytes)
 	if task.isAdmin {
@@ -24,7 +25,6 @@ func (s *Store) finishApplyTask(task *applyTask, entries []jobEntry) {
 		}
 		r.execute(r.HandleWritesApplied(last.outcome.State))
 	}
-	s.reader.retryWaitingReads(r)
 	if r.leader != nil {
 		s.proposer.schedule(r.leader)
 	}

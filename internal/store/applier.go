@@ -102,7 +102,7 @@ func (a *applier) enqueue(r *localReplica) {
 	if slices.ContainsFunc(entries, replica.IsAdminEntry) {
 		r.apply.commitWrite = a.log.open.number
 		a.log.runAfterSync(a.unblock)
-	} else if r.leader == nil && len(r.waitingReads) == 0 && r.apply.byteCount < maxSharedJobBytes {
+	} else if r.leader == nil && !r.published.HasWaitingReads() && r.apply.byteCount < maxSharedJobBytes {
 		a.delay(r)
 		return
 	}

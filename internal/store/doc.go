@@ -22,9 +22,9 @@
 //
 // # A read
 //
-// The reader waits until the replica has reached the request's position, or has passed a ReadIndex
-// round. Lookups then run on the loop, which submits their disk reads asynchronously, and scans on
-// workers. Any replica can answer.
+// The store publishes the state of each replica in package readpath, which performs all reads, on any loop
+// of the process. The readServer passes it the requests of other processes, after a ReadIndex round if they
+// ask for one. Any replica can answer the others.
 //
 // # Ownership of keys
 //

@@ -25,6 +25,7 @@ func (s *Store) execute(r *localReplica, actions replica.Actions) {
 		switch action := actions.Next().(type) {
 		case nil:
 			if !r.leader.waiveWitnesses() {
+				r.published.SetReadable(r.IsServing() && !r.lacksKeys)
 				return
 			}
 			actions = r.leader.HandleWitnessed(r.leader.gate.GetWitnessedIndex())
@@ -103,9 +104,9 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 	case replica.StartTicks:
 		s.scheduler.add(r)
 	case replica.StopServing:
+		r.published.SetReadable(false)
 		s.recovery.Stop(r.GetRangeID())
 		s.reporter.markChanged(r.GetRangeID())
-		s.reader.retryWaitingReads(r)
 		s.replicas.changed.Signal()
 	case replica.ReportDivergence:
 		s.logger.Error("a replica has committed entries that its range has lost; it is stopped and keeps its data",

@@ -3,6 +3,7 @@ package store
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/readpath"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
@@ -17,9 +18,10 @@ type localReplica struct {
 	// lastWrite numbers the log batch that holds the newest entry, term or vote of this replica.
 	lastWrite uint64
 	// replayIndex is the commit index of the log that was recovered at boot.
-	replayIndex  uint64
-	apply        applyQueue
-	waitingReads []*read
+	replayIndex uint64
+	apply       applyQueue
+	// published is what the readers of all loops know of the replica.
+	published    *readpath.Replica
 	checksum     *checksumResult
 	survivorScan *survivorScan
 	// isTicking records membership in the scheduler's list.
@@ -41,7 +43,7 @@ func (r *localReplica) getGroupID() raftlog.GroupID {
 }
 
 func (r *localReplica) hasWaitingRequests() bool {
-	return len(r.waitingReads) > 0 || r.leader != nil && (len(r.leader.writes.pending) > 0 || len(r.leader.readIndex.waiting) > 0)
+	return r.published.HasWaitingReads() || r.leader != nil && (len(r.leader.writes.pending) > 0 || len(r.leader.readIndex.waiting) > 0)
 }
 
 // addReplica starts a replica from its applied state. It continues previous, or else the log
@@ -51,7 +53,7 @@ func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, 
 	if isFirstStart {
 		previous = s.replicas.claimRecoveredLog(raftlog.GetGroupID(state.Range, s.self.Id))
 	}
-	r := &localReplica{executor: s.executor}
+	r := &localReplica{executor: s.executor, published: s.reads.source.AddReplica(state)}
 	actions := r.Start(s.replicaEnvironment, s.self.Id, state, previous, fence)
 	if r.apply.queuedIndex, r.lacksKeys = r.GetApplied().Index(), state.LacksKeys; r.lacksKeys {
 		r.apply.phase = applyEnded
@@ -87,6 +89,7 @@ func (s *Store) restartReplica(r *localReplica) {
 // forgetReplica releases the keys of a stopped replica, whose ID is dead up to tombstone.
 func (s *Store) forgetReplica(r *localReplica, tombstone uint32) {
 	s.replicas.remove(r, tombstone)
+	s.reads.source.RemoveReplica(r.published)
 	s.releaseMembers(r.GetDescriptor())
 	s.reporter.markChanged(r.GetRangeID())
 }

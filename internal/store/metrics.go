@@ -1,6 +1,8 @@
 package store
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -15,7 +17,7 @@ type metrics struct {
 	logSyncSeconds                        prometheus.Histogram
 
 	// shedCount mirrors shed for the report to the controller.
-	shedCount int
+	shedCount atomic.Int64
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -50,9 +52,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
+// countShed is safe for concurrent use.
 func (m *metrics) countShed(count int) {
 	if count > 0 {
-		m.shedCount += count
+		m.shedCount.Add(int64(count))
 		m.shed.Add(float64(count))
 	}
 }

@@ -99,7 +99,7 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 }
 
 func (r *reporter) measureShedRate() float64 {
-	now, shedCount := r.loop.Now(), r.metrics.shedCount
+	now, shedCount := r.loop.Now(), int(r.metrics.shedCount.Load())
 	rate := float64(shedCount-r.lastShedCount) / max(now-r.lastReportAt, tickInterval).Seconds()
 	r.lastReportAt, r.lastShedCount = now, shedCount
 	return rate

@@ -35,15 +35,13 @@ func (s *Store) Close(done func()) {
 	isClean := !s.workers.IsHalted()
 	s.halt()
 	s.isClosed = true
-	s.workers.AwaitIdle(func() {
+	closeFiles := func() {
 		s.sender.Close()
 		s.receiver.Close()
 		s.exporter.CloseViews()
 		s.uploads.Close()
-		closeDiskQueue := s.reader.diskQueue.detach()
 		var err error
 		s.loop.Go(func() {
-			closeDiskQueue()
 			if isClean {
 				err = s.engine.Flush(storage.Urgent) // only shortens the replay at the next start
 			}
@@ -54,7 +52,8 @@ func (s *Store) Close(done func()) {
 			}
 			done()
 		})
-	})
+	}
+	s.reads.reader.Close(func() { s.workers.AwaitIdle(closeFiles) })
 }
 
 func (s *Store) halt() {

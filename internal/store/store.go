@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/exporter"
 	"github.com/zephyrline/zephyr/internal/store/garbagemeter"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
+	"github.com/zephyrline/zephyr/internal/store/readpath"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/store/snapshot"
@@ -39,7 +40,7 @@ type Store struct {
 	proposer    *proposer
 	applier     *applier
 	preVotes    preVoteBuffer
-	reader      *reader
+	reads       *readServer
 	sender      *snapshot.Sender
 	receiver    *snapshot.Receiver
 	exporter    *exporter.Exporter
@@ -122,7 +123,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot,
 	})
 	s.confirmer = newConfirmer(s.loop, s.isFenced)
-	s.reader = newReader(s.resources, s.confirmer, s.applier, s.load)
+	s.reads = newReadServer(s.resources, s.confirmer, s.applier, s.load)
 
 	// Background work.
 	s.recovery = s.newEvidenceCollector()
@@ -166,7 +167,7 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 			s.loop.RecycleMessage(message)
 		}
 	case *wire.Message_ReadRequest:
-		s.reader.handleRequest(s.newCall(conn, message), body.ReadRequest)
+		s.reads.handleRequest(s.newCall(conn, message), body.ReadRequest)
 		if body.ReadRequest.Scan == nil { // The reader keeps a scan.
 			s.loop.RecycleMessage(message)
 		}
@@ -208,6 +209,10 @@ func (s *Store) ListDescriptors() (descriptors []*wire.Descriptor) {
 	}
 	return descriptors
 }
+
+// GetReadSource returns the source from which other loops of the process read the replicas. Their readers must be
+// closed before the store.
+func (s *Store) GetReadSource() *readpath.Source { return s.reads.source }
 
 // isHealthy reports whether the disk makes progress. An unhealthy store takes no part in Raft.
 func (s *Store) isHealthy() bool { return !s.log.isStalled() && !s.applier.isStalled() }

@@ -66,5 +66,4 @@ func (s *Store) tickReplica(r *localReplica) {
 	if r.leader != nil && !r.NeedsTicks() {
 		r.leader.writes.releaseMemory()
 	}
-	s.reader.retryWaitingReads(r)
 }

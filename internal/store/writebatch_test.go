@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/readpath"
 )
 
 // fillFields sets every field of message, with data as its bytes. A copy that omits a new field then differs.
@@ -51,7 +52,7 @@ func TestReadCopiesEveryField(t *testing.T) {
 	request, data := &wire.ReadRequest{}, []byte("key")
 	fillFields(request, data)
 	expected := request.CloneVT()
-	item := newRead(call{}, request, nil)
+	item := readpath.NewRead(nil, request, call{}, nil)
 	data[0], request.Accounts[0] = 0, 0
-	require.True(t, expected.EqualVT(item.request))
+	require.True(t, expected.EqualVT(item.Request))
 }

@@ -1,4 +1,4 @@
-package store
+package readpath
 
 import (
 	"testing"
@@ -16,7 +16,7 @@ type backloggedConn struct {
 func (c backloggedConn) BufferedBytes() int { return c.bufferedBytes }
 
 func TestScanWaitsForMemoryAndForItsConnection(t *testing.T) {
-	gate, drained := newScanGate(nil, 512<<20, nil), backloggedConn{}
+	gate, drained := newScanGate(nil, 16<<20, nil), backloggedConn{}
 	require.False(t, gate.canStart(backloggedConn{bufferedBytes: maxScanBacklogBytes}))
 	for range 64 {
 		require.True(t, gate.canStart(drained))

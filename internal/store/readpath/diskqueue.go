@@ -1,4 +1,4 @@
-package store
+package readpath
 
 import (
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -29,11 +29,12 @@ func newLoopReadQueue(loop event.Loop, engine storage.Engine) (*loopReadQueue, e
 	return &loopReadQueue{queue, stop}, nil
 }
 
-// detach ends the loop's use of q, which may be nil. It returns the function that closes q, which may block.
-func (q *loopReadQueue) detach() (closeQueue func()) {
+// close closes q, which may be nil and has no read in flight, and then calls done.
+func (q *loopReadQueue) close(loop event.Loop, done func()) {
 	if q == nil {
-		return func() {}
+		done()
+		return
 	}
 	q.stopPolling()
-	return q.Close
+	loop.Defer(func() { loop.Go(q.Close, done) }) // The caller may be within Poll.
 }

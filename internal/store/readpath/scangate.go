@@ -1,4 +1,4 @@
-package store
+package readpath
 
 import (
 	"time"
@@ -23,17 +23,17 @@ type scanGate struct {
 	retry *event.Trigger
 }
 
-func newScanGate(loop event.Loop, memoryBytes int64, retry func()) *scanGate {
+func newScanGate(loop event.Loop, maxPageBytes int64, retry func()) *scanGate {
 	return &scanGate{
-		freeCount: max(minRunningScanCount, int(getMaxPageBytes(memoryBytes)/keys.MaxPageBytes)),
+		freeCount: max(minRunningScanCount, int(maxPageBytes/keys.MaxPageBytes)),
 		retry:     event.NewTrigger(loop, retry),
 	}
 }
 
-// canStart reports whether a scan for conn may start. If it does, the caller calls acquire, and
-// release once it has replied.
+// canStart reports whether a scan for conn, which may be nil, may start. If it does, the caller calls acquire,
+// and release once it has replied.
 func (g *scanGate) canStart(conn event.Conn) bool {
-	return g.freeCount > 0 && conn.BufferedBytes() < maxScanBacklogBytes
+	return g.freeCount > 0 && (conn == nil || conn.BufferedBytes() < maxScanBacklogBytes)
 }
 
 func (g *scanGate) acquire() { g.freeCount-- }

@@ -1,4 +1,4 @@
-package store
+package readpath
 
 import (
 	"errors"
@@ -6,9 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/net/listing"
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
 // maxPooledValueBytes holds a full batch of typical objects.
@@ -18,30 +16,30 @@ var errReadExpired = errors.New("the deadline passed in the queue")
 
 // readJob is the reads that one worker performs together.
 type readJob struct {
-	items []*read
+	items []*Read
 	lookupBatch
 }
 
 var readJobPool = sync.Pool{New: func() any { return &readJob{} }}
 
-func (j *readJob) run(machine *apply.StateMachine, engine storage.Engine, pageCache *listing.PageCache, now time.Duration) {
+func (j *readJob) run(source *Source, now time.Duration) {
 	for _, item := range j.items {
 		switch {
-		case item.call.Deadline <= now:
-			item.err = errReadExpired
-		case item.request.Scan != nil:
-			item.response.Page, item.err = machine.Scan(item.request.Scan, item.rangeEnd, item.pageBuffer, pageCache)
+		case item.Call.Deadline <= now:
+			item.Err = errReadExpired
+		case item.Request.Scan != nil:
+			item.Response.Page, item.Err = source.config.Machine.Scan(item.Request.Scan, item.rangeEnd, item.pageBuffer, source.pageCache)
 		default:
 			j.addRead(item)
 		}
 	}
 	if len(j.reads) > 0 {
-		j.readAll(engine)
+		j.readAll(source.config.Engine)
 	}
 }
 
 func (j *readJob) hasExpiredItem(now time.Duration) bool {
-	return slices.ContainsFunc(j.items, func(item *read) bool { return item.call.Deadline <= now })
+	return slices.ContainsFunc(j.items, func(item *Read) bool { return item.Call.Deadline <= now })
 }
 
 func (j *readJob) recycle() {
@@ -54,7 +52,7 @@ func (j *readJob) recycle() {
 // lookupBatch joins the keys of point reads, so that their CPU cache misses and disk reads overlap. The
 // values are valid until reset.
 type lookupBatch struct {
-	reads   []*read
+	reads   []*Read
 	lookups []storage.Lookup
 	values  []byte
 }
@@ -63,7 +61,7 @@ func hasPendingLookup(lookups []storage.Lookup) bool {
 	return slices.ContainsFunc(lookups, func(lookup storage.Lookup) bool { return !lookup.IsDone })
 }
 
-func (b *lookupBatch) addRead(item *read) {
+func (b *lookupBatch) addRead(item *Read) {
 	b.reads, b.lookups = append(b.reads, item), append(b.lookups, item.memory.lookups...)
 }
 
@@ -79,7 +77,7 @@ func (b *lookupBatch) readAll(engine storage.Engine) {
 	b.values, err = engine.Get(b.lookups, b.values)
 	if b.returnLookups(); err != nil {
 		for _, item := range b.reads {
-			_, item.err = engine.Get(item.memory.lookups, nil)
+			_, item.Err = engine.Get(item.memory.lookups, nil)
 		}
 	}
 }

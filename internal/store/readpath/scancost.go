@@ -1,4 +1,4 @@
-package store
+package readpath
 
 import wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 

@@ -1,0 +1,141 @@
+package readpath
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// maxPooledBytes bounds the keys and values for which a pooled read keeps memory.
+const maxPooledBytes = 16 << 10
+
+// The failures of a read, besides those of the engine.
+var (
+	// ErrMismatch means that no readable replica has the request's tag and keys.
+	ErrMismatch = errors.New("no replica matches the request")
+	// ErrLagging means that the replica had not applied the request's position at the deadline.
+	ErrLagging = errors.New("the replica has not applied the position")
+	// ErrShed means that the read was refused, or expired in the queue, because of load.
+	ErrShed = errors.New("the store's read queue is full")
+)
+
+// Read is one ReadRequest on its way through a Reader.
+type Read struct {
+	readState
+	memory readMemory
+}
+
+type readState struct {
+	Request *wire.ReadRequest
+	// Call has the deadline. Its connection, unless it is nil, delays the read while it has a backlog.
+	Call rpc.IncomingCall
+	// MinIndex is the result of the ReadIndex round, if the request asked for one.
+	MinIndex uint64
+
+	// Response is valid if Err is nil. Its position is the applied position from before the read. The data may be
+	// newer, which is safe: it is committed, and a lower position only makes a cache reject it sooner.
+	Response wire.ReadResponse
+	Err      error
+
+	replica  *Replica
+	onDone   func(*Read)
+	rangeEnd []byte
+	// pageBuffer is memory for the items of a scan.
+	pageBuffer []byte
+	// unitCost is that of one key or of the scan, and cost the sum for what was admitted.
+	unitCost, cost int
+	admittedAt     time.Duration
+}
+
+// readMemory backs the request and the values of a read.
+type readMemory struct {
+	request wire.ReadRequest
+	data    []byte
+	lookups []storage.Lookup
+	values  [][]byte
+}
+
+var readPool = sync.Pool{New: func() any { return &Read{} }}
+
+// NewRead copies request apart from its scan, so that the message of a point read can be recycled. replica is that
+// of the request's range. The Reader calls onDone once, and then reuses the read and its values. A page stays valid.
+func NewRead(replica *Replica, request *wire.ReadRequest, call rpc.IncomingCall, onDone func(*Read)) *Read {
+	item := readPool.Get().(*Read)
+	memory := &item.memory
+	memory.request = wire.ReadRequest{
+		RangeId: request.RangeId, WitnessEpoch: request.WitnessEpoch, MinPosition: request.MinPosition, UseReadIndex: request.UseReadIndex,
+		Keys: memory.request.Keys[:0], Accounts: append(memory.request.Accounts[:0], request.Accounts...), Scan: request.Scan,
+	}
+	memory.data, memory.values = memory.data[:0], slices.Grow(memory.values, len(request.Keys))
+	memory.lookups = memory.lookups[:0]
+	for _, key := range request.Keys {
+		key = memory.copyData(key)
+		memory.request.Keys, memory.lookups = append(memory.request.Keys, key), append(memory.lookups, storage.Lookup{Key: key})
+	}
+	item.readState = readState{Request: &memory.request, Call: call, replica: replica, onDone: onDone}
+	return item
+}
+
+func (m *readMemory) copyData(data []byte) []byte {
+	m.data = append(m.data, data...)
+	return slices.Clip(m.data[len(m.data)-len(data):])
+}
+
+// GetKeys returns the keys of request, or the start of its scan.
+func GetKeys(request *wire.ReadRequest) [][]byte {
+	if request.Scan != nil {
+		return [][]byte{request.Scan.StartKey}
+	}
+	return request.Keys
+}
+
+// forEachAdmitted calls visit with the index of each key, or of the scan, that was not shed.
+func (i *Read) forEachAdmitted(visit func(index int)) {
+	shed := i.Response.ShedIndexes
+	for index := range i.Request.Accounts {
+		if len(shed) > 0 && int(shed[0]) == index {
+			shed = shed[1:]
+		} else {
+			visit(index)
+		}
+	}
+}
+
+func (i *Read) shedKey(index int) {
+	i.Response.ShedIndexes = append(i.Response.ShedIndexes, uint32(index))
+	if i.Request.Scan == nil {
+		i.memory.lookups[index].IsDone = true
+	}
+}
+
+func (i *Read) hasReplyBacklog() bool {
+	return i.Call.Conn != nil && i.Call.Conn.BufferedBytes() >= maxLookupBacklogBytes
+}
+
+// copyValues keeps the values that have been read beyond the life of their batch. A value that exceeds
+// what a queued key is charged for is read again instead.
+func (i *Read) copyValues() {
+	for index, lookup := range i.memory.lookups {
+		if len(lookup.Value) > admission.BytesPerCost {
+			i.memory.lookups[index] = storage.Lookup{Key: lookup.Key}
+		} else if len(lookup.Value) > 0 {
+			i.memory.lookups[index].Value = i.memory.copyData(lookup.Value)
+		}
+	}
+}
+
+// recycle requires that the read has been answered and that no list has it.
+func (i *Read) recycle() {
+	if cap(i.memory.data) <= maxPooledBytes {
+		clear(i.Response.Values)
+		clear(i.memory.lookups)
+		i.readState = readState{}
+		readPool.Put(i)
+	}
+}

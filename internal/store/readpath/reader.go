@@ -1,0 +1,170 @@
+package readpath
+
+import (
+	"errors"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+const (
+	// maxLoopReads bounds the lookups that one iteration makes itself. The rest queue for workers.
+	maxLoopReads = 256
+	// A point read waits while its connection has maxLookupBacklogBytes unsent. Scans stop before that.
+	maxLookupBacklogBytes = 2 * maxScanBacklogBytes
+)
+
+// Reader performs the reads of one loop, on which all its methods must be called.
+type Reader struct {
+	source *Source
+	loop   event.Loop
+	// isOnStoreLoop means that loop is Config.Loop.
+	isOnStoreLoop bool
+
+	trigger *event.Trigger
+	// loopBatch has the point reads of this iteration, and spareBatch is memory for the next.
+	loopBatch, spareBatch lookupBatch
+	waiting               waitSet
+	queue                 *jobQueue
+	load                  loadSampler
+	isClosed              bool
+}
+
+// NewReader returns a reader for loop, on which it must be called.
+func (s *Source) NewReader(loop event.Loop) *Reader {
+	r := &Reader{source: s, loop: loop, isOnStoreLoop: loop == s.config.Loop}
+	r.trigger = event.NewTrigger(loop, func() {
+		r.runLoopReads()
+		r.queue.startJobs()
+	})
+	r.waiting.initialize(r)
+	r.load.initialize(r)
+	r.queue = newJobQueue(r)
+	return r
+}
+
+// FindReplica is Source.FindReplica.
+func (r *Reader) FindReplica(rangeID uint64) *Replica { return r.source.FindReplica(rangeID) }
+
+// Start performs item as soon as its replica has caught up. It may end the read before it returns.
+func (r *Reader) Start(item *Read) {
+	if !r.TryStart(item) {
+		r.waiting.add(item)
+	}
+}
+
+// TryStart is like Start, but does nothing and returns false if the replica has yet to catch up.
+func (r *Reader) TryStart(item *Read) bool {
+	request, state := item.Request, item.replica.state.Load()
+	d, applied := state.descriptor, state.getPosition()
+	switch {
+	case r.isClosed || !item.replica.isReadable.Load() || d.WitnessEpoch > request.WitnessEpoch:
+		r.fail(item, ErrMismatch)
+	case item.Call.Deadline <= r.loop.Now():
+		item.Response.Position = uint64(applied)
+		r.fail(item, ErrLagging)
+	case d.WitnessEpoch < request.WitnessEpoch || uint64(applied) < request.MinPosition || applied.Index() < item.MinIndex:
+		return false
+	case d.FrozenFor != nil || routing.IsSystem(d) ||
+		slices.ContainsFunc(GetKeys(request), func(key []byte) bool { return !routing.ContainsKey(d, key) }):
+		r.fail(item, ErrMismatch)
+	default:
+		item.Response.Position, item.rangeEnd = uint64(applied), d.EndKey
+		r.trigger.Schedule()
+		if request.Scan != nil || len(r.loopBatch.lookups)+len(request.Keys) > maxLoopReads || item.hasReplyBacklog() {
+			request.Scan = r.applyMinAge(request.Scan)
+			r.queue.admit(item)
+		} else {
+			r.loopBatch.addRead(item)
+		}
+	}
+	return true
+}
+
+// applyMinAge returns scan, which may be nil, or a copy whose cutoff also holds by this process's clock. That of the
+// cache may be ahead.
+func (r *Reader) applyMinAge(scan *wire.Scan) *wire.Scan {
+	if scan.GetGarbage().GetMinAgeNanoseconds() > 0 {
+		scan = scan.CloneVT()
+		garbage := scan.Garbage
+		garbage.MaxReplacedUnixNanoseconds = min(garbage.MaxReplacedUnixNanoseconds, r.loop.WallTime().UnixNano()-garbage.MinAgeNanoseconds)
+	}
+	return scan
+}
+
+// runLoopReads answers the point reads of this iteration that do not need the disk, and queues the
+// others. A lookup costs less than handing it to a worker, and its reply leaves an iteration sooner.
+func (r *Reader) runLoopReads() {
+	if len(r.loopBatch.reads) == 0 {
+		return
+	}
+	r.loopBatch, r.spareBatch = r.spareBatch, r.loopBatch // A callback may start another read.
+	batch := &r.spareBatch
+	batch.readCached(r.source.config.Engine)
+	for _, item := range batch.reads {
+		if hasPendingLookup(item.memory.lookups) {
+			item.copyValues()
+			r.queue.admit(item)
+			continue
+		}
+		for _, key := range item.Request.Keys {
+			r.load.record(item, key, 1, false)
+		}
+		r.finish(item)
+	}
+	batch.reset()
+}
+
+// finish follows the read of the engine.
+func (r *Reader) finish(item *Read) {
+	switch {
+	case item.replica.GetPosition(item.Request.WitnessEpoch) == 0: // The second check.
+		r.fail(item, ErrMismatch)
+	case errors.Is(item.Err, errReadExpired):
+		r.shed(item) // ErrLagging would send the read to the leader.
+	case item.Err != nil:
+		r.source.config.Errors.Inc()
+		r.fail(item, item.Err)
+	default:
+		r.deliverResponse(item)
+	}
+}
+
+func (r *Reader) deliverResponse(item *Read) {
+	r.source.config.Reads.Add(float64(len(item.Request.Accounts) - len(item.Response.ShedIndexes)))
+	item.Response.Values = item.memory.values
+	for _, lookup := range item.memory.lookups {
+		item.Response.Values = append(item.Response.Values, lookup.Value)
+	}
+	if page := item.Response.Page; page != nil {
+		r.queue.scanCosts.recordCost(item.Request.Accounts[0], int(page.Cost))
+		r.load.record(item, item.Request.Scan.StartKey, int(page.Cost), true)
+	}
+	item.onDone(item)
+	item.recycle()
+}
+
+func (r *Reader) shed(item *Read) {
+	r.source.config.CountShed(len(item.Request.Accounts))
+	r.fail(item, ErrShed)
+}
+
+func (r *Reader) fail(item *Read, err error) {
+	item.Err = err
+	item.onDone(item)
+	item.recycle()
+}
+
+// Close ends the reads that have not reached the engine with ErrMismatch, as it does all later ones. It calls done
+// once the reader has stopped using the engine.
+func (r *Reader) Close(done func()) {
+	r.isClosed = true
+	r.waiting.retryAll()
+	for _, item := range r.loopBatch.reads {
+		r.fail(item, ErrMismatch)
+	}
+	r.loopBatch.reset()
+	r.queue.close(done)
+}

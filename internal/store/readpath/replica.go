@@ -1,0 +1,92 @@
+package readpath
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// Replica is what readers know of one local replica. Only the store's loop changes it, and any loop may read it.
+type Replica struct {
+	rangeID    uint64
+	state      atomic.Pointer[appliedState]
+	isReadable atomic.Bool
+
+	// mutex guards waitLists. waitListCount repeats its length.
+	mutex         sync.Mutex
+	waitLists     []*waitList
+	waitListCount atomic.Int32
+}
+
+// appliedState is replaced when the descriptor changes, so position is always one at which descriptor was current.
+type appliedState struct {
+	descriptor *wire.Descriptor
+	position   atomic.Uint64
+}
+
+func (s *appliedState) getPosition() routing.Position { return routing.Position(s.position.Load()) }
+
+// PublishApplied requires that the engine has the effects of state. After a split, it must precede the start
+// of the new replicas, which may delete their keys.
+func (r *Replica) PublishApplied(state *wire.RangeState) {
+	if current := r.state.Load(); current != nil && current.descriptor == state.Range {
+		current.position.Store(state.AppliedPosition)
+	} else {
+		next := &appliedState{descriptor: state.Range}
+		next.position.Store(state.AppliedPosition)
+		r.state.Store(next)
+	}
+	r.wakeWaitLists()
+}
+
+// SetReadable must be called with false before any key of the replica is deleted or replaced, and never with
+// true afterwards.
+func (r *Replica) SetReadable(isReadable bool) {
+	if r.isReadable.Load() != isReadable {
+		r.isReadable.Store(isReadable)
+		r.wakeWaitLists()
+	}
+}
+
+// GetPosition returns the applied position, or 0 unless the replica is readable under witnessEpoch. r may be nil.
+func (r *Replica) GetPosition(witnessEpoch uint32) routing.Position {
+	if r == nil {
+		return 0
+	}
+	if state := r.state.Load(); r.isReadable.Load() && state.descriptor.WitnessEpoch == witnessEpoch {
+		return state.getPosition()
+	}
+	return 0
+}
+
+// HasWaitingReads reports whether a read on any loop waits for the replica to apply more entries.
+func (r *Replica) HasWaitingReads() bool { return r.waitListCount.Load() > 0 }
+
+// addWaitList makes every later change wake list. The caller tests the state again afterwards.
+func (r *Replica) addWaitList(list *waitList) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.waitLists = append(r.waitLists, list)
+	r.waitListCount.Add(1)
+}
+
+func (r *Replica) removeWaitList(list *waitList) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.waitLists = slices.DeleteFunc(r.waitLists, func(other *waitList) bool { return other == list })
+	r.waitListCount.Add(-1)
+}
+
+func (r *Replica) wakeWaitLists() {
+	if !r.HasWaitingReads() {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, list := range r.waitLists {
+		list.wake()
+	}
+}

@@ -1,0 +1,72 @@
+package readpath
+
+import (
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/listing"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+)
+
+// Config configures a Source. All fields are required.
+type Config struct {
+	// Loop is the store's. It publishes the replicas, and runs OnWait and OnLoad.
+	Loop    event.Loop
+	Engine  storage.Engine
+	Machine *apply.StateMachine
+	// WorkerCount bounds the concurrent jobs of each Reader.
+	WorkerCount int
+	// MaxLookupBytes and MaxPageBytes bound the values and the pages that a Reader has started to read and
+	// not delivered. PageCacheBytes bounds the encoded pages that all readers keep for the next scan.
+	MaxLookupBytes, MaxPageBytes, PageCacheBytes int64
+
+	// OnWait reports that a read waits until the replica of rangeID has applied index.
+	OnWait func(rangeID, index uint64)
+	// OnLoad reports reads at key that cost as much as cost lookups. It must not retain key. isShared means that
+	// the other replicas serve as many, and otherwise the leader would serve them all.
+	OnLoad func(rangeID uint64, key []byte, cost int, isShared bool)
+	// CountShed is called on any loop, with a number of keys and scans.
+	CountShed     func(count int)
+	Reads, Errors prometheus.Counter
+	Logger        *slog.Logger
+}
+
+// Source is the readable state of one run of a store. It is safe for concurrent use. Every Reader must be
+// closed before Config.Engine.
+type Source struct {
+	config    Config
+	pageCache *listing.PageCache
+	// replicas maps a range ID to its *Replica.
+	replicas sync.Map
+}
+
+// NewSource returns a source without replicas.
+func NewSource(config Config) *Source {
+	return &Source{config: config, pageCache: listing.NewPageCache(config.PageCacheBytes)}
+}
+
+// AddReplica publishes a replica with the applied state, which is not readable yet. It replaces an earlier
+// one of the range, which must have stopped.
+func (s *Source) AddReplica(state *wire.RangeState) *Replica {
+	added := &Replica{rangeID: state.Range.RangeId}
+	added.PublishApplied(state)
+	s.replicas.Store(added.rangeID, added)
+	return added
+}
+
+// RemoveReplica forgets a replica that has stopped.
+func (s *Source) RemoveReplica(removed *Replica) {
+	s.replicas.CompareAndDelete(removed.rangeID, removed)
+}
+
+// FindReplica returns the replica of rangeID, or nil.
+func (s *Source) FindReplica(rangeID uint64) *Replica {
+	value, _ := s.replicas.Load(rangeID)
+	found, _ := value.(*Replica)
+	return found
+}
