@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/base/cgroup"
@@ -17,6 +18,18 @@ func getOwnCPUTime() time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Cannot fail for this clock.
 	return time.Duration(used.Nano())
+}
+
+// readMachineCPUSeconds returns the time for which this machine's CPUs had work, and the part of it that
+// the host of a virtual machine took. Both are 0 without /proc.
+func readMachineCPUSeconds() (busy, steal float64) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, _ := files.Stat()
+	cpu := stat.CPUTotal
+	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal, cpu.Steal
 }
 
 const (

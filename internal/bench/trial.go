@@ -54,6 +54,8 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 	var group errgroup.Group
 	var localCPUSeconds float64
 	group.Go(measureIncrease(func() float64 { return getOwnCPUTime().Seconds() }, &m.ClientCPUSeconds))
+	group.Go(measureIncrease(func() float64 { busy, _ := readMachineCPUSeconds(); return busy }, &m.BusyCPUSeconds))
+	group.Go(measureIncrease(func() float64 { _, steal := readMachineCPUSeconds(); return steal }, &m.StealCPUSeconds))
 	if b.cluster.getCPUTime != nil {
 		group.Go(measureIncrease(func() float64 { return b.cluster.getCPUTime().Seconds() }, &localCPUSeconds))
 	}

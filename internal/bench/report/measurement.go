@@ -30,6 +30,9 @@ type Measurement struct {
 
 	Traffic          *Traffic `json:"traffic"`
 	ClientCPUSeconds float64  `json:"client_cpu_s"`
+	// BusyCPUSeconds is that of the generator's whole machine. Its host took StealCPUSeconds of it.
+	BusyCPUSeconds  float64 `json:"busy_cpu_s"`
+	StealCPUSeconds float64 `json:"steal_cpu_s"`
 	// HTTPSentBytes is what gRPC and JSON clients sent to the caches.
 	HTTPSentBytes  float64 `json:"http_sent_bytes"`
 	PreloadSeconds float64 `json:"preload_s"`
@@ -176,6 +179,8 @@ func (m *Measurement) Merge(other *Measurement) error {
 	m.GeneratorIndexes = append(m.GeneratorIndexes, other.GeneratorIndexes...)
 	m.Traffic.Add(other.Traffic)
 	m.ClientCPUSeconds += other.ClientCPUSeconds
+	m.BusyCPUSeconds += other.BusyCPUSeconds
+	m.StealCPUSeconds += other.StealCPUSeconds
 	m.HTTPSentBytes += other.HTTPSentBytes
 	m.PreloadSeconds = max(m.PreloadSeconds, other.PreloadSeconds)
 	m.Check.OperationCount += other.Check.OperationCount

@@ -38,6 +38,7 @@ type Result struct {
 
 	ClientCPUMicroseconds float64 `json:"client_cpu_us_per_op"`
 	SendDelayP99          float64 `json:"send_delay_p99_ms"`
+	StealShare            float64 `json:"steal_share"`
 	ServerResult
 
 	Classes  map[string]ByKind[TotalResult] `json:"classes"`
@@ -163,6 +164,7 @@ func (m *Measurement) Summarize() *Result {
 	m.fillHitRates(result)
 	result.Goodput = math.Round(divide(completedCount, result.DurationSeconds))
 	result.ClientCPUMicroseconds = round(divide(1e6*m.ClientCPUSeconds, completedCount))
+	result.StealShare = round(divide(m.StealCPUSeconds, m.BusyCPUSeconds))
 	if m.Server != nil {
 		result.ServerResult = m.summarizeServer(completedCount)
 	}

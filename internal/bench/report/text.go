@@ -76,7 +76,7 @@ func (r *Result) getFigures() []figure {
 			r.DiskBytesPerKey, r.MemoryBytesPerKey,
 			r.CompactionDebtBytes[0]/1e6, r.CompactionDebtBytes[1]/1e6, r.CompactionDebtBytes[2]/1e6)
 	}
-	add("generator", "%.1f µs/op, send delay p99 %.2f ms", r.ClientCPUMicroseconds, r.SendDelayP99)
+	add("generator", "%.1f µs/op, send delay p99 %.2f ms, %.1f%% steal", r.ClientCPUMicroseconds, r.SendDelayP99, 100*r.StealShare)
 	for _, fault := range r.Faults {
 		recovery := "not within the limits again"
 		if fault.RecoverySeconds != nil {
