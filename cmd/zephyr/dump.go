@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
@@ -97,12 +98,19 @@ func (d dumper) dumpState(directory string) (err error) {
 	}
 	defer view.Close()
 	var recordCount int
+	keyspaceCounts := make([]int, len(keys.Keyspaces))
 	var printErr error
 	err = storage.VisitSpan(view, storage.AllKeys, func(key, value []byte) bool {
 		recordCount++
+		if string(key) >= keys.UserStart {
+			keyspaceCounts[keys.FindKeyspace(key).GetIndex()]++
+		}
 		printErr = d.printRecord(key, value, false)
 		return printErr == nil
 	})
+	for index, keyspace := range keys.Keyspaces {
+		fmt.Fprintf(d.output, "keyspace %s: %d\n", keyspace.Name, keyspaceCounts[index])
+	}
 	fmt.Fprintf(d.output, "%d records\n", recordCount)
 	for _, name := range tableNames {
 		err = errors.Join(err, tablefile.Dump(io.Discard, vfs.Default, filepath.Join(directory, name), nil))

@@ -2,65 +2,91 @@ package backup
 
 import (
 	"bytes"
-	"encoding/binary"
+	"slices"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-// A bound separates two parts. Bounds sort as bytes, in an order where each key's garbage records come
-// directly before its object. Most are just a key. One with a version lies among that key's garbage
-// records, of which there can be more than a part holds.
+// A bound separates two parts. Bounds sort as bytes, in an order where each key's dependent records come
+// directly before its object, keyspace by keyspace. Most are just a key. One with a position lies among that
+// key's dependent records, of which there can be more than a part holds. All parts of such a key come from one view.
 //
-// The version is that of an existing record, and later ones have higher versions. So an object is always
-// in the same part, and view, as the record that its replacement creates: a backup never has both or neither.
-const escapedZero, versionMarker = "\x00\x01", "\x00\x00"
+// A position is the suffix of a record's key. Except in the first dependent keyspace, where that is a
+// version, keyspaceMarker and the index of the keyspace precede it.
+const (
+	escapedZero, positionMarker = "\x00\x01", "\x00\x00"
+	// keyspaceMarker is above the first byte of every version.
+	keyspaceMarker = 0xff
+)
 
 // allBounds is the span that a backup covers.
 var allBounds = storage.Span{Start: EncodeBound([]byte(keys.UserStart)), End: EncodeBound([]byte(keys.UserEnd))}
 
-// EncodeBound returns the bound before the garbage records and the object of storageKey.
+// EncodeBound returns the bound before the dependent records and the object of storageKey.
 func EncodeBound(storageKey []byte) []byte {
 	return bytes.ReplaceAll(storageKey, []byte{0}, []byte(escapedZero))
 }
 
 // EncodeRecordBound returns the highest bound below the record with the given key in the storage engine.
-func EncodeRecordBound(key, value []byte) []byte {
-	if !keys.IsGarbage(key) {
-		return EncodeBound(key)
+func EncodeRecordBound(key, _ []byte) []byte {
+	keyspace := keys.FindKeyspace(key)
+	owner, suffix := keyspace.DecodeKey(key)
+	switch index := keyspace.GetIndex(); index {
+	case 0:
+		return EncodeBound(owner)
+	case 1:
+		return slices.Concat(EncodeBound(owner), []byte(positionMarker), suffix)
+	default:
+		return slices.Concat(EncodeBound(owner), []byte(positionMarker), []byte{keyspaceMarker, byte(index)}, suffix)
 	}
-	return binary.BigEndian.AppendUint64(append(EncodeBound(keys.DecodeGarbageKey(key)), versionMarker...), keys.GetVersion(value))
 }
 
-// DecodeBound returns the storage key of bound, and its version or 0.
-func DecodeBound(bound []byte) (storageKey []byte, version uint64) {
-	escaped, suffix, _ := bytes.Cut(bound, []byte(versionMarker))
-	if len(suffix) == 8 {
-		version = binary.BigEndian.Uint64(suffix)
-	}
-	return bytes.ReplaceAll(escaped, []byte(escapedZero), []byte{0}), version
+// DecodeBound returns the storage key of bound, and its position or nil.
+func DecodeBound(bound []byte) (storageKey, position []byte) {
+	escaped, position, _ := bytes.Cut(bound, []byte(positionMarker))
+	return bytes.ReplaceAll(escaped, []byte(escapedZero), []byte{0}), position
 }
 
-// trimVersion returns the bound before all records of the key of bound.
-func trimVersion(bound []byte) []byte {
-	escaped, _, _ := bytes.Cut(bound, []byte(versionMarker))
+// trimPosition returns the bound before all records of the key of bound.
+func trimPosition(bound []byte) []byte {
+	escaped, _, _ := bytes.Cut(bound, []byte(positionMarker))
 	return escaped
 }
 
-// GetEngineSpans returns where the storage engine has the records of part.
-func GetEngineSpans(part *zephyrv1.BackupPart) (objects, garbage storage.Span) {
-	objects.Start, garbage.Start = getEngineKeys(part.StartBound)
-	objects.End, garbage.End = getEngineKeys(part.EndBound)
-	return objects, garbage
+// GetEngineSpan returns where the storage engine has the records of part in keyspace.
+func GetEngineSpan(part *zephyrv1.BackupPart, keyspace *keys.Keyspace) storage.Span {
+	if !keyspace.IsBackedUp {
+		return storage.Span{}
+	}
+	return storage.Span{Start: getEngineKey(part.StartBound, keyspace), End: getEngineKey(part.EndBound, keyspace)}
 }
 
-func getEngineKeys(bound []byte) (objectKey, garbageKey []byte) {
-	objectKey, version := DecodeBound(bound)
-	if version == 0 {
-		return objectKey, keys.GetGarbageBound(objectKey)
+// GetEngineSpans returns the results of GetEngineSpan for two keyspaces.
+func GetEngineSpans(part *zephyrv1.BackupPart) (objects, garbage storage.Span) {
+	return GetEngineSpan(part, keys.Objects), GetEngineSpan(part, keys.Garbage)
+}
+
+func getEngineKey(bound []byte, keyspace *keys.Keyspace) []byte {
+	owner, suffix := DecodeBound(bound)
+	dividedIndex := 1
+	if len(suffix) >= 2 && suffix[0] == keyspaceMarker {
+		dividedIndex, suffix = int(suffix[1]), suffix[2:]
 	}
-	return objectKey, keys.AppendGarbageKey(nil, objectKey, version)
+	switch index := keyspace.GetIndex(); {
+	case suffix == nil || keyspace == keys.Objects || index > dividedIndex:
+		return keyspace.GetBound(owner)
+	case index == dividedIndex:
+		return append(keyspace.AppendKeyPrefix(nil, owner), suffix...)
+	default:
+		return keyspace.GetBound(append(owner, 0))
+	}
+}
+
+// getRecordCount returns the field of part that counts its records in keyspace.
+func getRecordCount(part *zephyrv1.BackupPart, keyspace *keys.Keyspace) *uint64 {
+	return [...]*uint64{&part.ObjectCount, &part.GarbageCount}[keyspace.GetIndex()]
 }
 
 // FormatBounds returns printable text for the keys between two bounds.

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -83,12 +84,13 @@ func (m *matcher) addMatch(index int) {
 func (e *Export) readDelta(view storage.View) error {
 	base, matches := e.Request.Previous.Base, matcher{fingerprints: e.fingerprints}
 	added, maxBytes := newPageWriter(e.Buffer), min(int(base.Size)/maxDeltaDivisor, e.PartBytes)
-	objects, garbage := GetEngineSpans(e.part)
-	recordCounts, isUsable := [2]uint64{}, true
+	isUsable := true
 	var hasher recordHasher
-	for spanIndex, span := range []storage.Span{objects, garbage} {
-		err := storage.VisitSpan(view, span, func(key, value []byte) bool {
-			recordCounts[spanIndex]++
+	for _, keyspace := range keys.Keyspaces {
+		recordCount := getRecordCount(e.part, keyspace)
+		*recordCount = 0
+		err := storage.VisitSpan(view, GetEngineSpan(e.part, keyspace), func(key, value []byte) bool {
+			*recordCount++
 			if index, isFound := matches.findIndex(hasher.computeFingerprint(key, value)); isFound {
 				isUsable = index >= matches.nextIndex
 				matches.addMatch(index)
@@ -105,7 +107,7 @@ func (e *Export) readDelta(view storage.View) error {
 	if matches.addMatch(matches.countRecords()); matches.removedCount > matches.countRecords()/maxDeltaDivisor {
 		return errNeedsBase
 	}
-	e.part.Base, e.part.ObjectCount, e.part.GarbageCount = base, recordCounts[0], recordCounts[1]
+	e.part.Base = base
 	if added.finishPage(); len(added.content) > 0 || matches.removedCount > 0 {
 		content := binary.LittleEndian.AppendUint32(append(added.content, matches.removals...), uint32(len(matches.removals)))
 		if e.part.Delta = e.Request.Previous.Delta; !bytes.Equal(content, e.previousDelta) {

@@ -11,7 +11,7 @@ import (
 // maxLostViewCount limits the restarts of one key, each of which takes a new leader or a failed request.
 const maxLostViewCount = 20
 
-// dividedKey is a key of an online backup whose garbage records fill several parts. The first of them
+// dividedKey is a key of an online backup whose dependent records fill several parts. The first of them
 // starts at the key, and all have the same state of the range.
 type dividedKey struct {
 	// parts enter the manifest together with the last one, which has the object.
@@ -21,7 +21,7 @@ type dividedKey struct {
 
 // getDividedKey returns the entry of the key at which request starts, and creates it if there is none.
 func (j *Job) getDividedKey(request *zephyrv1.ExportPartRequest) *dividedKey {
-	bound := string(trimVersion(request.StartBound))
+	bound := string(trimPosition(request.StartBound))
 	if j.dividedKeys[bound] == nil {
 		j.dividedKeys[bound] = &dividedKey{}
 	}
@@ -33,7 +33,7 @@ func (j *Job) addPartOfDividedKey(request *zephyrv1.ExportPartRequest, response 
 	if view := request.RetainedView; view != nil && (view.RangeId != part.RangeId || view.Position != part.Position) {
 		if key.lostViewCount++; key.lostViewCount == maxLostViewCount {
 			storageKey, _ := DecodeBound(request.StartBound)
-			return nil, fmt.Errorf("the export of the garbage records of %s was interrupted %d times", keys.Format(storageKey), maxLostViewCount)
+			return nil, fmt.Errorf("the export of the dependent records of %s was interrupted %d times", keys.Format(storageKey), maxLostViewCount)
 		}
 		return j.restartDividedKey(request), nil
 	}
@@ -49,5 +49,5 @@ func (j *Job) addPartOfDividedKey(request *zephyrv1.ExportPartRequest, response 
 // restartDividedKey discards the parts that request continues, and returns a request that includes their records.
 func (j *Job) restartDividedKey(request *zephyrv1.ExportPartRequest) *zephyrv1.ExportPartRequest {
 	j.getDividedKey(request).parts = nil
-	return j.newRequest(storage.Span{Start: trimVersion(request.StartBound), End: request.EndBound})
+	return j.newRequest(storage.Span{Start: trimPosition(request.StartBound), End: request.EndBound})
 }

@@ -11,6 +11,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -89,7 +90,10 @@ func (e *Export) isUnchanged(part *zephyrv1.BackupPart) bool {
 func (e *Export) Read(view storage.View, state *wire.RangeState) error {
 	previous := e.Request.Previous
 	if e.part = e.newPart(state); e.isUnchanged(e.part) {
-		e.part.Base, e.part.Delta, e.part.ObjectCount, e.part.GarbageCount = previous.Base, previous.Delta, previous.ObjectCount, previous.GarbageCount
+		e.part.Base, e.part.Delta = previous.Base, previous.Delta
+		for _, keyspace := range keys.Keyspaces {
+			*getRecordCount(e.part, keyspace) = *getRecordCount(previous, keyspace)
+		}
 		return nil
 	}
 	if e.IsPaced {
@@ -103,10 +107,10 @@ func (e *Export) Read(view storage.View, state *wire.RangeState) error {
 	return e.readBase(view)
 }
 
-// DividesKey reports whether Read has ended the part among one key's garbage records, before the request's end.
+// DividesKey reports whether Read has ended the part among one key's dependent records, before the request's end.
 func (e *Export) DividesKey() bool {
-	_, version := DecodeBound(e.part.EndBound)
-	return version != 0 && !bytes.Equal(e.part.EndBound, e.Request.EndBound)
+	_, position := DecodeBound(e.part.EndBound)
+	return position != nil && !bytes.Equal(e.part.EndBound, e.Request.EndBound)
 }
 
 type pacedView struct{ storage.View }
@@ -116,29 +120,33 @@ func (v pacedView) NewIterator(span storage.Span, options storage.IteratorOption
 	return v.View.NewIterator(span, options)
 }
 
-// readBase ends the part where its objects reach PartBytes. If their garbage records add more than half
-// of that, it starts again with an earlier end. That divides the records of no key but the first.
+// readBase ends the part where its objects reach PartBytes. If their records in another keyspace add more than
+// half of that, it starts again with an earlier end. That divides the records of no key but the first.
 func (e *Export) readBase(view storage.View) error {
 	e.reserveBuffer()
 	base := &baseWriter{pageWriter: newPageWriter(e.Buffer)}
-	objects, _ := GetEngineSpans(e.part)
-	endBound, err := base.addSpan(view, objects, e.PartBytes)
+	endBound, err := base.addSpan(view, GetEngineSpan(e.part, keys.Objects), e.PartBytes)
 	if err != nil {
 		return err
 	}
-	if e.part.ObjectCount = base.countRecords(); endBound != nil {
+	e.part.ObjectCount = base.countRecords()
+	if endBound != nil {
 		e.part.EndBound = endBound
 	}
-	_, garbage := GetEngineSpans(e.part)
-	if endBound, err = base.addSpan(view, garbage, e.PartBytes/2); err != nil {
-		return err
-	}
-	if e.part.GarbageCount = base.countRecords() - e.part.ObjectCount; endBound != nil {
-		if keyBound := trimVersion(endBound); bytes.Compare(keyBound, e.part.StartBound) > 0 {
-			endBound = keyBound
+	for _, keyspace := range keys.Keyspaces[1:] {
+		earlierCount := base.countRecords()
+		endBound, err := base.addSpan(view, GetEngineSpan(e.part, keyspace), e.PartBytes/2)
+		if err != nil {
+			return err
 		}
-		e.part.EndBound, e.Buffer = endBound, base.content
-		return e.readBase(view)
+		*getRecordCount(e.part, keyspace) = base.countRecords() - earlierCount
+		if endBound != nil {
+			if keyBound := trimPosition(endBound); bytes.Compare(keyBound, e.part.StartBound) > 0 {
+				endBound = keyBound
+			}
+			e.part.EndBound, e.Buffer = endBound, base.content
+			return e.readBase(view)
+		}
 	}
 	switch base.finishPage(); {
 	case base.countRecords() == 0:

@@ -130,7 +130,7 @@ func (j *Job) Plan(boundaries [][]byte) (requests []*zephyrv1.ExportPartRequest)
 	}
 	for _, span := range j.joinSmallParts() {
 		if j.isOnline {
-			span.Start, span.End = trimVersion(span.Start), trimVersion(span.End)
+			span.Start, span.End = trimPosition(span.Start), trimPosition(span.End)
 		}
 		bounds = append(bounds, span.Start, span.End)
 	}

@@ -8,6 +8,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -24,17 +25,14 @@ func VerifyPart(ctx context.Context, files repository.Repository, part *zephyrv1
 }
 
 // VisitParts calls visit for the records of parts from the key start on, until that fails. They come in the
-// order of the storage engine: all objects, and then all garbage records. The arguments of visit are valid
+// order of the storage engine: one keyspace after the other. The arguments of visit are valid
 // only during the call.
 func VisitParts(ctx context.Context, files repository.Repository, parts []*zephyrv1.BackupPart, start []byte, visit func(key, value []byte) error) error {
-	for _, isGarbage := range []bool{false, true} {
+	for _, keyspace := range keys.Keyspaces {
 		for _, part := range parts {
-			span, garbage := GetEngineSpans(part)
-			recordCount := part.ObjectCount
-			if isGarbage {
-				span, recordCount = garbage, part.GarbageCount
-			}
-			if span.Start = storage.GetMaxKey(span.Start, start); recordCount == 0 || span.IsEmpty() {
+			span := GetEngineSpan(part, keyspace)
+			span.Start = storage.GetMaxKey(span.Start, start)
+			if *getRecordCount(part, keyspace) == 0 || span.IsEmpty() {
 				continue
 			}
 			content, err := readPart(ctx, files, part)
@@ -55,11 +53,14 @@ func updateRecordCounts(ctx context.Context, files repository.Repository, part *
 	if err != nil {
 		return err
 	}
-	objects, garbage := GetEngineSpans(part)
-	if part.ObjectCount, err = content.countRecords(objects); err == nil {
-		part.GarbageCount, err = content.countRecords(garbage)
+	for _, keyspace := range keys.Keyspaces {
+		count, err := content.countRecords(GetEngineSpan(part, keyspace))
+		if err != nil {
+			return err
+		}
+		*getRecordCount(part, keyspace) = count
 	}
-	return err
+	return nil
 }
 
 // partContent is the verified content of a part's files.

@@ -66,7 +66,7 @@ func copyListGarbageRequest(body *zephyrv1.ListGarbageRequest) *zephyrv1.ListGar
 
 // startScan replaces the scan, to which a hedged fetch may still refer.
 func (l *garbageList) startScan(selection *wire.GarbageScan, maxEntries uint32) {
-	l.key = keys.DecodeGarbageKey(selection.StartKey)
+	l.key = keys.GetOwnerKey(selection.StartKey)
 	l.scan = &wire.Scan{StartKey: l.key, MaxItems: maxEntries, Garbage: selection}
 	l.attempt++
 	l.startAttempt()

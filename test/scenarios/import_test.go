@@ -390,7 +390,7 @@ func TestRestoringImportKeepsVersionsAndGarbage(t *testing.T) {
 			})
 			s.waitForImport(i)
 			for index, key := range []string{firstImportedKey, lastImportedKey} {
-				prepare := &wire.PrepareImport{Key: keys.GetGarbageBound(encodeKey(key))}
+				prepare := &wire.PrepareImport{Key: keys.Garbage.GetBound(encodeKey(key))}
 				reply := s.requireSuccess(s.startLeaderRequest(key, &wire.StoreRequest{Operation: &wire.StoreRequest_PrepareImport{PrepareImport: prepare}}))
 				require.Equal(t, garbageKeys[index], reply.GetImportTarget().GapEnd)
 				require.EqualValues(t, version, s.getStoredObject(key).Version)

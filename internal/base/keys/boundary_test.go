@@ -41,6 +41,6 @@ func TestSplitNamesOneBoundary(t *testing.T) {
 func TestGarbageListingResumesAtOrAfterAnyBoundary(t *testing.T) {
 	for c := range 256 {
 		boundary := []byte{'b', 0, byte(c), 'l'}
-		require.GreaterOrEqual(t, string(keys.DecodeGarbageKey(keys.GetGarbageBound(boundary))), string(boundary))
+		require.GreaterOrEqual(t, string(keys.GetOwnerKey(keys.Garbage.GetBound(boundary))), string(boundary))
 	}
 }

@@ -24,12 +24,12 @@ func TestGarbageKeysSortLikeTheirObjects(t *testing.T) {
 	for _, objectKey := range objectKeys {
 		for _, version := range versions {
 			garbageKey := AppendGarbageKey(nil, objectKey, version)
-			require.True(t, IsGarbage(garbageKey))
-			start, end := DecodeGarbageSpan(garbageKey, append(bytes.Clone(garbageKey), 0))
+			require.Same(t, Garbage, FindKeyspace(garbageKey))
+			start, end := GetOwnerSpan(garbageKey, append(bytes.Clone(garbageKey), 0))
 			require.Equal(t, objectKey, start)
 			require.Equal(t, string(objectKey)+"\x00", string(end))
 			for _, boundary := range boundaries {
-				require.Equal(t, bytes.Compare(objectKey, boundary) < 0, bytes.Compare(garbageKey, GetGarbageBound(boundary)) < 0, "%q, %q", objectKey, boundary)
+				require.Equal(t, bytes.Compare(objectKey, boundary) < 0, bytes.Compare(garbageKey, Garbage.GetBound(boundary)) < 0, "%q, %q", objectKey, boundary)
 			}
 			for _, otherKey := range objectKeys {
 				expected := cmp.Or(bytes.Compare(objectKey, otherKey), cmp.Compare(version, 256))
@@ -40,7 +40,7 @@ func TestGarbageKeysSortLikeTheirObjects(t *testing.T) {
 }
 
 func TestGarbageSpanOfBoundsDecodesExactly(t *testing.T) {
-	start, end := DecodeGarbageSpan(GetGarbageBound(Encode("a", "k")), GetGarbageBound(Encode("b", "")))
+	start, end := GetOwnerSpan(Garbage.GetBound(Encode("a", "k")), Garbage.GetBound(Encode("b", "")))
 	require.Equal(t, [][]byte{Encode("a", "k"), Encode("b", "")}, [][]byte{start, end})
 }
 

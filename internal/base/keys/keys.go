@@ -5,7 +5,7 @@
 //	0x00 ...              records local to one store, in no range
 //	0x01 cell(4) ...      the system range of a cell; cell 0 is the root range
 //	bucket 0x00 key       user keys
-//	0xff 'g' ...          garbage records, each in the range of its object
+//	0xff ...              dependent records, each in the range of its owner; see [Keyspace]
 //
 // No bucket contains a zero byte, so a bucket's keys are contiguous and in UTF-8 byte order.
 package keys
@@ -91,8 +91,8 @@ func Format(storageKey []byte) string {
 		return startText
 	case string(storageKey) == UserEnd:
 		return "(end)"
-	case IsGarbage(storageKey):
-		return "(garbage) " + Format(DecodeGarbageKey(storageKey))
+	case FindKeyspace(storageKey) != Objects:
+		return "(" + FindKeyspace(storageKey).Name + ") " + Format(GetOwnerKey(storageKey))
 	case IsSystem(storageKey) && len(storageKey) >= 5:
 		return "(system " + strconv.Itoa(int(GetSystemCell(storageKey))) + ")"
 	case !bytes.Contains(storageKey, []byte{separator}) && bytes.HasSuffix(storageKey, []byte{afterBucket}):

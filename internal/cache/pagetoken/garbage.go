@@ -19,7 +19,7 @@ func GetGarbageSpan(clusterID uint64, request *zephyrv1.ListGarbageRequest) (sta
 		start = keys.Encode(request.Bucket, "")
 		end = keys.GetPrefixEnd(start)
 	}
-	start, end = keys.GetGarbageBound(start), keys.GetGarbageBound(end)
+	start, end = keys.Garbage.GetBound(start), keys.Garbage.GetBound(end)
 	if request.PageToken == "" {
 		return start, end, nil
 	}

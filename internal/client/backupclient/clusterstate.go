@@ -24,7 +24,7 @@ const (
 	versionInterval = 16 * time.Nanosecond
 )
 
-// clusterState has each range of a restore's target twice: with its objects, and with its garbage records.
+// clusterState has each range of a restore's target once per keyspace.
 type clusterState []*wire.ImportTarget
 
 func readClusterState(ctx context.Context, loader *importer.Loader) (state clusterState, err error) {
@@ -32,10 +32,12 @@ func readClusterState(ctx context.Context, loader *importer.Loader) (state clust
 		state = append(state, target)
 		return nil
 	}
-	if err = loader.VisitRanges(ctx, userStart, userEnd, addRange); err == nil {
-		err = loader.VisitRanges(ctx, keys.GetGarbageBound(userStart), keys.GetGarbageBound(userEnd), addRange)
+	for _, keyspace := range keys.Keyspaces {
+		if err := loader.VisitRanges(ctx, keyspace.GetBound(userStart), keyspace.GetBound(userEnd), addRange); err != nil {
+			return nil, err
+		}
 	}
-	return state, err
+	return state, nil
 }
 
 func computeInputID(manifest *zephyrv1.BackupManifest) []byte {

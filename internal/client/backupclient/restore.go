@@ -156,8 +156,6 @@ func checkEmptiness(ranges []*wire.ImportTarget, marker uint64) error {
 	for _, target := range ranges {
 		switch {
 		case bytes.Equal(target.GapEnd, target.SpanEnd), isInterrupted && (target.LastVersion == marker || target.LastVersion == marker+1):
-		case keys.IsGarbage(target.GapEnd):
-			return errors.New("the cluster is not empty: its garbage queue has entries")
 		default:
 			return fmt.Errorf("the cluster is not empty: it has %s", keys.Format(target.GapEnd))
 		}
@@ -222,7 +220,7 @@ func (r *restorer) loadParts(ctx context.Context) error {
 func divideParts(parts []*zephyrv1.BackupPart, streamBytes uint64) (streams [][]*zephyrv1.BackupPart) {
 	first, byteCount := 0, uint64(0)
 	for index, part := range parts {
-		if key, version := backup.DecodeBound(part.StartBound); byteCount >= streamBytes && version == 0 && keys.ValidateBoundary(key) == nil {
+		if key, position := backup.DecodeBound(part.StartBound); byteCount >= streamBytes && position == nil && keys.ValidateBoundary(key) == nil {
 			streams, first, byteCount = append(streams, parts[first:index]), index, 0
 		}
 		byteCount += countBytes(part, 0)

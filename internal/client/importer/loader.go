@@ -159,13 +159,10 @@ func (l *Loader) prepareImport(ctx context.Context, prepare *wire.PrepareImport,
 	}
 	key, request := prepare.Key, &wire.StoreRequest{Operation: &wire.StoreRequest_PrepareImport{PrepareImport: prepare}}
 	var leader *wire.Member
-	switch {
-	case bytes.Compare(key, previous.GetSpanEnd()) < 0:
+	if bytes.Compare(key, previous.GetSpanEnd()) < 0 {
 		request.RangeId, leader = previous.Range.RangeId, previous.Stores[0]
-	case keys.IsGarbage(key):
-		request.RangeId, leader, err = l.FindLeader(ctx, keys.DecodeGarbageKey(key))
-	default:
-		request.RangeId, leader, err = l.FindLeader(ctx, key)
+	} else {
+		request.RangeId, leader, err = l.FindLeader(ctx, keys.GetOwnerKey(key))
 	}
 	if err != nil {
 		return nil, err

@@ -226,10 +226,10 @@ func (s *streamLoader) sendRecords() (err error) {
 	return nil
 }
 
-// getStartKey returns the StartKey of an import that ends at lastKey. It is nil for the first garbage
-// records of the stream, because the garbage of other streams lies between them and loadedEnd.
+// getStartKey returns the StartKey of an import that ends at lastKey. It is nil for the first records of the
+// stream in a keyspace, because those of other streams lie between them and loadedEnd.
 func (s *streamLoader) getStartKey(lastKey []byte) []byte {
-	if keys.IsGarbage(lastKey) && !keys.IsGarbage(s.loadedEnd) {
+	if keys.FindKeyspace(lastKey) != keys.FindKeyspace(s.loadedEnd) {
 		return nil
 	}
 	return s.loadedEnd

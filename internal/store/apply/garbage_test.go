@@ -27,7 +27,7 @@ func newAcknowledgement(key string, version uint64) *wire.Write {
 
 func newGarbageScan() *wire.Scan {
 	return &wire.Scan{Garbage: &wire.GarbageScan{
-		StartKey: []byte(keys.GarbageStart), EndKey: []byte(keys.GarbageEnd), MaxReplacedUnixNanoseconds: math.MaxInt64, MaxAckBytes: keys.MaxAckBytes,
+		StartKey: []byte(keys.Garbage.Start), EndKey: []byte(keys.Garbage.End), MaxReplacedUnixNanoseconds: math.MaxInt64, MaxAckBytes: keys.MaxAckBytes,
 	}}
 }
 
@@ -138,7 +138,7 @@ func TestGarbagePageBoundsItsWork(t *testing.T) {
 	page, err := s.scanGarbage(scan, []byte(keys.UserEnd), nil)
 	require.NoError(t, err)
 	require.Zero(t, page.ItemCount)
-	require.Equal(t, formatKey(maxPageSteps), keys.DecodeGarbageKey(page.ResumeKey))
+	require.Equal(t, formatKey(maxPageSteps), keys.GetOwnerKey(page.ResumeKey))
 }
 
 func TestRangeOfGarbageHasSizeAndSplitKey(t *testing.T) {

@@ -30,7 +30,7 @@ type garbagePage struct {
 
 // scanGarbage is Scan for garbage records.
 func (m *StateMachine) scanGarbage(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage, error) {
-	span := storage.Span{Start: scan.Garbage.StartKey, End: storage.GetMinKey(scan.Garbage.EndKey, keys.GetGarbageBound(rangeEnd))}
+	span := storage.Span{Start: scan.Garbage.StartKey, End: storage.GetMinKey(scan.Garbage.EndKey, keys.Garbage.GetBound(rangeEnd))}
 	view, err := m.engine.NewView(span)
 	if err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func (p *garbagePage) addRecord(garbageKey, garbageValue []byte) {
 		p.recentCount++
 		return
 	}
-	bucket, key := keys.Decode(keys.DecodeGarbageKey(garbageKey))
+	bucket, key := keys.Decode(keys.GetOwnerKey(garbageKey))
 	p.field = append(appendBytesField(p.field[:0], keys.KeyField, key), value...)
 	p.entry = appendBytesField(appendBytesField(p.entry[:0], bucketField, bucket), objectField, p.field)
 	p.entry = keys.AppendTimestamp(p.entry, replacedAtField, replacedAt)

@@ -61,7 +61,7 @@ func TestGarbagePageEndsBehindMegabytesOfRecentEntries(t *testing.T) {
 	s.deleteLargeObjects()
 	scan.Garbage.MaxReplacedUnixNanoseconds = -1
 	pageCount := 0
-	for ; string(scan.Garbage.StartKey) < string(keys.GetGarbageBound([]byte(keys.UserEnd))); pageCount++ {
+	for ; string(scan.Garbage.StartKey) < string(keys.Garbage.GetBound([]byte(keys.UserEnd))); pageCount++ {
 		page, err := s.Scan(scan, []byte(keys.UserEnd), nil, nil)
 		require.NoError(t, err)
 		require.Zero(t, page.ItemCount)

@@ -134,7 +134,7 @@ func appendPair(buffer, key, value []byte) []byte {
 // GetView returns the view, which has all records of the range and stays the snapshot's to close.
 func (s *Snapshot) GetView() storage.View { return s.reader.view }
 
-// ComputeChecksum hashes the range state, keys, values and garbage records. Replicas at the same
+// ComputeChecksum hashes the range state and the records of all keyspaces. Replicas at the same
 // position have the same checksum. Deduplication records are excluded, because each store expires its own.
 func (s *Snapshot) ComputeChecksum() (checksum []byte, keyCount uint64, err error) {
 	buffer, err := s.state.MarshalVT()
@@ -144,11 +144,11 @@ func (s *Snapshot) ComputeChecksum() (checksum []byte, keyCount uint64, err erro
 	// Writes to a hasher cannot fail.
 	hasher := xxh3.New()
 	_, _ = hasher.Write(buffer)
-	for _, span := range GetSpans(s.state.Range) {
+	for index, span := range GetSpans(s.state.Range) {
 		err = s.reader.ScanRaw(span.Start, span.End, func(key, value []byte) {
 			buffer = appendPair(buffer[:0], key, value)
 			_, _ = hasher.Write(buffer)
-			if !keys.IsGarbage(key) {
+			if keys.Keyspaces[index] == keys.Objects {
 				keyCount++
 			}
 		})

@@ -145,7 +145,7 @@ func (w *SnapshotWriter) ingest(replaced []*wire.Descriptor) error {
 	}
 	return w.machine.generation.advance(func(key []byte) error {
 		records.Set(key, nil)
-		return w.ingestion.Install(AddGarbageSpan(span), records.Writes)
+		return w.ingestion.Install(getStoredSpans(span), records.Writes)
 	})
 }
 

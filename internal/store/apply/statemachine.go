@@ -81,10 +81,10 @@ func (m *StateMachine) commitRecord(key, value []byte) error {
 	return m.engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: value}}})
 }
 
-// ClearSpan durably deletes span, which no replica has, with its garbage records. No snapshot may be
+// ClearSpan durably deletes span, which no replica has, with its dependent records. No snapshot may be
 // installed there meanwhile.
 func (m *StateMachine) ClearSpan(span storage.Span) error {
-	if err := m.engine.Commit(storage.Batch{DeletedSpans: AddGarbageSpan(span)}); err != nil {
+	if err := m.engine.Commit(storage.Batch{DeletedSpans: getStoredSpans(span)}); err != nil {
 		return err
 	}
 	return m.engine.Flush(storage.Urgent)

@@ -140,7 +140,7 @@ func (f *garbageFixture) startDividedKey(mode backup.Mode) (*backup.Job, *zephyr
 	job := f.startJob(mode)
 	for _, request := range job.PlanOnline(nil) {
 		for request != nil {
-			if _, version := backup.DecodeBound(request.StartBound); version != 0 {
+			if _, position := backup.DecodeBound(request.StartBound); position != nil {
 				return job, request
 			}
 			var err error
@@ -156,8 +156,8 @@ func (f *garbageFixture) requireOneStatePerKey() {
 	f.t.Helper()
 	objects, garbage := map[string]uint64{}, map[string][]uint64{}
 	require.NoError(f.t, f.files.VisitBackup(0, func(key, value []byte) error {
-		if keys.IsGarbage(key) {
-			owner := string(keys.DecodeGarbageKey(key))
+		if keys.FindKeyspace(key) == keys.Garbage {
+			owner := string(keys.GetOwnerKey(key))
 			garbage[owner] = append(garbage[owner], keys.GetVersion(value))
 		} else {
 			objects[string(key)] = keys.GetVersion(value)

@@ -68,7 +68,7 @@ type pass struct {
 }
 
 func newPass() pass {
-	return pass{remaining: storage.Span{Start: []byte(keys.GarbageStart), End: []byte(keys.GarbageEnd)}}
+	return pass{remaining: storage.Span{Start: []byte(keys.Garbage.Start), End: []byte(keys.Garbage.End)}}
 }
 
 // countRecords advances p by up to maxCount records and as many deleted ones. An error leaves p unchanged.
