@@ -1,6 +1,6 @@
 TOOLS := $(CURDIR)/bin/tools
-GENERATORS := $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-gen-connect-go)
-# Every module that holds code. The tools module only pins versions.
+GENERATORS := $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-gen-connect-go protoc-gen-knownfields)
+# Every module that holds code. The tools module has only what builds and tests use.
 MODULES := . $(patsubst %/go.mod,%,$(wildcard benchmarks/*/go.mod examples/*/go.mod))
 SEEDS ?= 100000
 # The race detector skips these packages, whose tests are slow and run on one goroutine.
@@ -44,6 +44,8 @@ $(TOOLS)/golangci-lint: PACKAGE = github.com/golangci/golangci-lint/v2/cmd/golan
 $(TOOLS)/protoc-gen-connect-go: PACKAGE = connectrpc.com/connect/cmd/protoc-gen-connect-go
 $(TOOLS)/protoc-gen-go: PACKAGE = google.golang.org/protobuf/cmd/protoc-gen-go
 $(TOOLS)/protoc-gen-go-vtproto: PACKAGE = github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto
+$(TOOLS)/protoc-gen-knownfields: PACKAGE = ./protoc-gen-knownfields
+$(TOOLS)/protoc-gen-knownfields: tools/protoc-gen-knownfields/main.go
 
 $(TOOLS)/%: tools/go.mod tools/go.sum
 	go build -C tools -o $@ $(PACKAGE)

@@ -118,6 +118,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [What a store deletes, and on what evidence](destructive-actions-in-stores.md)
 - [Stalled leaders, and two waits in scenarios](stalled-leaders.md)
 - [Lenient base64 merged different values](bugs/lenient-base64.md)
+- [Unknown commands and conditions were ignored](bugs/unknown-fields-ignored.md)
 - [A majority did not serve because one of its voters was absent](bugs/absent-voter.md)
 - [AckGarbage shed itself, and hid partial effects](bugs/ack-garbage-sheds-itself.md)
 - [A store that was added to a full cell stayed empty](bugs/added-store-stays-empty.md)

@@ -2,6 +2,7 @@ package cache
 
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -41,6 +42,12 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 	if err := m.Validate(message); err != nil {
 		w.rejectInvalid(r, err)
 		return
+	}
+	if m.MinVersion > clusterversion.Oldest {
+		if refusal := clusterversion.Require(w.loop.GetIdentity().ClusterVersion, m.MinVersion, "the call "+m.Name); refusal != nil {
+			w.sendReply(r, w.replies.buildError(refusal.Code, refusal.Message), 0)
+			return
+		}
 	}
 	w.handlers[m.Index](r, message)
 }

@@ -59,6 +59,8 @@ type applyHandlers struct {
 	onDamage func(task *applyTask, damage *storage.SpanError)
 	// onUploadMissing receives a replica that lacks the files of its next entry.
 	onUploadMissing func(r *localReplica)
+	// onUnknownEntry receives a task with an unknownEntryError, after onApplied.
+	onUnknownEntry func(task *applyTask)
 }
 
 // applier applies committed entries on workers. A job is one atomic batch for several replicas.
@@ -236,13 +238,21 @@ func (a *applier) finishJob(job *applyJob) {
 			continue
 		}
 		task.replica.apply.byteCount += countJobEntryBytes(entries[task.appliedCount:])
-		if task.appliedCount == 0 {
+		if task.appliedCount == 0 && task.unknownEntryError == nil {
 			task.replica.apply.phase = applyQueued
 			a.queue = slices.Insert(a.queue, skippedCount, task.replica) // It keeps its turn.
 			skippedCount++
 			continue
 		}
-		a.handlers.onApplied(task, entries[:task.appliedCount])
+		if task.unknownEntryError != nil {
+			task.replica.apply.phase = applyEnded
+		}
+		if task.appliedCount > 0 {
+			a.handlers.onApplied(task, entries[:task.appliedCount])
+		}
+		if task.unknownEntryError != nil {
+			a.handlers.onUnknownEntry(task)
+		}
 		a.schedule(task.replica)
 	}
 	a.replicas.changed.Signal()

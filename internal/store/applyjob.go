@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/knownfields"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
@@ -42,6 +43,8 @@ type applyTask struct {
 	appliedCount            int
 	writeCount, deleteCount int
 	deletedKeyBytes         int
+	// unknownEntryError is set if the entry after the applied ones is of a later release.
+	unknownEntryError error
 }
 
 type jobEntry struct {
@@ -125,7 +128,10 @@ func (j *applyJob) run(machine *apply.StateMachine, log *raftlog.Log) error {
 	j.prefetchInputs()
 	for index, entries := range j.listTasks {
 		task := &j.tasks[index]
-		if err := task.run(batch, log, entries, &j.decoded); err != nil {
+		task.unknownEntryError = nil
+		if err := task.run(batch, log, entries, &j.decoded); errors.Is(err, knownfields.ErrUnknown) {
+			task.unknownEntryError = err
+		} else if err != nil {
 			return fmt.Errorf("range %d: %w", task.initial.Range.RangeId, err)
 		}
 	}

@@ -39,3 +39,13 @@ func (s *Store) handleSnapshotOffer(c call, offer *wire.OfferSnapshot) {
 	}
 	s.receiver.HandleOffer(c, offer)
 }
+
+// handleUnknownEntry stops the application of a replica's log. The replica keeps its log and its vote, and the
+// store its other replicas. It continues after an upgrade, or from a snapshot that this release can read.
+func (s *Store) handleUnknownEntry(task *applyTask) {
+	s.logger.Error("a replica has stopped at an entry of a later release", "range", task.replica.GetRangeID(), "error", task.unknownEntryError)
+	if task.absorbed != nil {
+		s.restartReplica(task.absorbed)
+	}
+	s.abandonLogApplication(task.replica)
+}

@@ -120,7 +120,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.proposer = newProposer(s.resources, s.disk, s.load, rounds, s.isHealthy)
 	s.log = newLogWriter(s.resources, s.peers, rounds, data.Log, data.BootPosition)
 	s.applier = newApplier(s.resources, s.log, applyHandlers{
-		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot,
+		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot, onUnknownEntry: s.handleUnknownEntry,
 	})
 	s.confirmer = newConfirmer(s.loop, s.isFenced)
 	s.reads = newReadServer(s.resources, s.confirmer, s.applier, s.load)

@@ -39,6 +39,7 @@ var layers = [][]string{
 	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/strictbase64", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror", "internal/storage"},
 	{"internal/base/clusterversion"},
 	{"gen"},
+	{"internal/base/knownfields"},
 }
 
 // protocolPackages run in the simulation, so they reach the network only through event.Loop.

@@ -9,6 +9,8 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/knownfields"
 )
 
 // MaxCount is an upper bound of len(All), for arrays that [Method.Index] indexes.
@@ -31,7 +33,7 @@ type Properties struct {
 	Kind  Kind
 	Class admission.Class
 	// MinVersion is the lowest cluster version at which the call is served.
-	MinVersion uint32
+	MinVersion clusterversion.Version
 	// IsQueueCall marks the calls of a queue's consumer, which the request rates in a status leave out.
 	IsQueueCall bool
 }
@@ -53,7 +55,7 @@ type Method struct {
 	Name  string
 	Field protowire.Number
 
-	// Validate returns an error that names the first invalid field of the request.
+	// Validate returns an error that names the first invalid or unknown field of the request.
 	Validate  func(*wire.Message) error
 	GetTarget func(*wire.Message) Target
 	// EstimateReplyBytes returns the memory that a cache may use to answer the request.
@@ -97,14 +99,25 @@ type definition[Request any] struct {
 	reset              func(*Request)
 }
 
+type requestPointer[Request any] interface {
+	*Request
+	knownfields.Checker
+}
+
 // define adds a method to All.
-func define[Request any](d definition[Request]) Typed[Request] {
+func define[Request any, Pointer requestPointer[Request]](d definition[Request]) Typed[Request] {
 	sample := d.wrap(new(Request))
 	reflected := sample.ProtoReflect()
 	field := reflected.WhichOneof(reflected.Descriptor().Oneofs().ByName("body"))
 	m := &Method{
 		Properties: d.Properties, Index: len(All), Name: string(field.Name()), Field: field.Number(), bodyType: reflect.TypeOf(sample.Body),
-		Validate:           func(message *wire.Message) error { return d.validate(d.unwrap(message)) },
+		Validate: func(message *wire.Message) error {
+			request := d.unwrap(message)
+			if err := Pointer(request).CheckKnownFields(); err != nil {
+				return err
+			}
+			return d.validate(request)
+		},
 		GetTarget:          func(message *wire.Message) Target { return d.getTarget(d.unwrap(message)) },
 		EstimateReplyBytes: func(message *wire.Message) int { return d.estimateReplyBytes(d.unwrap(message)) },
 	}

@@ -4,12 +4,11 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 const (
-	// firstVersion is the lowest version of a running cluster.
-	firstVersion = 4
 	// acknowledgementBytes is the write that a cache starts for each entry of an AckGarbage.
 	acknowledgementBytes = 1 << 10
 	// A map never shrinks, and the time to clear or iterate it grows with its capacity.
@@ -19,7 +18,7 @@ const (
 // The methods, most frequent first.
 var (
 	Get = define(definition[zephyrv1.GetRequest]{
-		Properties:         Properties{Kind: KindLookup, Class: admission.ClassForeground, MinVersion: firstVersion},
+		Properties:         Properties{Kind: KindLookup, Class: admission.ClassForeground, MinVersion: clusterversion.V4},
 		wrap:               func(r *zephyrv1.GetRequest) *wire.Message { return &wire.Message{Body: &wire.Message_Get{Get: r}} },
 		unwrap:             (*wire.Message).GetGet,
 		validate:           keys.ValidateGet,
@@ -28,7 +27,7 @@ var (
 		reset:              (*zephyrv1.GetRequest).Reset,
 	})
 	Put = define(definition[zephyrv1.PutRequest]{
-		Properties:         Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: firstVersion},
+		Properties:         Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: clusterversion.V4},
 		wrap:               func(r *zephyrv1.PutRequest) *wire.Message { return &wire.Message{Body: &wire.Message_Put{Put: r}} },
 		unwrap:             (*wire.Message).GetPut,
 		validate:           keys.ValidatePut,
@@ -37,7 +36,7 @@ var (
 		reset:              resetPut,
 	})
 	Delete = define(definition[zephyrv1.DeleteRequest]{
-		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: firstVersion},
+		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: clusterversion.V4},
 		wrap: func(r *zephyrv1.DeleteRequest) *wire.Message {
 			return &wire.Message{Body: &wire.Message_Delete{Delete: r}}
 		},
@@ -48,7 +47,7 @@ var (
 		reset:              (*zephyrv1.DeleteRequest).Reset,
 	})
 	List = define(definition[zephyrv1.ListRequest]{
-		Properties: Properties{Kind: KindPage, Class: admission.ClassForeground, MinVersion: firstVersion},
+		Properties: Properties{Kind: KindPage, Class: admission.ClassForeground, MinVersion: clusterversion.V4},
 		wrap:       func(r *zephyrv1.ListRequest) *wire.Message { return &wire.Message{Body: &wire.Message_List{List: r}} },
 		unwrap:     (*wire.Message).GetList,
 		validate:   keys.ValidateList,
@@ -58,7 +57,7 @@ var (
 		estimateReplyBytes: keys.EstimatePageBytes,
 	})
 	ListGarbage = define(definition[zephyrv1.ListGarbageRequest]{
-		Properties: Properties{Kind: KindPage, Class: admission.ClassBackground, MinVersion: firstVersion, IsQueueCall: true},
+		Properties: Properties{Kind: KindPage, Class: admission.ClassBackground, MinVersion: clusterversion.V4, IsQueueCall: true},
 		wrap: func(r *zephyrv1.ListGarbageRequest) *wire.Message {
 			return &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: r}}
 		},
@@ -71,7 +70,7 @@ var (
 	})
 	// Acknowledgements free disk space, so they are not background work.
 	AckGarbage = define(definition[zephyrv1.AckGarbageRequest]{
-		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: firstVersion, IsQueueCall: true},
+		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: clusterversion.V4, IsQueueCall: true},
 		wrap: func(r *zephyrv1.AckGarbageRequest) *wire.Message {
 			return &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: r}}
 		},

@@ -95,7 +95,7 @@ func (p *FramePolicy) Check(payload []byte) error {
 			switch payload = payload[length:]; {
 			case field == callIDField && fieldType == protowire.VarintType:
 				callID, length = protowire.ConsumeVarint(payload)
-			case fieldType != protowire.VarintType && (field >= fieldLimit || bodyRoles[field]&p.role == 0):
+			case fieldType != protowire.VarintType && (field >= fieldLimit || bodyRoles[field]&p.role == 0) && !isUnknownCall(field, fieldType):
 				return &ForbiddenFrameError{callID, field}
 			default:
 				length = protowire.ConsumeFieldValue(field, fieldType, payload)
@@ -110,4 +110,10 @@ func (p *FramePolicy) Check(payload []byte) error {
 		return &ForbiddenFrameError{CallID: callID}
 	}
 	return nil
+}
+
+// isUnknownCall reports whether a field may be a call of a later release. The decoder only copies it, and
+// [Serve] refuses it without failing the connection's other calls.
+func isUnknownCall(field protowire.Number, fieldType protowire.Type) bool {
+	return fieldType == protowire.BytesType && messageFields.ByNumber(field) == nil
 }

@@ -8,6 +8,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/knownfields"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
@@ -15,21 +16,45 @@ import (
 const DefaultTimeout = 5 * time.Second
 
 // Serve wraps the handler of a node's inbound connections. It answers pings, and refuses the
-// messages that the peer's role does not permit.
+// messages that the peer's role does not permit, or that have a field which this release would ignore.
 func Serve(handler event.Handler) event.Handler { return server{handler} }
 
 type server struct{ event.Handler }
 
 func (s server) HandleMessage(conn event.Conn, message *wire.Message) {
-	switch {
+	switch err := checkKnownFields(message); {
 	case message.GetPing() != nil:
 		conn.Send(&wire.Message{CallId: message.CallId})
+	case err != nil:
+		Reply(conn, message, NewError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
 	case conn.Role()&getPermittedRoles(message) == 0:
 		Reply(conn, message, NewError(wire.Code_CODE_PERMISSION_DENIED,
 			"the role in the certificate does not permit %T", message.Body))
 	default:
 		s.Handler.HandleMessage(conn, message)
 	}
+}
+
+// checkKnownFields covers the requests that read or change data, but for those of clients, which
+// method.Method.Validate covers. In the other messages, a later release adds only fields that may be ignored.
+func checkKnownFields(message *wire.Message) error {
+	switch body := message.Body.(type) {
+	case nil:
+		return knownfields.CheckTopLevel(message)
+	case *wire.Message_ReadRequest:
+		return body.ReadRequest.CheckKnownFields()
+	case *wire.Message_WriteRequest:
+		return body.WriteRequest.CheckKnownFields()
+	case *wire.Message_StoreRequest:
+		return body.StoreRequest.CheckKnownFields()
+	case *wire.Message_Control:
+		switch body.Control.GetBody().(type) {
+		case *wire.Control_Heartbeat, *wire.Control_CellReport, *wire.Control_OfferRange:
+		default:
+			return body.Control.CheckKnownFields()
+		}
+	}
+	return nil
 }
 
 func getPermittedRoles(message *wire.Message) event.Role {

@@ -10,11 +10,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/knownfields"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // WithStrictInput limits the size of a handler's requests, and makes it answer invalid_argument to
-// JSON that would lose a field. Connect's own codec discards unknown fields and nulls, which would
+// a request that would lose a field. Connect's own codec discards unknown fields and nulls, which would
 // turn a write with a misspelled or NaN condition into an unconditional one.
 func WithStrictInput() connect.HandlerOption {
 	return connect.WithHandlerOptions(
@@ -25,7 +26,7 @@ func WithStrictInput() connect.HandlerOption {
 	)
 }
 
-// strictProtobufCodec is Connect's binary codec with rpc.CheckStructure.
+// strictProtobufCodec is Connect's binary codec with rpc.CheckStructure, and without unknown fields.
 type strictProtobufCodec struct{}
 
 func (strictProtobufCodec) Name() string { return "proto" }
@@ -44,7 +45,13 @@ func (strictProtobufCodec) Unmarshal(data []byte, value any) error {
 			return err
 		}
 	}
-	return proto.Unmarshal(data, message)
+	if err := proto.Unmarshal(data, message); err != nil {
+		return err
+	}
+	if checker, isOwn := value.(knownfields.Checker); isOwn { // The reflection service has this codec too.
+		return checker.CheckKnownFields()
+	}
+	return nil
 }
 
 // strictJSONCodec is registered under each content subtype of Connect's own JSON codec.

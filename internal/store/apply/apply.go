@@ -32,11 +32,15 @@ type Outcome struct {
 // the earlier writes of the batch. The batch retains no bytes of command.Writes.
 //
 // An error, such as a failed lookup, is local to this replica and ends the batch without effect.
+// The exception is knownfields.ErrUnknown, which leaves the batch as it was.
 func (b *Batch) Apply(
 	current *wire.RangeState, position routing.Position, command *wire.Command, absorbed *wire.RangeState, returnsResults bool,
 ) (Outcome, error) {
 	if b.err != nil {
 		return Outcome{}, b.err
+	}
+	if err := checkEntry(current, command); err != nil {
+		return Outcome{}, err
 	}
 	outcome := Outcome{
 		State:      &wire.RangeState{Range: current.Range, AppliedPosition: uint64(position), LastVersion: current.LastVersion, ImportHistory: current.ImportHistory},

@@ -26,6 +26,9 @@ func visitTail(tail []byte, visit func(position routing.Position, command *wire.
 		if reader.Err != nil || command.UnmarshalVTUnsafe(data) != nil || command.Change != nil {
 			return errors.New("the log tail is malformed")
 		}
+		if err := command.CheckKnownFields(); err != nil {
+			return err
+		}
 		if err := visit(routing.Position(position), command); err != nil {
 			return err
 		}

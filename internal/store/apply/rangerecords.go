@@ -53,7 +53,10 @@ func decodeDescriptorRecord(state *wire.RangeState, value []byte) error {
 			return err
 		}
 	}
-	return state.Range.UnmarshalVT(value)
+	if err := state.Range.UnmarshalVT(value); err != nil {
+		return err
+	}
+	return checkState(state)
 }
 
 // deleteRangeRecords deletes the state of a range and, unless it is 0, records tombstone. The

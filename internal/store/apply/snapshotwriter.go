@@ -38,6 +38,9 @@ func (m *StateMachine) NewSnapshotWriter(state *wire.RangeState) (*SnapshotWrite
 	if len(d.GetStartKey()) == 0 || d.StartKey[0] == keys.LocalPrefix || bytes.Compare(d.StartKey, d.EndKey) >= 0 {
 		return nil, fmt.Errorf("the snapshot of range %d has the invalid span [%q, %q)", d.GetRangeId(), d.GetStartKey(), d.GetEndKey())
 	}
+	if err := checkState(state); err != nil {
+		return nil, fmt.Errorf("the snapshot of range %d: %w", d.RangeId, err)
+	}
 	tail := logTail{machine: m, id: m.lastLogTailID.Add(1), lastPosition: routing.Position(state.AppliedPosition)}
 	return &SnapshotWriter{machine: m, state: state, ingestion: m.engine.NewIngestion(GetSpans(d)...), tail: tail}, nil
 }

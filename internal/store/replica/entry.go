@@ -6,6 +6,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/knownfields"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
@@ -63,10 +64,13 @@ func DecodeCommand(command *wire.Command, entry raft.Entry) (*wire.Command, erro
 	if len(data) == 0 {
 		return nil, nil
 	}
-	if data[0] == adminEntryKind {
+	switch data[0] {
+	case adminEntryKind:
 		return command, command.UnmarshalVT(data[1:])
+	case writeEntryKind:
+		return command, command.UnmarshalVTUnsafe(data[1:])
 	}
-	return command, command.UnmarshalVTUnsafe(data[1:])
+	return nil, fmt.Errorf("the entry has kind %d, and %w", data[0], knownfields.ErrUnknown)
 }
 
 // newAnnouncement returns what the witnesses must know about command, or nil if it changes

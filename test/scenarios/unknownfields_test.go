@@ -1,0 +1,77 @@
+package scenarios
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+var unknownField = protowire.AppendString(protowire.AppendTag(nil, 9999, protowire.BytesType), "condition")
+
+func addUnknownField[Message proto.Message](message Message) Message {
+	message.ProtoReflect().SetUnknown(unknownField)
+	return message
+}
+
+func TestRequestWithUnknownFieldIsRefused(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	expected := s.putValue(leftKey)
+	leader, rangeID := s.getLeader(leftKey), s.getRangeID(leftKey)
+	for _, test := range []struct {
+		receiver *node
+		request  *wire.Message
+	}{
+		{s.writerCache, addUnknownField(&wire.Message{})},
+		{s.writerCache, &wire.Message{Body: &wire.Message_Put{Put: addUnknownField(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: leftKey})}}},
+		{s.writerCache, &wire.Message{Body: &wire.Message_Get{Get: addUnknownField(&zephyrv1.GetRequest{Bucket: simulation.Bucket, Key: leftKey})}}},
+		{leader, &wire.Message{Body: &wire.Message_WriteRequest{WriteRequest: &wire.WriteRequest{
+			RangeId: rangeID, Writes: []*wire.Write{addUnknownField(&wire.Write{Key: encodeKey(leftKey)})},
+		}}}},
+		{leader, &wire.Message{Body: &wire.Message_ReadRequest{ReadRequest: &wire.ReadRequest{RangeId: rangeID, Scan: addUnknownField(&wire.Scan{})}}}},
+		{leader, &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: &wire.StoreRequest{
+			Operation: &wire.StoreRequest_SnapshotChunk{SnapshotChunk: addUnknownField(&wire.SnapshotChunk{})},
+		}}}},
+	} {
+		failure := s.waitForReply(s.startCall(test.receiver, test.request, callTimeout)).GetError()
+		require.Equal(t, wire.Code_CODE_INVALID_ARGUMENT, failure.GetCode(), test.request)
+		require.Contains(t, failure.Message, "has field number 9999")
+		require.Equal(t, expected, s.getValue(leftKey))
+	}
+}
+
+func TestReplicaStopsAtUnknownEntry(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	leader, follower, _ := s.getReplicas(leftKey)
+	initialPosition, rangeID := s.getAppliedPosition(follower, leftKey), s.getRangeID(leftKey)
+	chunks := s.holdSnapshotChunks(follower)
+	appends := s.observeMessages(func(packet *simloop.Packet) (isModified bool) {
+		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
+			if packet.To == follower.Address && message.RangeId == rangeID && len(message.Entries) > 0 {
+				message.Entries[0].Data, isModified = slices.Concat(message.Entries[0].Data, unknownField), true
+			}
+		}
+		return isModified
+	})
+	s.putValue(leftKey)
+	s.waitUntil("the modified entry", appends.hasMatched)
+	appends.stop()
+	s.putValue(leftKey)
+	s.putValue(rightKey)
+	s.RunFor(settleDelay)
+	require.Equal(t, initialPosition, s.getAppliedPosition(follower, leftKey))
+	require.Equal(t, s.getAppliedPosition(s.getLeader(rightKey), rightKey), s.getAppliedPosition(follower, rightKey))
+
+	chunks.release()
+	s.pollUntil("a snapshot", func() bool { return s.getAppliedPosition(follower, leftKey) == s.getAppliedPosition(leader, leftKey) })
+}
