@@ -90,7 +90,7 @@ func newNodeCommand(role wire.NodeRole, httpPort int) (*cobra.Command, *node.Con
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow plaintext on addresses other than loopback")
 	flags.Uint32Var(&config.Cell, "cell", 1, "number of the node's cell")
 	flags.StringVar(&config.Name, "name", "", "name in status and logs (default: ROLE@ADDRESS)")
-	flags.StringVar(&config.Zone, "zone", "", "failure zone; a range is spread over zones")
+	flags.StringVar(&config.Zone, "zone", "", "failure zone; in a cell of three or more, none gets a majority of a range")
 	flags.StringVar(&config.Machine, "machine", "", "machine; a range is spread over machines (default: the host name)")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "limit on the memory of the node (default: half of the machine's or cgroup's)")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "let an admin partition this node, for tests")

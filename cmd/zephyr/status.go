@@ -90,6 +90,17 @@ func printRangeCounts(writer io.Writer, cell *zephyrv1.CellStatus) {
 	if cell.MayLackRanges {
 		fmt.Fprintln(writer, "ranges whose stores are all down are not counted")
 	}
+	if cell.AtRiskRangeCount > 0 {
+		var losses []string
+		for _, domain := range cell.CriticalDomains {
+			kind := "machine"
+			if domain.IsZone {
+				kind = "zone"
+			}
+			losses = append(losses, fmt.Sprintf("%s %s (%d)", kind, quoteIfUnsafe(cmp.Or(domain.Name, "-")), domain.RangeCount))
+		}
+		fmt.Fprintf(writer, "AT RISK: %d ranges would stop after the loss of one of: %s\n", cell.AtRiskRangeCount, strings.Join(losses, ", "))
+	}
 	if len(cell.InconsistentRangeIds) > 0 {
 		fmt.Fprintf(writer, "INCONSISTENT ranges: %v\n", cell.InconsistentRangeIds)
 	}

@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "Cell {{ $labels.cell }} has {{ $value }} ranges with fewer than 3 working witnesses."
 
+      - alert: ZephyrRangesAtRisk
+        expr: max by (cell) (zephyr_controller_at_risk_ranges) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one machine or zone would stop {{ $value }} ranges of cell {{ $labels.cell }}."
+
       - alert: ZephyrShedding
         expr: |
           sum by (cell) (rate(zephyr_cache_requests_total{code="resource_exhausted"}[2m]))

@@ -45,9 +45,11 @@ type Options struct {
 	StoreCount, WitnessCount, CacheCount int
 	// ReplicationFactor is 3 or 5.
 	ReplicationFactor int
-	LoopsPerCache     int
 	// InitialVersion is clusterversion.Latest by default. See [Cluster.FinalizeUpgrade].
 	InitialVersion clusterversion.Version
+	// ZoneCount is the number of zones, "a" and so on, over which each role's nodes alternate. By default they have none.
+	ZoneCount     int
+	LoopsPerCache int
 	// CacheIntake defaults to that of a real cache.
 	CacheIntake batching.Stage
 
@@ -249,8 +251,12 @@ func (c *Cluster) requireSuccess(reply *wire.Message) {
 func (c *Cluster) addNodes(cell uint32, role wire.NodeRole, count int) {
 	for i := range count {
 		name := c.namePrefix + fmt.Sprintf("%s-%d%c", member.FormatRole(role), cell, 'a'+i)
+		zone := ""
+		if c.options.ZoneCount > 0 {
+			zone = string(rune('a' + i%c.options.ZoneCount))
+		}
 		c.Nodes = append(c.Nodes, &Node{
-			Node:    &wire.Node{Role: role, Cell: cell, Name: name, Address: name, Machine: name},
+			Node:    &wire.Node{Role: role, Cell: cell, Name: name, Address: name, Machine: name, Zone: zone},
 			cluster: c, logger: c.newLogger(name), disk: &disk{memory: vfs.NewCrashableMem()},
 		})
 	}

@@ -137,12 +137,16 @@ type CellStatus struct {
 	// For each store that is up but can stop the writes of its ranges, or has the only copy of lost writes,
 	// the reason and the remedy, in sentences.
 	StoreFaults []string `protobuf:"bytes,70,rep,name=store_faults,json=storeFaults,proto3" json:"store_faults,omitempty"`
-	// The last nodes that have left the cell and have no successor. The state is "dead" for a witness or
-	// cache that has failed within the last ten dead timeouts, "drained" for a draining node that no range
+	// The last nodes that have left the cell and have no successor. The state is "dead" for a witness, a cache
+	// or a store with damaged data that has failed within the last ten dead timeouts, "drained" for a draining node that no range
 	// needs, and otherwise "removed".
 	DepartedNodes []*NodeStatus `protobuf:"bytes,40,rep,name=departed_nodes,json=departedNodes,proto3" json:"departed_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Ranges that the loss of one machine or zone would stop, because it has too many of their working
+	// voters or witnesses. The cell's only machine and its only zone do not count.
+	AtRiskRangeCount uint32            `protobuf:"varint,80,opt,name=at_risk_range_count,json=atRiskRangeCount,proto3" json:"at_risk_range_count,omitempty"`
+	CriticalDomains  []*CriticalDomain `protobuf:"bytes,81,rep,name=critical_domains,json=criticalDomains,proto3" json:"critical_domains,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -308,6 +312,82 @@ func (x *CellStatus) GetDepartedNodes() []*NodeStatus {
 	return nil
 }
 
+func (x *CellStatus) GetAtRiskRangeCount() uint32 {
+	if x != nil {
+		return x.AtRiskRangeCount
+	}
+	return 0
+}
+
+func (x *CellStatus) GetCriticalDomains() []*CriticalDomain {
+	if x != nil {
+		return x.CriticalDomains
+	}
+	return nil
+}
+
+// CriticalDomain is a machine or zone whose loss would stop ranges.
+type CriticalDomain struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	IsZone bool                   `protobuf:"varint,1,opt,name=is_zone,json=isZone,proto3" json:"is_zone,omitempty"`
+	// Empty for the zone of the nodes without --zone.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	RangeCount    uint32 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CriticalDomain) Reset() {
+	*x = CriticalDomain{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CriticalDomain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CriticalDomain) ProtoMessage() {}
+
+func (x *CriticalDomain) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CriticalDomain.ProtoReflect.Descriptor instead.
+func (*CriticalDomain) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CriticalDomain) GetIsZone() bool {
+	if x != nil {
+		return x.IsZone
+	}
+	return false
+}
+
+func (x *CriticalDomain) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CriticalDomain) GetRangeCount() uint32 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
 // AwaitedStore is a store without whose evidence restarted replicas take no part in their ranges.
 type AwaitedStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -331,7 +411,7 @@ type AwaitedStore struct {
 
 func (x *AwaitedStore) Reset() {
 	*x = AwaitedStore{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +423,7 @@ func (x *AwaitedStore) String() string {
 func (*AwaitedStore) ProtoMessage() {}
 
 func (x *AwaitedStore) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +436,7 @@ func (x *AwaitedStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedStore.ProtoReflect.Descriptor instead.
 func (*AwaitedStore) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AwaitedStore) GetId() uint32 {
@@ -454,7 +534,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +546,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +559,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -633,7 +713,7 @@ type NamedLoad struct {
 
 func (x *NamedLoad) Reset() {
 	*x = NamedLoad{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +725,7 @@ func (x *NamedLoad) String() string {
 func (*NamedLoad) ProtoMessage() {}
 
 func (x *NamedLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +738,7 @@ func (x *NamedLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedLoad.ProtoReflect.Descriptor instead.
 func (*NamedLoad) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NamedLoad) GetName() string {
@@ -695,7 +775,7 @@ type CellEvent struct {
 
 func (x *CellEvent) Reset() {
 	*x = CellEvent{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +787,7 @@ func (x *CellEvent) String() string {
 func (*CellEvent) ProtoMessage() {}
 
 func (x *CellEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +800,7 @@ func (x *CellEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellEvent.ProtoReflect.Descriptor instead.
 func (*CellEvent) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CellEvent) GetUnixMilliseconds() int64 {
@@ -766,7 +846,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +858,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +871,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRangesRequest) GetIncludeSystem() bool {
@@ -836,7 +916,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +928,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +941,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeStatus {
@@ -896,7 +976,7 @@ type IncompleteCell struct {
 
 func (x *IncompleteCell) Reset() {
 	*x = IncompleteCell{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +988,7 @@ func (x *IncompleteCell) String() string {
 func (*IncompleteCell) ProtoMessage() {}
 
 func (x *IncompleteCell) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1001,7 @@ func (x *IncompleteCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteCell.ProtoReflect.Descriptor instead.
 func (*IncompleteCell) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IncompleteCell) GetCell() uint32 {
@@ -957,8 +1037,8 @@ type RangeStatus struct {
 	IsSystem        bool     `protobuf:"varint,13,opt,name=is_system,json=isSystem,proto3" json:"is_system,omitempty"`
 	// Those of the voters, learners and witnesses that are down.
 	DownNodes []string `protobuf:"bytes,14,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
-	// The worst that applies of "unavailable", "leaderless", "under-replicated", "under-witnessed"
-	// and "healthy".
+	// The worst that applies of "unavailable", "leaderless", "under-replicated", "under-witnessed",
+	// "at-risk" and "healthy".
 	State string `protobuf:"bytes,15,opt,name=state,proto3" json:"state,omitempty"`
 	// The range was reported by its stores, not by a controller, so the size and rates are unknown.
 	IsLoadUnknown bool `protobuf:"varint,16,opt,name=is_load_unknown,json=isLoadUnknown,proto3" json:"is_load_unknown,omitempty"`
@@ -968,7 +1048,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1060,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1073,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangeStatus) GetId() uint64 {
@@ -1123,7 +1203,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1215,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1228,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitRequest) GetBucket() string {
@@ -1189,7 +1269,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1281,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1294,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitResponse) GetRangeId() uint64 {
@@ -1243,7 +1323,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1335,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1348,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -1323,7 +1403,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1415,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1428,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainResponse) GetRemainingRangeCount() uint32 {
@@ -1398,7 +1478,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1490,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1503,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -1455,7 +1535,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1547,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1560,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveResponse) GetInformedStores() []string {
@@ -1514,7 +1594,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1606,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1619,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VerifyRequest) GetCell() uint32 {
@@ -1569,7 +1649,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1661,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1674,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyResponse) GetIsConsistent() bool {
@@ -1631,7 +1711,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1723,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1736,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -1701,7 +1781,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1793,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1806,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverRequest) GetCell() uint32 {
@@ -1769,7 +1849,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1861,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1874,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverResponse) GetDescription() string {
@@ -1828,7 +1908,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1920,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1933,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateKeyRequest) GetKey() []byte {
@@ -1876,7 +1956,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1968,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1981,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocateKeyResponse) GetClusterId() uint64 {
@@ -1939,7 +2019,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xeb\x06\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xe0\a\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -1965,7 +2045,14 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"isDraining\x12/\n" +
 	"\x13blocked_revocations\x18\x1e \x03(\tR\x12blockedRevocations\x12!\n" +
 	"\fstore_faults\x18F \x03(\tR\vstoreFaults\x12<\n" +
-	"\x0edeparted_nodes\x18( \x03(\v2\x15.zephyr.v1.NodeStatusR\rdepartedNodes\"\xf8\x01\n" +
+	"\x0edeparted_nodes\x18( \x03(\v2\x15.zephyr.v1.NodeStatusR\rdepartedNodes\x12-\n" +
+	"\x13at_risk_range_count\x18P \x01(\rR\x10atRiskRangeCount\x12D\n" +
+	"\x10critical_domains\x18Q \x03(\v2\x19.zephyr.v1.CriticalDomainR\x0fcriticalDomains\"^\n" +
+	"\x0eCriticalDomain\x12\x17\n" +
+	"\ais_zone\x18\x01 \x01(\bR\x06isZone\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
+	"\vrange_count\x18\x03 \x01(\rR\n" +
+	"rangeCount\"\xf8\x01\n" +
 	"\fAwaitedStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2128,70 +2215,72 @@ func file_zephyr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_admin_proto_rawDescData
 }
 
-var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),   // 0: zephyr.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),  // 1: zephyr.v1.GetStatusResponse
 	(*CellStatus)(nil),         // 2: zephyr.v1.CellStatus
-	(*AwaitedStore)(nil),       // 3: zephyr.v1.AwaitedStore
-	(*NodeStatus)(nil),         // 4: zephyr.v1.NodeStatus
-	(*NamedLoad)(nil),          // 5: zephyr.v1.NamedLoad
-	(*CellEvent)(nil),          // 6: zephyr.v1.CellEvent
-	(*ListRangesRequest)(nil),  // 7: zephyr.v1.ListRangesRequest
-	(*ListRangesResponse)(nil), // 8: zephyr.v1.ListRangesResponse
-	(*IncompleteCell)(nil),     // 9: zephyr.v1.IncompleteCell
-	(*RangeStatus)(nil),        // 10: zephyr.v1.RangeStatus
-	(*SplitRequest)(nil),       // 11: zephyr.v1.SplitRequest
-	(*SplitResponse)(nil),      // 12: zephyr.v1.SplitResponse
-	(*DrainRequest)(nil),       // 13: zephyr.v1.DrainRequest
-	(*DrainResponse)(nil),      // 14: zephyr.v1.DrainResponse
-	(*RemoveRequest)(nil),      // 15: zephyr.v1.RemoveRequest
-	(*RemoveResponse)(nil),     // 16: zephyr.v1.RemoveResponse
-	(*VerifyRequest)(nil),      // 17: zephyr.v1.VerifyRequest
-	(*VerifyResponse)(nil),     // 18: zephyr.v1.VerifyResponse
-	(*ReplicaChecksum)(nil),    // 19: zephyr.v1.ReplicaChecksum
-	(*RecoverRequest)(nil),     // 20: zephyr.v1.RecoverRequest
-	(*RecoverResponse)(nil),    // 21: zephyr.v1.RecoverResponse
-	(*LocateKeyRequest)(nil),   // 22: zephyr.v1.LocateKeyRequest
-	(*LocateKeyResponse)(nil),  // 23: zephyr.v1.LocateKeyResponse
-	(*ExportPartRequest)(nil),  // 24: zephyr.v1.ExportPartRequest
-	(*ExportPartResponse)(nil), // 25: zephyr.v1.ExportPartResponse
+	(*CriticalDomain)(nil),     // 3: zephyr.v1.CriticalDomain
+	(*AwaitedStore)(nil),       // 4: zephyr.v1.AwaitedStore
+	(*NodeStatus)(nil),         // 5: zephyr.v1.NodeStatus
+	(*NamedLoad)(nil),          // 6: zephyr.v1.NamedLoad
+	(*CellEvent)(nil),          // 7: zephyr.v1.CellEvent
+	(*ListRangesRequest)(nil),  // 8: zephyr.v1.ListRangesRequest
+	(*ListRangesResponse)(nil), // 9: zephyr.v1.ListRangesResponse
+	(*IncompleteCell)(nil),     // 10: zephyr.v1.IncompleteCell
+	(*RangeStatus)(nil),        // 11: zephyr.v1.RangeStatus
+	(*SplitRequest)(nil),       // 12: zephyr.v1.SplitRequest
+	(*SplitResponse)(nil),      // 13: zephyr.v1.SplitResponse
+	(*DrainRequest)(nil),       // 14: zephyr.v1.DrainRequest
+	(*DrainResponse)(nil),      // 15: zephyr.v1.DrainResponse
+	(*RemoveRequest)(nil),      // 16: zephyr.v1.RemoveRequest
+	(*RemoveResponse)(nil),     // 17: zephyr.v1.RemoveResponse
+	(*VerifyRequest)(nil),      // 18: zephyr.v1.VerifyRequest
+	(*VerifyResponse)(nil),     // 19: zephyr.v1.VerifyResponse
+	(*ReplicaChecksum)(nil),    // 20: zephyr.v1.ReplicaChecksum
+	(*RecoverRequest)(nil),     // 21: zephyr.v1.RecoverRequest
+	(*RecoverResponse)(nil),    // 22: zephyr.v1.RecoverResponse
+	(*LocateKeyRequest)(nil),   // 23: zephyr.v1.LocateKeyRequest
+	(*LocateKeyResponse)(nil),  // 24: zephyr.v1.LocateKeyResponse
+	(*ExportPartRequest)(nil),  // 25: zephyr.v1.ExportPartRequest
+	(*ExportPartResponse)(nil), // 26: zephyr.v1.ExportPartResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
-	4,  // 1: zephyr.v1.CellStatus.nodes:type_name -> zephyr.v1.NodeStatus
-	6,  // 2: zephyr.v1.CellStatus.events:type_name -> zephyr.v1.CellEvent
-	3,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
-	4,  // 4: zephyr.v1.CellStatus.departed_nodes:type_name -> zephyr.v1.NodeStatus
-	5,  // 5: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
-	5,  // 6: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
-	10, // 7: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	9,  // 8: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
-	10, // 9: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
-	19, // 10: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	0,  // 11: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	7,  // 12: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	11, // 13: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	13, // 14: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	15, // 15: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	17, // 16: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	24, // 17: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
-	20, // 18: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	22, // 19: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
-	1,  // 20: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	8,  // 21: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	12, // 22: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	14, // 23: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	16, // 24: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	18, // 25: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	25, // 26: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	21, // 27: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	23, // 28: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 1: zephyr.v1.CellStatus.nodes:type_name -> zephyr.v1.NodeStatus
+	7,  // 2: zephyr.v1.CellStatus.events:type_name -> zephyr.v1.CellEvent
+	4,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
+	5,  // 4: zephyr.v1.CellStatus.departed_nodes:type_name -> zephyr.v1.NodeStatus
+	3,  // 5: zephyr.v1.CellStatus.critical_domains:type_name -> zephyr.v1.CriticalDomain
+	6,  // 6: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
+	6,  // 7: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
+	11, // 8: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	10, // 9: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
+	11, // 10: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
+	20, // 11: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	0,  // 12: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	8,  // 13: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	12, // 14: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	14, // 15: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	16, // 16: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	18, // 17: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	25, // 18: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	21, // 19: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	23, // 20: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
+	1,  // 21: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	9,  // 22: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	13, // 23: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	15, // 24: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	17, // 25: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	19, // 26: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	26, // 27: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	22, // 28: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	24, // 29: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }
@@ -2200,14 +2289,14 @@ func file_zephyr_v1_admin_proto_init() {
 		return
 	}
 	file_zephyr_v1_backup_proto_init()
-	file_zephyr_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_zephyr_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_admin_proto_rawDesc), len(file_zephyr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

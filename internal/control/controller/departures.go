@@ -11,7 +11,7 @@ import (
 
 const maxDepartureCount = 32
 
-// crash is a witness or cache that has left the cell without a drain or a clean stop.
+// crash is a witness or cache that has left the cell without a drain or a clean stop, or a store that rebuilds its data.
 type crash struct {
 	node   *wire.Node
 	leftAt time.Duration // controller uptime
@@ -29,6 +29,10 @@ func (m *membership) recordDeparture(n *node) {
 func (m *membership) recordCrash(n *wire.Node) {
 	m.forgetCrash(n)
 	m.crashes = append(m.crashes[max(0, len(m.crashes)+1-maxDepartureCount):], crash{n, m.cell.uptime})
+}
+
+func (m *membership) isRecent(crashed crash) bool {
+	return m.cell.uptime-crashed.leftAt < retireTimeoutFactor*m.cell.config.DeadTimeout
 }
 
 func (m *membership) forgetCrash(n *wire.Node) {
@@ -52,7 +56,7 @@ func (m *membership) listDepartedNodes(present []*zephyrv1.NodeStatus) (departed
 		}
 	}
 	for _, crashed := range m.crashes {
-		if m.cell.uptime-crashed.leftAt < retireTimeoutFactor*m.cell.config.DeadTimeout {
+		if m.isRecent(crashed) {
 			addNode(crashed.node, placement.Dead.String())
 		}
 	}

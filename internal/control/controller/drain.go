@@ -134,19 +134,35 @@ func (t memberTarget) getAddress() string { return t.node.Node.Address }
 func (t memberTarget) isDraining() bool   { return t.node.IsDraining }
 
 func (t memberTarget) checkChange(isDraining bool) error {
+	if !isDraining {
+		return nil
+	}
 	c, n := t.cell, t.node
+	stores, nodes := c.members.summarizeWithDeparted()
 	requiredCount, otherCount := routing.WitnessCount, 0
 	if n.isStore() {
-		requiredCount = len(c.term.Bootstrap.Stores)
+		nodes, requiredCount = stores, len(c.term.Bootstrap.Stores)
 	}
-	for _, other := range c.members.nodes {
-		if other != n && other.isStore() == n.isStore() && !other.IsDraining && other.state != placement.Dead {
+	for index, other := range nodes {
+		remains := other.IsDeparted || other.ID != n.Id && !c.members.find(other.ID).IsDraining
+		if remains && other.State != placement.Dead {
 			otherCount++
 		}
+		// A dead node of another zone keeps its ranges, and one of the same zone cannot take those of n.
+		nodes[index] = placement.Node{ID: uint32(index + 1), Machine: other.Machine, Zone: other.Zone}
+		if remains && (other.State != placement.Dead || other.Zone != n.Node.Zone) {
+			nodes[index].State = placement.Live
+		}
 	}
-	if isDraining && otherCount < requiredCount {
+	role := member.FormatRole(n.Node.Role)
+	if otherCount < requiredCount {
 		return fmt.Errorf("cell %d needs %d nodes of role %s and would have %d without %s; add one first",
-			c.term.Cell, requiredCount, member.FormatRole(n.Node.Role), otherCount, n.getName())
+			c.term.Cell, requiredCount, role, otherCount, n.getName())
+	}
+	// The drain of a witness that has departed tells placement that it does not return.
+	if c.members.find(n.Id) != nil && len(placement.PickNodes(nodes, requiredCount, nil, nil)) < requiredCount {
+		return fmt.Errorf("without %s, the working nodes of role %s in cell %d are on too few machines or zones "+
+			"for a range to survive the loss of one; add one first", n.getName(), role, c.term.Cell)
 	}
 	return nil
 }

@@ -223,6 +223,28 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 	return stores, witnesses
 }
 
+// summarizeWithDeparted extends summarize by the nodes that are expected back under another ID: a store that
+// rebuilds its data, and a witness that is not drained and whose zone still has a store.
+func (m *membership) summarizeWithDeparted() (stores, witnesses []placement.Node) {
+	stores, witnesses = m.summarize()
+	describe := func(n *wire.Node) placement.Node {
+		return placement.Node{Machine: n.Machine, Zone: n.Zone, IsDeparted: true}
+	}
+	for _, crashed := range m.crashes {
+		if crashed.node.Role == wire.NodeRole_NODE_ROLE_STORE && m.isRecent(crashed) {
+			stores = append(stores, describe(crashed.node))
+		}
+	}
+	for _, record := range m.record.DepartedMembers {
+		hasSuccessor := slices.ContainsFunc(m.nodes, func(n *node) bool { return isSameNode(n.Node, record.Node) })
+		hasStoreInZone := slices.ContainsFunc(stores, func(store placement.Node) bool { return store.Zone == record.Node.Zone })
+		if record.Node.Role == wire.NodeRole_NODE_ROLE_WITNESS && !record.IsDraining && !hasSuccessor && hasStoreInZone {
+			witnesses = append(witnesses, describe(record.Node))
+		}
+	}
+	return stores, witnesses
+}
+
 // getName returns the name of a node that a descriptor lists. It may be retired or in another cell.
 func (m *membership) getName(listed *wire.Member) string {
 	if n := m.find(listed.Id); n != nil {

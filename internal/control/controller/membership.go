@@ -252,6 +252,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
 		// The retirement ends the full replication, so a second damaged store has to wait for the repair.
 		m.retire(n, "its data is damaged")
+		m.recordCrash(n.Node)
 		response.MayRebuild = true
 	}
 	if len(report.Loads)+len(report.Replicas) > 0 || report.AwaitedRestoreVersion > 0 {

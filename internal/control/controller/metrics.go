@@ -8,7 +8,7 @@ import (
 // metrics is shared by the controllers of one process. A gauge is 0 or absent while the process
 // does not run the controller that sets it.
 type metrics struct {
-	isLeader, ranges, underReplicated, unavailable, leaderless, underWitnessed, inconsistent, moves prometheus.Gauge
+	isLeader, ranges, underReplicated, unavailable, leaderless, underWitnessed, atRisk, inconsistent, moves prometheus.Gauge
 
 	nodes                                   *prometheus.GaugeVec
 	events, failedOperations, verifications *prometheus.CounterVec
@@ -32,6 +32,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		unavailable:     newGauge("unavailable_ranges", "Ranges without a majority of working replicas, or that wait for a voter. Keys that no store reports count as one."),
 		leaderless:      newGauge("leaderless_ranges", "Ranges without a known leader on a working store."),
 		underWitnessed:  newGauge("under_witnessed_ranges", "Ranges with fewer than 3 working witnesses."),
+		atRisk:          newGauge("at_risk_ranges", "Ranges that the loss of one machine or zone would stop."),
 		inconsistent:    newGauge("inconsistent_ranges", "Ranges whose last verification found different checksums."),
 		moves:           newGauge("moves_in_progress", "Ranges that are being copied within, into or out of the cell."),
 		nodes: factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "nodes", Help: "Nodes of the cell."},
@@ -46,7 +47,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 func (m *metrics) clearCell() {
 	for _, gauge := range []prometheus.Gauge{
-		m.isLeader, m.ranges, m.underReplicated, m.unavailable, m.leaderless, m.underWitnessed, m.inconsistent, m.moves,
+		m.isLeader, m.ranges, m.underReplicated, m.unavailable, m.leaderless, m.underWitnessed, m.atRisk, m.inconsistent, m.moves,
 	} {
 		gauge.Set(0)
 	}

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -91,16 +90,16 @@ func planRecovery(c *cellController, r request, d *wire.Descriptor, destroyed []
 		neighbour := findNewerSuffix(c, d)
 		recovered := routing.TruncateAt(d, neighbour)
 		request := &wire.Recover{
-			Stores:    append([]*wire.Member{survivor}, pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor.Id)...),
-			Witnesses: pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_WITNESS, routing.WitnessCount, 0),
-			Cell:      c.term.Cell, BaseGeneration: getBaseGeneration(c, d), IgnoresMajority: true, RightNeighbour: neighbour,
+			Cell: c.term.Cell, BaseGeneration: getBaseGeneration(c, d), IgnoresMajority: true, RightNeighbour: neighbour,
 			RestoreVersion: c.members.record.RestoreVersion,
 		}
+		request.Stores, request.Witnesses = pickRecoveryMembers(c, survivor)
 		if request.Witnesses == nil {
 			request.Witnesses = d.Witnesses // Only witnesses can enforce the fence of a later recovery.
 		}
 		if len(request.Stores) < replicationFactor {
-			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "recovery needs %d live stores in cell %d", replicationFactor, c.term.Cell)
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `recovery needs %d live stores in cell %d, spread over its machines and zones; `+
+				`add stores, or run "zephyr remove" for the lost ones`, replicationFactor, c.term.Cell)
 			return
 		}
 		if earlier != nil {
@@ -295,19 +294,20 @@ func checkWitnesses(c *cellController, r request, done func()) {
 	}
 }
 
-// pickLeastLoaded returns the count live nodes of a role with the fewest ranges, or none if there are
-// fewer. Placement corrects their machines and zones once the range has a majority again.
-func pickLeastLoaded(c *cellController, role wire.NodeRole, count int, exceptID uint32) (members []*wire.Member) {
-	nodes := slices.DeleteFunc(slices.Clone(c.members.nodes), func(n *node) bool {
-		return n.Node.Role != role || n.state != placement.Live || n.Id == exceptID
-	})
-	if len(nodes) < count {
-		return nil
+// pickRecoveryMembers returns the survivor and the live stores and witnesses with the fewest ranges. Either list
+// is nil if the cell cannot fill it within the limits on machines and zones.
+func pickRecoveryMembers(c *cellController, survivor *wire.Member) (stores, witnesses []*wire.Member) {
+	storeNodes, witnessNodes := c.members.summarizeWithDeparted()
+	rangeCounts := map[uint32]float64{}
+	for id, usage := range c.scheduler.assessment.Nodes {
+		rangeCounts[id] = float64(usage.RangeCount)
 	}
-	usage := c.scheduler.assessment.Nodes
-	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(usage[a.Id].RangeCount, usage[b.Id].RangeCount) })
-	for _, n := range nodes[:count] {
-		members = append(members, n.getMember())
+	voterCount := len(c.term.Bootstrap.Stores)
+	if ids := placement.PickNodes(storeNodes, voterCount, []uint32{survivor.Id}, rangeCounts); len(ids) == voterCount {
+		stores = append([]*wire.Member{survivor}, c.operator.resolveMembers(nil, ids[1:])...)
 	}
-	return members
+	if ids := placement.PickNodes(witnessNodes, routing.WitnessCount, nil, rangeCounts); len(ids) == routing.WitnessCount {
+		witnesses = c.operator.resolveMembers(nil, ids)
+	}
+	return stores, witnesses
 }

@@ -9,30 +9,29 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
-// chooseRecoveryWitnesses returns three witnesses in as many zones and on as many machines as possible,
-// or all if there are fewer. It takes draining ones last. Equal members give an equal result, so that a new
-// controller changes nothing.
+// chooseRecoveryWitnesses returns three witnesses, or as many as the limits on machines and zones allow. It takes
+// draining ones last. Equal members give an equal result, so that a new controller changes nothing.
 func (m *membership) chooseRecoveryWitnesses() (chosen []*wire.Member) {
+	_, witnesses := m.summarizeWithDeparted()
 	candidates := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return n.isStore() || n.IsRevoking })
-	zoneCounts, machineCounts := map[string]int{}, map[string]int{}
-	for len(chosen) < routing.WitnessCount && len(candidates) > 0 {
-		best := slices.MinFunc(candidates, func(a, b *node) int {
-			return cmp.Or(cmp.Compare(getDrainRank(a), getDrainRank(b)), cmp.Compare(zoneCounts[a.Node.Zone], zoneCounts[b.Node.Zone]),
-				cmp.Compare(machineCounts[a.Node.Machine], machineCounts[b.Node.Machine]), cmp.Compare(a.Node.Address, b.Node.Address))
-		}).Node
-		zoneCounts[best.Zone]++
-		machineCounts[best.Machine]++
-		chosen = append(chosen, &wire.Member{Address: best.Address})
-		candidates = slices.DeleteFunc(candidates, func(n *node) bool { return n.Node.Address == best.Address })
+	slices.SortStableFunc(candidates, func(a, b *node) int { return cmp.Compare(a.Node.Address, b.Node.Address) })
+	candidates = slices.CompactFunc(candidates, func(a, b *node) bool { return a.Node.Address == b.Node.Address })
+	ranks := map[uint32]float64{}
+	var ids []uint32
+	for _, mayBeDraining := range []bool{false, true} {
+		for index, witness := range witnesses {
+			rank := slices.IndexFunc(candidates, func(n *node) bool { return n.Id == witness.ID && (mayBeDraining || !n.IsDraining) })
+			witnesses[index].State = placement.Dead
+			if rank >= 0 {
+				witnesses[index].State, ranks[witness.ID] = placement.Live, float64(rank)
+			}
+		}
+		ids = placement.PickNodes(witnesses, routing.WitnessCount, ids, ranks)
+	}
+	for _, id := range ids {
+		chosen = append(chosen, &wire.Member{Address: m.find(id).Node.Address})
 	}
 	return chosen
-}
-
-func getDrainRank(n *node) int {
-	if n.IsDraining {
-		return 1
-	}
-	return 0
 }
 
 // isRecoveryWitness reports whether a system range of the cell announces its entries to address.

@@ -129,7 +129,7 @@ func (s *scheduler) startPlan() {
 		MigrationBaseline: c.uplink.migrationBaseline,
 		IsSettled:         c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod, IsDraining: !c.isInService(),
 	}
-	summary.Stores, summary.Witnesses = c.members.summarize()
+	summary.Stores, summary.Witnesses = c.members.summarizeWithDeparted()
 	offers, waiters, migrated := s.offers, s.waiters, c.ranges.migrated
 	for _, pending := range offers {
 		summary.Offers = append(summary.Offers, pending.offer)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -55,7 +56,18 @@ func newCellStatus(cell uint32, assessment *placement.Assessment) *zephyrv1.Cell
 		LeaderlessRangeCount:      uint32(assessment.LeaderlessCount),
 		UnderWitnessedRangeCount:  uint32(assessment.UnderWitnessedCount),
 		MovesInProgress:           uint32(assessment.MoveCount),
+		AtRiskRangeCount:          uint32(assessment.AtRiskCount),
+		CriticalDomains:           listCriticalDomains(assessment),
 	}
+}
+
+func listCriticalDomains(assessment *placement.Assessment) (domains []*zephyrv1.CriticalDomain) {
+	for _, domain := range slices.SortedFunc(maps.Keys(assessment.CriticalDomains), placement.CompareDomains) {
+		domains = append(domains, &zephyrv1.CriticalDomain{
+			IsZone: domain.IsZone, Name: domain.Name, RangeCount: uint32(assessment.CriticalDomains[domain]),
+		})
+	}
+	return domains
 }
 
 func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
@@ -108,10 +120,11 @@ func handleListRanges(c *cellController, r request, query *wire.ListRanges) {
 	if index := slices.IndexFunc(c.members.nodes, func(n *node) bool { return n.isStore() && !n.isWorking() }); index >= 0 {
 		response.DownStore = c.members.nodes[index].getName()
 	}
+	topology := placement.NewTopology(c.members.summarizeWithDeparted())
 	for _, route := range routes {
 		// The table also has other cells' ranges, and for a moment what a split has left over.
 		if record := c.ranges.find(route.Range.RangeId); record != nil && record.route == route {
-			status := newRangeStatus(route, c.ranges.getSummary(record), len(c.term.Bootstrap.Stores), c.members.find)
+			status := newRangeStatus(route, c.ranges.getSummary(record), len(c.term.Bootstrap.Stores), topology, c.members.find)
 			status.Cell = c.term.Cell
 			response.Ranges = append(response.Ranges, status)
 		}
@@ -130,13 +143,16 @@ func selectRoutes(table *routing.Table, query *wire.ListRanges) (routes []*wire.
 }
 
 // newRangeStatus describes a range. findNode returns nil for a node that is retired or in another cell.
-func newRangeStatus(route *wire.Route, summary *placement.Range, replicationFactor int, findNode func(id uint32) *node) *zephyrv1.RangeStatus {
+func newRangeStatus(route *wire.Route, summary *placement.Range, replicationFactor int, topology *placement.Topology,
+	findNode func(id uint32) *node,
+) *zephyrv1.RangeStatus {
 	d := route.Range
 	isWorking := func(id uint32) bool {
 		n := findNode(id)
 		return n != nil && n.isWorking()
 	}
 	health := placement.AssessRange(summary, replicationFactor, isWorking)
+	health.IsAtRisk = len(topology.FindCriticalDomains(summary)) > 0
 	status := &zephyrv1.RangeStatus{
 		Id: d.RangeId, Cell: d.Cell, StartKey: d.StartKey, EndKey: d.EndKey, Generation: d.Generation, IsSystem: summary.IsSystem,
 		SizeBytes: summary.SizeBytes, ReadsPerSecond: summary.Reads, WritesPerSecond: summary.Writes, State: health.String(),
@@ -179,6 +195,7 @@ func publishMetrics(c *cellController) {
 	m.unavailable.Set(float64(unavailableCount))
 	m.leaderless.Set(float64(assessment.LeaderlessCount))
 	m.underWitnessed.Set(float64(assessment.UnderWitnessedCount))
+	m.atRisk.Set(float64(assessment.AtRiskCount))
 	m.moves.Set(float64(assessment.MoveCount))
 	m.inconsistent.Set(float64(len(c.alarms.listRangeIDs())))
 	counts := map[[2]string]int{}

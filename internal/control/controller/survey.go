@@ -215,6 +215,19 @@ func (s *Survey) CanElectController() bool {
 	}).IsUnavailable
 }
 
+// resolveNodes returns copies of the nodes in their current states.
+func (s *Survey) resolveNodes() []*node {
+	nodes := s.listNodes()
+	for index, n := range nodes {
+		nodes[index] = s.resolveState(*n)
+	}
+	return nodes
+}
+
+func (s *Survey) summarizeNodes() (stores, witnesses []placement.Node) {
+	return (&membership{nodes: slices.DeleteFunc(s.resolveNodes(), func(n *node) bool { return n.Id == 0 })}).summarize()
+}
+
 // GetStatus returns what is known of the cell.
 func (s *Survey) GetStatus() *zephyrv1.CellStatus {
 	summary := &placement.Summary{Cell: s.cell, ReplicationFactor: minReplicationFactor}
@@ -224,15 +237,11 @@ func (s *Survey) GetStatus() *zephyrv1.CellStatus {
 		}
 		return true
 	})
-	nodes := s.listNodes()
-	for index, n := range nodes {
-		nodes[index] = s.resolveState(*n)
-	}
-	summary.Stores, summary.Witnesses = (&membership{nodes: slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.Id == 0 })}).summarize()
+	summary.Stores, summary.Witnesses = s.summarizeNodes()
 	assessment := placement.Assess(summary)
 	status := newCellStatus(s.cell, assessment)
 	status.MayLackRanges = true
-	for _, n := range nodes {
+	for _, n := range s.resolveNodes() {
 		var usage placement.NodeUsage
 		if n.Id != 0 {
 			usage = assessment.Nodes[n.Id]
@@ -251,9 +260,10 @@ func (s *Survey) GetStatus() *zephyrv1.CellStatus {
 func (s *Survey) ListRanges(query *wire.ListRanges) *wire.ListRangesResponse {
 	routes, nextKey := selectRoutes(s.routes, query)
 	response := &wire.ListRangesResponse{NextKey: nextKey}
+	topology := placement.NewTopology(s.summarizeNodes())
 	for _, route := range routes {
 		if s.isCurrent(route) {
-			status := newRangeStatus(route, s.summarizeRange(route), minReplicationFactor, s.findNode)
+			status := newRangeStatus(route, s.summarizeRange(route), minReplicationFactor, topology, s.findNode)
 			status.IsLoadUnknown = true
 			response.Ranges = append(response.Ranges, status)
 		}

@@ -12,6 +12,10 @@ type Assessment struct {
 	RangeCount, SystemRangeCount int
 	// These counts include the system ranges.
 	UnderReplicatedCount, UnavailableCount, LeaderlessCount, UnderWitnessedCount int
+	// AtRiskCount counts the ranges that the loss of one machine or zone would stop, and CriticalDomains
+	// counts them by that domain. Both include the system ranges.
+	AtRiskCount     int
+	CriticalDomains map[Domain]int
 	// MoveCount counts the ranges that are being copied within, into or out of the cell.
 	MoveCount int
 	// Nodes counts, by node ID, the ranges that name the node or are moving to it.
@@ -34,6 +38,8 @@ type Health struct {
 	IsUnavailable, IsLeaderless, IsUnderReplicated, IsUnderWitnessed bool
 	// IsWaitingForVoter means that the range commits nothing. Unless IsUnavailable, it may still be readable.
 	IsWaitingForVoter bool
+	// IsAtRisk means that the range has a critical domain. AssessRange does not set it.
+	IsAtRisk bool
 }
 
 // String names the worst fault.
@@ -47,6 +53,8 @@ func (h Health) String() string {
 		return "under-replicated"
 	case h.IsUnderWitnessed:
 		return "under-witnessed"
+	case h.IsAtRisk:
+		return "at-risk"
 	}
 	return "healthy"
 }
@@ -55,7 +63,7 @@ func (h Health) String() string {
 func AssessRange(r *Range, replicationFactor int, isWorking func(id uint32) bool) Health {
 	countWorking := func(ids []uint32) (count int) {
 		for _, id := range ids {
-			if (isWorking(id) || slices.Contains(r.ForeignStores, id)) && !slices.Contains(r.StoppedStores, id) {
+			if r.isMemberWorking(id, isWorking(id)) {
 				count++
 			}
 		}
@@ -67,7 +75,7 @@ func AssessRange(r *Range, replicationFactor int, isWorking func(id uint32) bool
 		counted = removeID(counted, id)
 	}
 	// An entry that no witness has needs every counted voter.
-	requiredCount := len(r.Stores)/2 + 1
+	requiredCount := getQuorumSize(len(r.Stores))
 	if len(r.Witnesses) > 0 && countWorking(r.Witnesses) == 0 {
 		requiredCount = max(requiredCount, len(counted))
 	}
@@ -83,8 +91,8 @@ func AssessRange(r *Range, replicationFactor int, isWorking func(id uint32) bool
 // Assess counts the ranges of a cell by their health and by their nodes.
 func Assess(summary *Summary) *Assessment {
 	p := newPlanner(summary)
-	a := &Assessment{Nodes: map[uint32]NodeUsage{}}
-	if len(p.stores) >= p.ReplicationFactor && len(p.witnesses) >= routing.WitnessCount {
+	a := &Assessment{Nodes: map[uint32]NodeUsage{}, CriticalDomains: map[Domain]int{}}
+	if len(p.stores.live) >= p.ReplicationFactor && len(p.witnesses.live) >= routing.WitnessCount {
 		a.Usage = p.usage.encode(p.Cell)
 	}
 	countIf := func(count *int, condition bool) {
@@ -107,6 +115,11 @@ func Assess(summary *Summary) *Assessment {
 		countIf(&a.UnavailableCount, health.IsUnavailable || health.IsWaitingForVoter)
 		countIf(&a.LeaderlessCount, health.IsLeaderless)
 		countIf(&a.UnderWitnessedCount, health.IsUnderWitnessed)
+		domains := p.FindCriticalDomains(r)
+		countIf(&a.AtRiskCount, len(domains) > 0)
+		for _, domain := range domains {
+			a.CriticalDomains[domain]++
+		}
 	}
 	for id, n := range p.nodes {
 		a.Nodes[id] = n.holdings

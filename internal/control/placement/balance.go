@@ -134,10 +134,10 @@ func (p *planner) findTransferSources() []*node {
 
 // sortIfImbalanced returns the live stores by descending level, or nil if all are within tolerance.
 func (p *planner) sortIfImbalanced(d dimension, tolerance *vector) []*node {
-	if len(p.stores) < 2 {
+	if len(p.stores.live) < 2 {
 		return nil
 	}
-	stores := slices.Clone(p.stores)
+	stores := slices.Clone(p.stores.live)
 	slices.SortStableFunc(stores, func(a, b *node) int {
 		return cmp.Compare(p.scale.getExcess(&b.bin, d), p.scale.getExcess(&a.bin, d))
 	})
@@ -244,7 +244,7 @@ func (p *planner) findMove(from *node, targets []*node, c *criteria) shift {
 			gain, cause := gradients[index].getGain(&delta)
 			score := gain / float64(r.SizeBytes+moveCostBytes)
 			if score > best.score && to.hasSpaceFor(uint64(c.fraction*float64(r.SizeBytes))) &&
-				p.getConflicts(to, r.Stores, from.ID) <= p.getConflicts(from, r.Stores, from.ID) && c.isEligible(r) {
+				p.keepsSpread(r, from, to) && c.isEligible(r) {
 				best = shift{r, to, score, cause}
 			}
 		}

@@ -263,7 +263,7 @@ func (p *planner) isOfferUseful(request *wire.OfferRange, load Load) bool {
 
 func (p *planner) placeNewRange(r *Range) (placement Placement, ok bool) {
 	for range p.ReplicationFactor {
-		store := p.pickStore(r, placement.Stores, copyBudget)
+		store := p.pickStore(r, placement.Stores, 0, copyBudget)
 		if store == nil {
 			return Placement{}, false
 		}

@@ -16,6 +16,16 @@
 //
 // Splits by size and by load are not planned here: the range's leader decides them with splitpolicy.
 //
+// # Failure domains
+//
+// The loss of any one machine or zone must leave a range a quorum of its voters, and one of its
+// witnesses. That is a constraint: a machine has at most one member, and a zone at most as many as
+// the range can lose. A repair or drain that would violate it waits. The limits follow from all
+// nodes of the cell, those that are down included, so an outage does not relax them. Only a cell
+// with too few machines or zones has no such limit. There, and within the limits, members share as
+// few domains as they can. A move changes one voter or the whole set, and both sets of its joint
+// configuration meet the limits, so it keeps both quorums.
+//
 // # Balance
 //
 // Each store has a level in each dimension, where 1 is the cell's mean. An action must lower the

@@ -81,7 +81,8 @@ func (p *planner) addMergeStep(left, right *Range) {
 		store := p.getNode(id)
 		return !slices.Contains(right.Stores, id) && (!store.canCopy(right, copyBudget) || !store.hasSpaceFor(right.SizeBytes))
 	})
-	if !isBlocked && p.getNode(right.Leader).canCopy(right, copyBudget) && p.sumConflicts(left.Stores) <= p.sumConflicts(right.Stores) {
+	limits := p.getVoterLimits(right)
+	if !isBlocked && p.getNode(right.Leader).canCopy(right, copyBudget) && p.sumConflicts(limits, left.Stores) <= p.sumConflicts(limits, right.Stores) {
 		p.addMove(ForMerge, right, Placement{Stores: left.Stores, Leader: right.Leader, Witnesses: right.Witnesses})
 	}
 }

@@ -142,7 +142,7 @@ func (c *modelCell) runUntilStable(t testing.TB, maxPlanCount int) int {
 // getDeviation returns the largest distance of a live store from the mean, as a fraction of it.
 func (c *modelCell) getDeviation(d dimension) (deviation float64) {
 	p := newPlanner(&c.Summary)
-	for _, store := range p.stores {
+	for _, store := range p.stores.live {
 		deviation = max(deviation, math.Abs(p.scale.getExcess(&store.bin, d))/p.scale.meanLevel[d])
 	}
 	return deviation
@@ -157,7 +157,7 @@ func (c *modelCell) requireBalance(t testing.TB, limit float64) {
 func (c *modelCell) requireDistinctZones(t testing.TB) {
 	p := newPlanner(&c.Summary)
 	for _, r := range c.Ranges {
-		require.Zero(t, p.sumConflicts(r.Stores), "range %d is on stores %v", r.ID, r.Stores)
+		require.Zero(t, p.sumConflicts(p.getVoterLimits(r), r.Stores), "range %d is on stores %v", r.ID, r.Stores)
 	}
 }
 

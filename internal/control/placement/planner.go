@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -21,10 +20,6 @@ const (
 	// maxDiskReserveBytes if that is less.
 	diskReserveDivisor  = 20
 	maxDiskReserveBytes = 16 << 30
-
-	// Two nodes on one machine are worse than any number of nodes in one zone.
-	machineConflict = 100
-	zoneConflict    = 1
 )
 
 // node is a store or witness with the effects of the actions planned so far.
@@ -47,13 +42,9 @@ type node struct {
 // planner holds the state of one call to Plan.
 type planner struct {
 	*Summary
+	*Topology
 	policy Policy
-	nodes  map[uint32]*node
-	// recentNodes caches nodes by the low bits of their IDs, which are consecutive in a cell.
-	recentNodes [64]*node
-	// stores and witnesses hold the live nodes, in the order of the summary.
-	stores, witnesses []*node
-	scale             scale
+	scale  scale
 	// usage is the cell's total, after the migrations planned so far.
 	usage cellUsage
 	// total is Total, or without it the cell's usage at the start of the plan.
@@ -67,21 +58,20 @@ type planner struct {
 }
 
 func newPlanner(summary *Summary) *planner {
-	p := &planner{Summary: summary, policy: summary.Policy.applyDefaults(), nodes: map[uint32]*node{}, reserved: map[uint64]bool{}}
-	p.stores, p.witnesses = p.addNodes(summary.Stores), p.addNodes(summary.Witnesses)
+	p := &planner{Summary: summary, policy: summary.Policy.applyDefaults(), Topology: NewTopology(summary.Stores, summary.Witnesses), reserved: map[uint64]bool{}}
 	for _, r := range summary.Ranges {
 		p.addRange(r)
 	}
-	for _, store := range p.stores {
+	for _, store := range p.stores.live {
 		p.usage.storeCount++
 		p.usage.isBulkLoading = p.usage.isBulkLoading || store.IsBulkLoading
 		p.usage.capacityBytes += store.getUsableBytes()
 	}
 	p.total = cmp.Or(p.Total, p.usage.encode(p.Cell))
 	// Beside known disks, an unknown one would count as full, and lose all its replicas.
-	hasUnknownDisk := slices.ContainsFunc(p.stores, func(store *node) bool { return store.CapacityBytes == 0 })
+	hasUnknownDisk := slices.ContainsFunc(p.stores.live, func(store *node) bool { return store.CapacityBytes == 0 })
 	var total bin
-	for _, store := range p.stores {
+	for _, store := range p.stores.live {
 		if store.share = newShare(1, 1); !hasUnknownDisk {
 			store.share[storedBytes] = float64(store.getUsableBytes()) * float64(p.usage.storeCount) / float64(p.usage.capacityBytes)
 		}
@@ -90,24 +80,6 @@ func newPlanner(summary *Summary) *planner {
 	}
 	p.scale = newScale(total, p.policy)
 	return p
-}
-
-func (p *planner) addNodes(nodes []Node) (live []*node) {
-	machines, zones := map[string]int{}, map[string]int{}
-	intern := func(indexes map[string]int, name string) int {
-		if indexes[name] == 0 {
-			indexes[name] = len(indexes) + 1
-		}
-		return indexes[name]
-	}
-	for _, summary := range nodes {
-		n := &node{Node: summary, machineIndex: intern(machines, summary.Machine), zoneIndex: intern(zones, summary.Zone)}
-		p.nodes[n.ID] = n
-		if n.State == Live {
-			live = append(live, n)
-		}
-	}
-	return live
 }
 
 func (p *planner) addRange(r *Range) {
@@ -129,18 +101,6 @@ func (p *planner) addRange(r *Range) {
 		store.ranges = append(store.ranges, r)
 	}
 	p.addUsage(r, *placement, 1)
-}
-
-// getNode returns the node with the given ID. An unknown one is dead.
-func (p *planner) getNode(id uint32) *node {
-	recent := &p.recentNodes[id%uint32(len(p.recentNodes))]
-	if *recent == nil || (*recent).ID != id {
-		if p.nodes[id] == nil {
-			p.nodes[id] = &node{Node: Node{ID: id}}
-		}
-		*recent = p.nodes[id]
-	}
-	return *recent
 }
 
 func (p *planner) addUsage(r *Range, placement Placement, factor float64) {
@@ -194,14 +154,16 @@ func (p *planner) countNodes(ids []uint32, state State) (count int) {
 	return count
 }
 
-func (p *planner) hasQuorum(r *Range) bool { return p.countNodes(r.Stores, Draining) > len(r.Stores)/2 }
+func (p *planner) hasQuorum(r *Range) bool {
+	return p.countNodes(r.Stores, Draining) >= getQuorumSize(len(r.Stores))
+}
 
 // needsRetiredStore reports whether the summary lists no majority of the stores of r.
 func (p *planner) needsRetiredStore(r *Range) bool {
 	if len(r.Stores) == 0 || p.hasQuorum(r) {
 		return false
 	}
-	listed := slices.DeleteFunc(slices.Clone(p.Stores), func(store Node) bool { return !slices.Contains(r.Stores, store.ID) })
+	listed := slices.DeleteFunc(slices.Clone(p.Stores), func(store Node) bool { return store.IsDeparted || !slices.Contains(r.Stores, store.ID) })
 	return len(listed) <= len(r.Stores)/2
 }
 
@@ -237,55 +199,24 @@ func (n *node) getUsableBytes() uint64 {
 	return max(1, uint64(n.usage[storedBytes])-min(n.incomingBytes, uint64(n.usage[storedBytes]))+n.AvailableBytes)
 }
 
-// getConflicts rates the failure domains that n shares with the nodes in ids, apart from except.
-func (p *planner) getConflicts(n *node, ids []uint32, except uint32) (conflicts int) {
-	for _, id := range ids {
-		if id == except {
-			continue
-		}
-		other := p.getNode(id)
-		if other.machineIndex == n.machineIndex {
-			conflicts += machineConflict
-		}
-		if other.zoneIndex == n.zoneIndex {
-			conflicts += zoneConflict
-		}
-	}
-	return conflicts
+// getVoterCount returns how many voters r should have.
+func (p *planner) getVoterCount(r *Range) int { return max(p.ReplicationFactor, len(r.Stores)) }
+
+func (p *planner) getVoterLimits(r *Range) domainLimits {
+	return p.stores.getLimits(p.getVoterCount(r))
 }
 
-// pickNode returns the candidate that best joins members: the one with the fewest conflicts, and
-// then the lowest cost. Among those with the fewest conflicts it considers only the ones for which
-// getCost returns true, so a busy node delays a placement and does not make it worse.
-func (p *planner) pickNode(candidates []*node, members []uint32, getCost func(*node) (cost float64, isReady bool)) *node {
-	var best *node
-	bestConflicts, bestCost := math.MaxInt, 0.0
-	for _, candidate := range candidates {
-		if slices.Contains(members, candidate.ID) {
-			continue
-		}
-		conflicts := p.getConflicts(candidate, members, 0)
-		if conflicts > bestConflicts {
-			continue
-		}
-		if conflicts < bestConflicts {
-			best, bestConflicts = nil, conflicts
-		}
-		if cost, isReady := getCost(candidate); isReady && (best == nil || cost < bestCost) {
-			best, bestCost = candidate, cost
-		}
-	}
-	return best
-}
-
-// pickStore returns the best store for a new replica of r beside members, or nil.
-func (p *planner) pickStore(r *Range, members []uint32, budget int) *node {
-	candidates := slices.DeleteFunc(slices.Clone(p.stores), func(store *node) bool { return !store.hasSpaceFor(r.SizeBytes) })
+// pickStore returns the best store for a replica of r that joins members in place of replacedID, which
+// may be 0. It returns nil if there is none.
+func (p *planner) pickStore(r *Range, members []uint32, replacedID uint32, budget int) *node {
+	candidates := slices.DeleteFunc(p.listCandidates(&p.stores, p.getVoterCount(r), members, replacedID), func(store *node) bool {
+		return !store.hasSpaceFor(r.SizeBytes)
+	})
 	hasFailed := func(store *node) bool { return slices.Contains(r.FailedTargets, store.ID) }
-	if slices.ContainsFunc(candidates, func(store *node) bool { return !hasFailed(store) && !slices.Contains(r.Stores, store.ID) }) {
+	if slices.ContainsFunc(candidates, func(store *node) bool { return !hasFailed(store) }) {
 		candidates = slices.DeleteFunc(candidates, hasFailed) // The leader may be unable to reach them.
 	}
-	return p.pickNode(candidates, members, func(store *node) (float64, bool) {
+	return p.pickNode(p.getVoterLimits(r), candidates, removeID(members, replacedID), func(store *node) (float64, bool) {
 		return p.scale.getAdditionCost(&store.bin, r.getReplicaUsage()), store.canCopy(r, budget)
 	})
 }

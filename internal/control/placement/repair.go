@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -9,8 +10,8 @@ import (
 // their quorum first, and then separates replicas that share a machine or zone.
 func (p *planner) repairReplicas() {
 	var conflicting []*Range
-	damaged := map[int][]*Range{} // by urgency
-	achievableConflicts := p.getAchievableConflicts()
+	damaged := map[int][]*Range{}        // by urgency
+	achievableConflicts := map[int]int{} // by voter count
 	for _, r := range p.Ranges {
 		switch leader := p.getNode(r.Leader); {
 		case !p.isAvailable(r) || !p.hasQuorum(r):
@@ -21,7 +22,7 @@ func (p *planner) repairReplicas() {
 			damaged[urgency] = append(damaged[urgency], r)
 		case p.needsHandOff(r):
 			p.handOffRange(r)
-		case p.sumConflicts(r.Stores) > achievableConflicts && !r.IsInconsistent:
+		case !r.IsInconsistent && p.hasAvoidableConflicts(r, achievableConflicts):
 			conflicting = append(conflicting, r)
 		}
 	}
@@ -87,17 +88,17 @@ func (p *planner) repairRange(r *Range) {
 	if !p.getNode(r.Leader).canCopy(r, repairCopyBudget) {
 		return
 	}
-	reason := ForRepair
-	if len(r.Stores) >= p.ReplicationFactor {
-		replaced := p.findWorstNode(r.Stores)
-		if replaced.State == Draining {
-			reason = ForDrain
-		}
-		target.Stores = removeID(r.Stores, replaced.ID)
+	replacements := p.listReplacedNodes(r.Stores)
+	if len(r.Stores) < p.ReplicationFactor {
+		replacements = []*node{p.getNode(0)}
 	}
-	if store := p.pickStore(r, target.Stores, repairCopyBudget); store != nil {
-		target.Stores = append(slices.Clone(target.Stores), store.ID)
-		p.addMove(reason, r, target)
+	// The limits can forbid the replacement of one store, whose zone is down, and allow that of the next.
+	for _, replaced := range replacements {
+		if store := p.pickStore(r, r.Stores, replaced.ID, repairCopyBudget); store != nil {
+			target.Stores = replaceID(r.Stores, replaced.ID, store.ID)
+			p.addMove(replaced.getReplacementReason(), r, target)
+			return
+		}
 	}
 }
 
@@ -107,25 +108,34 @@ func (p *planner) markBlockedRepair(r *Range) {
 	if r.IsCopying || p.countNodes(r.Stores, Suspect) >= p.ReplicationFactor {
 		return
 	}
-	isCandidate := func(store *node) bool { return !slices.Contains(r.Stores, store.ID) }
-	if slices.ContainsFunc(p.stores, func(store *node) bool { return isCandidate(store) && store.hasSpaceFor(r.SizeBytes) }) {
+	survivors := slices.DeleteFunc(slices.Clone(r.Stores), func(id uint32) bool { return p.getNode(id).State == Dead })
+	candidates := p.listCandidates(&p.stores, p.getVoterCount(r), survivors, 0)
+	if slices.ContainsFunc(candidates, func(store *node) bool { return store.hasSpaceFor(r.SizeBytes) }) {
 		return
 	}
-	for _, store := range p.stores {
-		if isCandidate(store) && store.incomingBytes == 0 {
+	for _, store := range candidates {
+		if store.incomingBytes == 0 {
 			store.holdings.LacksRepairSpace = true
 		}
 	}
 }
 
-// findWorstNode returns a dead one of ids if there is one, and otherwise a draining or full one, or nil.
-func (p *planner) findWorstNode(ids []uint32) (worst *node) {
+// listReplacedNodes returns those of ids that need a replacement: the dead ones, and then the draining and the full ones.
+func (p *planner) listReplacedNodes(ids []uint32) (nodes []*node) {
 	for _, id := range ids {
-		if n := p.getNode(id); p.needsReplacement(id) && (worst == nil || n.State < worst.State) {
-			worst = n
+		if p.needsReplacement(id) {
+			nodes = append(nodes, p.getNode(id))
 		}
 	}
-	return worst
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.State, b.State) })
+	return nodes
+}
+
+func (n *node) getReplacementReason() Reason {
+	if n.State == Draining {
+		return ForDrain
+	}
+	return ForRepair
 }
 
 // addMove adds a move to the stores of target, with a new leader if the old one is not among them.
@@ -136,35 +146,42 @@ func (p *planner) addMove(reason Reason, r *Range, target Placement) {
 	p.addAction(Move, reason, r, target)
 }
 
+// diversifyRange moves the replica whose move removes the most conflicts. A violation of the limits is as urgent as a repair.
 func (p *planner) diversifyRange(r *Range) {
-	if !p.hasOnlyLiveStores(r) || !p.getNode(r.Leader).canCopy(r, copyBudget) {
+	limits, budget := p.getVoterLimits(r), copyBudget
+	if p.sumConflicts(limits, r.Stores) >= violationConflict {
+		budget = repairCopyBudget
+	}
+	if !p.hasOnlyLiveStores(r) || !p.getNode(r.Leader).canCopy(r, budget) {
 		return
 	}
+	target, bestGain := r.Placement, 0
 	for _, id := range r.Stores {
-		others := removeID(r.Stores, id)
-		store := p.pickStore(r, others, copyBudget)
-		if store != nil && p.getConflicts(store, others, 0) < p.getConflicts(p.getNode(id), others, 0) {
-			p.addMove(ForDiversity, r, Placement{Stores: append(others, store.ID), Leader: r.Leader, Witnesses: r.Witnesses})
-			return
+		store := p.pickStore(r, r.Stores, id, budget)
+		if store == nil {
+			continue
 		}
+		if gain := p.getConflicts(limits, p.getNode(id), r.Stores, id) - p.getConflicts(limits, store, r.Stores, id); gain > bestGain {
+			target.Stores, bestGain = replaceID(r.Stores, id, store.ID), gain
+		}
+	}
+	if bestGain > 0 {
+		p.addMove(ForDiversity, r, target)
 	}
 }
 
-func (p *planner) sumConflicts(ids []uint32) (conflicts int) {
-	for index, id := range ids {
-		conflicts += p.getConflicts(p.getNode(id), ids[:index], 0)
+// hasAvoidableConflicts reports whether the voters of r have more conflicts than a well-spread set of live
+// stores. On a single machine every set has as many. achievableConflicts caches that number by voter count.
+func (p *planner) hasAvoidableConflicts(r *Range, achievableConflicts map[int]int) bool {
+	limits, voterCount := p.getVoterLimits(r), len(r.Stores)
+	if _, ok := achievableConflicts[voterCount]; !ok {
+		achievableConflicts[voterCount] = p.sumConflicts(limits, p.extendMembers(&p.stores, voterCount, nil, func(*node) float64 { return 0 }))
 	}
-	return conflicts
+	return p.sumConflicts(limits, r.Stores) > achievableConflicts[voterCount]
 }
 
-// getAchievableConflicts returns the conflicts of a well-spread set of live stores. On a single
-// machine every set has that many.
-func (p *planner) getAchievableConflicts() int {
-	var ids []uint32
-	for range p.ReplicationFactor {
-		if store := p.pickNode(p.stores, ids, func(*node) (float64, bool) { return 0, true }); store != nil {
-			ids = append(ids, store.ID)
-		}
-	}
-	return p.sumConflicts(ids)
+// keepsSpread reports whether a replica of r has no more conflicts on to than on from.
+func (p *planner) keepsSpread(r *Range, from, to *node) bool {
+	limits := p.getVoterLimits(r)
+	return p.getConflicts(limits, to, r.Stores, from.ID) <= p.getConflicts(limits, from, r.Stores, from.ID)
 }

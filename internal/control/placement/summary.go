@@ -31,6 +31,9 @@ type Node struct {
 	ID            uint32
 	Machine, Zone string
 	State         State
+	// IsDeparted marks a Dead node that has lost its ID and is expected back under another. It only
+	// keeps its machine and zone in the topology.
+	IsDeparted bool
 	// CapacityBytes and AvailableBytes describe a store's disk. Both are 0 if unknown.
 	CapacityBytes, AvailableBytes uint64
 	// IsFull means that the available bytes are down to ReserveBytes, so that the store's ranges take no put.
@@ -123,6 +126,11 @@ type Range struct {
 	// IsFluctuating means that the load has changed recently, as it does throughout a bulk load. The
 	// imbalance may then pass, and a split would outlast it.
 	IsFluctuating bool
+}
+
+// isMemberWorking reports whether the voter or witness id takes part in r. isUp is the state of its node in this cell.
+func (r *Range) isMemberWorking(id uint32, isUp bool) bool {
+	return (isUp || slices.Contains(r.ForeignStores, id)) && !slices.Contains(r.StoppedStores, id)
 }
 
 // Policy holds the thresholds that depend on the size of a deployment. Zero means the default.

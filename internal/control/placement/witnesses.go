@@ -33,8 +33,8 @@ func (p *planner) repairWitnesses() {
 			continue
 		}
 		reason := ForRepair
-		if worst := p.findWorstNode(r.Witnesses); worst != nil && worst.State == Draining {
-			reason = ForDrain
+		if replaced := p.listReplacedNodes(r.Witnesses); len(replaced) > 0 {
+			reason = replaced[0].getReplacementReason()
 		}
 		p.addAction(ChangeWitnesses, reason, r, target)
 		if changeCount++; changeCount == maxWitnessChanges {
@@ -44,28 +44,26 @@ func (p *planner) repairWitnesses() {
 }
 
 // pickWitnesses returns a full set that keeps the usable ones of current and replaces as many of
-// the others as it can, dead ones first. It returns nil if it can improve nothing.
+// the others as the limits allow, dead ones first. It returns nil if it can improve nothing.
 func (p *planner) pickWitnesses(current []uint32) []uint32 {
-	set := slices.DeleteFunc(slices.Clone(current), p.needsReplacement)
-	keptCount := len(set)
-	for len(set) < routing.WitnessCount {
-		witness := p.pickNode(p.witnesses, set, func(n *node) (float64, bool) { return n.witnessLoad, true })
-		if witness == nil {
-			break
+	if len(current) == 0 {
+		set := p.extendMembers(&p.witnesses, routing.WitnessCount, nil, func(n *node) float64 { return n.witnessLoad })
+		if len(set) < routing.WitnessCount {
+			return nil
 		}
-		set = append(set, witness.ID)
+		return set
 	}
-	if len(set) == keptCount {
-		return nil
-	}
-	for _, state := range []State{Draining, Dead} {
-		for _, id := range current {
-			if len(set) < routing.WitnessCount && p.getNode(id).State == state {
-				set = append(set, id)
-			}
+	set, limits := current, p.witnesses.getLimits(routing.WitnessCount)
+	for _, replaced := range p.listReplacedNodes(current) {
+		// A dead witness never returns under its ID, so it occupies no domain.
+		members := slices.DeleteFunc(slices.Clone(set), func(id uint32) bool { return id != replaced.ID && p.getNode(id).State == Dead })
+		candidates := p.listCandidates(&p.witnesses, routing.WitnessCount, members, replaced.ID)
+		witness := p.pickNode(limits, candidates, removeID(members, replaced.ID), func(n *node) (float64, bool) { return n.witnessLoad, true })
+		if witness != nil {
+			set = replaceID(set, replaced.ID, witness.ID)
 		}
 	}
-	if len(set) < routing.WitnessCount {
+	if slices.Equal(set, current) {
 		return nil
 	}
 	return set
@@ -74,17 +72,19 @@ func (p *planner) pickWitnesses(current []uint32) []uint32 {
 // diversifyWitnesses replaces a witness of one range, if a live one shares fewer machines and zones
 // with the other two. It takes one range per plan, because each loses its cached entries.
 func (p *planner) diversifyWitnesses() {
-	if len(p.witnesses) <= routing.WitnessCount {
+	if len(p.witnesses.live) <= routing.WitnessCount {
 		return
 	}
+	limits := p.witnesses.getLimits(routing.WitnessCount)
 	for _, r := range p.Ranges {
-		if !p.isMovable(r) || p.sumConflicts(r.Witnesses) == 0 || p.countNodes(r.Witnesses, Live) < routing.WitnessCount {
+		if !p.isMovable(r) || p.sumConflicts(limits, r.Witnesses) == 0 || p.countNodes(r.Witnesses, Live) < routing.WitnessCount {
 			continue
 		}
 		for _, id := range r.Witnesses {
 			others := removeID(r.Witnesses, id)
-			best := p.pickNode(p.witnesses, others, func(n *node) (float64, bool) { return n.witnessLoad, true })
-			if p.getConflicts(best, others, 0) < p.getConflicts(p.getNode(id), others, 0) {
+			candidates := p.listCandidates(&p.witnesses, routing.WitnessCount, r.Witnesses, id)
+			best := p.pickNode(limits, candidates, others, func(n *node) (float64, bool) { return n.witnessLoad, true })
+			if best != nil && p.getConflicts(limits, best, others, 0) < p.getConflicts(limits, p.getNode(id), others, 0) {
 				target := r.Placement
 				target.Witnesses = replaceID(r.Witnesses, id, best.ID)
 				p.addAction(ChangeWitnesses, ForDiversity, r, target)
@@ -96,23 +96,24 @@ func (p *planner) diversifyWitnesses() {
 
 // balanceWitnesses moves at most one range from the busiest witness to the idlest.
 func (p *planner) balanceWitnesses() {
-	if len(p.witnesses) <= routing.WitnessCount {
+	if len(p.witnesses.live) <= routing.WitnessCount {
 		return
 	}
 	compareLoad := func(a, b *node) int { return cmp.Compare(a.witnessLoad, b.witnessLoad) }
-	from, to := slices.MaxFunc(p.witnesses, compareLoad), slices.MinFunc(p.witnesses, compareLoad)
+	from, to := slices.MaxFunc(p.witnesses.live, compareLoad), slices.MinFunc(p.witnesses.live, compareLoad)
 	var mean float64
-	for _, witness := range p.witnesses {
-		mean += witness.witnessLoad / float64(len(p.witnesses))
+	for _, witness := range p.witnesses.live {
+		mean += witness.witnessLoad / float64(len(p.witnesses.live))
 	}
 	if max(from.witnessLoad-mean, mean-to.witnessLoad) <= witnessTolerance*max(mean, minWitnessLoad) {
 		return
 	}
 	var best *Range
+	limits := p.witnesses.getLimits(routing.WitnessCount)
 	for _, r := range p.Ranges {
 		if p.isMovable(r) && slices.Contains(r.Witnesses, from.ID) && !slices.Contains(r.Witnesses, to.ID) &&
 			r.getWitnessLoad() <= (from.witnessLoad-to.witnessLoad)/2 &&
-			p.getConflicts(to, r.Witnesses, from.ID) <= p.getConflicts(from, r.Witnesses, from.ID) &&
+			p.getConflicts(limits, to, r.Witnesses, from.ID) <= p.getConflicts(limits, from, r.Witnesses, from.ID) &&
 			(best == nil || r.getWitnessLoad() > best.getWitnessLoad()) {
 			best = r
 		}

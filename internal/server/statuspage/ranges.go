@@ -11,7 +11,7 @@ import (
 const maxBucketsPerSpan = 3
 
 // degradedStates is ordered from the worst on.
-var degradedStates = []string{"unreported", "unavailable", "leaderless", "under-replicated", "under-witnessed"}
+var degradedStates = []string{"unreported", "unavailable", "leaderless", "under-replicated", "under-witnessed", "at-risk"}
 
 // rangeSummary is a range, or with ID 0 a span of keys that no store has reported.
 type rangeSummary struct {

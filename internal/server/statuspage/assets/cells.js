@@ -23,6 +23,7 @@ export function createProblemBadges(cells) {
     [cells.filter(hasNoCache).length, "cell", " without a cache", "warning"],
     [sumField(cells, "underReplicatedRangeCount"), "under-replicated range", "", "warning"],
     [sumField(cells, "underWitnessedRangeCount"), "under-witnessed range", "", "warning"],
+    [sumField(cells, "atRiskRangeCount"), "range", " at risk from one failure", "warning"],
     [cells.flatMap(listDownNodes).length, "node", " down", "warning"],
   ];
   return problems
@@ -43,6 +44,8 @@ export function createCellSection(cell) {
     ...(cell.isDraining ? [createBadge("draining", "accent")] : []),
     ...createProblemBadges([cell]),
     ...cell.inconsistentRangeIds.map((id) => createBadge(`range ${id} differs between replicas`, "critical")),
+    ...cell.criticalDomains.map(({ isZone, name, rangeCount }) =>
+      createBadge(`losing ${isZone ? "zone" : "machine"} ${name || "-"} stops ${formatCount(rangeCount, "range")}`, "warning")),
   );
   const createColumn = (title, roles, isUnknown, getContent) =>
     [title, "number", (node) => (!roles.includes(node.role) ? "" : isUnknown(node) ? unknown : getContent(node))];

@@ -7,6 +7,7 @@ const badgesByState = {
   leaderless: ["no leader", "critical"],
   "under-replicated": ["under-replicated", "warning"],
   "under-witnessed": ["under-witnessed", "warning"],
+  "at-risk": ["at risk", "warning"],
   healthy: ["healthy", "good"],
 };
 

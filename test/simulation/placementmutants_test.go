@@ -1,0 +1,16 @@
+package simulation
+
+const placementPackage = "internal/control/placement"
+
+func init() { mutants = append(mutants, placementMutants...) }
+
+// placementMutants let the loss of one machine or zone stop a range, or hide that it would.
+var placementMutants = []mutant{
+	{"zone-has-no-limit", placementPackage, replace("control/placement", "if inZone >= limits.perZone {", "if false {")},
+	{"machine-has-no-limit", placementPackage, replace("control/placement", "if onMachine >= limits.perMachine {", "if false {")},
+	{"outage-relaxes-the-limits", placementPackage, replace("control/placement", "for _, n := range pool.all {", "for _, n := range pool.live {")},
+	{"balancing-ignores-domains", placementPackage, replace("control/placement:keepsSpread", "return p.getConflicts(", "return true || p.getConflicts(")},
+	{"joint-configuration-is-never-at-risk", placementPackage, replace("control/placement", "{r.Stores, r.OldStores, r.Witnesses}", "{r.Stores, r.Witnesses}")},
+	{"revoked-witness-leaves-its-zone", cellControllerPackage, replace("control/controller", "&& !hasSuccessor && hasStoreInZone {", "&& !hasSuccessor && hasStoreInZone && false {")},
+	{"last-node-of-a-zone-is-drained", cellControllerPackage, replace("control/controller", "requiredCount, nil, nil)) < requiredCount {", "requiredCount, nil, nil)) < 0 {")},
+}
