@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -17,9 +16,8 @@ import (
 func hashRequest(write *wire.Write, requestID string) {
 	input := make([]byte, 0, 256)
 	input = append(append(append(input, byte(len(requestID))), requestID...), write.Key...)
-	digest, legacy := sha256.Sum256(input), xxh3.Hash128(input)
+	digest := sha256.Sum256(input)
 	write.RequestHashHigh, write.RequestHashLow = truncateDigest(digest[:])
-	write.LegacyRequestHashHigh, write.LegacyRequestHashLow = legacy.Hi, max(1, legacy.Lo)
 }
 
 // hashPayload sets the hash of everything that decides the effect and the result of write, but its key.
@@ -34,7 +32,6 @@ func hashPayload(write *wire.Write) {
 	hasher.Write(options[:])
 	hasher.Write(write.Body)
 	write.PayloadHashHigh, write.PayloadHash = truncateDigest(hasher.Sum(make([]byte, 0, sha256.Size)))
-	write.LegacyPayloadHash = xxh3.HashSeed(write.Body, xxh3.Hash(options[:]))
 }
 
 // truncateDigest returns the first 128 bits of digest. Neither half is 0.

@@ -13,13 +13,13 @@ import (
 
 func TestKeysWithOneXXH3AreDifferentRequests(t *testing.T) {
 	first, second := &wire.Write{Key: collision.BuildInput(1)}, &wire.Write{Key: collision.BuildInput(2)}
+	require.Equal(t, xxh3.Hash128(first.Key), xxh3.Hash128(second.Key))
 	for _, write := range []*wire.Write{first, second} {
 		keyStart := 1 + int(write.Key[0]) // The input starts with the length of the request ID.
 		requestID := string(write.Key[1:keyStart])
 		write.Key = write.Key[keyStart:]
 		hashRequest(write, requestID)
 	}
-	require.Equal(t, first.LegacyRequestHashLow, second.LegacyRequestHashLow)
 	require.NotEqual(t, first.RequestHashLow, second.RequestHashLow)
 }
 
@@ -30,7 +30,8 @@ func TestBodiesWithOneXXH3AreDifferentPayloads(t *testing.T) {
 	second := &wire.Write{Body: []byte(string(word) + "volume-20123456789abcdef")}
 	hashPayload(first)
 	hashPayload(second)
-	require.Equal(t, first.LegacyPayloadHash, second.LegacyPayloadHash)
+	seed := xxh3.Hash(make([]byte, 11))
+	require.Equal(t, xxh3.HashSeed(first.Body, seed), xxh3.HashSeed(second.Body, seed))
 	require.NotEqual(t, first.PayloadHash, second.PayloadHash)
 	require.NotEqual(t, first.PayloadHashHigh, second.PayloadHashHigh)
 }

@@ -63,8 +63,7 @@ func (b *writeBatch) fill(c call, writes []*wire.Write) {
 			IfVersion: write.IfVersion, IfAbsent: write.IfAbsent, ReturnPrevious: write.ReturnPrevious,
 			EnqueuePrevious: write.EnqueuePrevious, AcknowledgesGarbage: write.AcknowledgesGarbage,
 			RequestHashHigh: write.RequestHashHigh, RequestHashLow: write.RequestHashLow,
-			PayloadHashHigh: write.PayloadHashHigh, PayloadHash: write.PayloadHash, LegacyPayloadHash: write.LegacyPayloadHash,
-			LegacyRequestHashHigh: write.LegacyRequestHashHigh, LegacyRequestHashLow: write.LegacyRequestHashLow,
+			PayloadHashHigh: write.PayloadHashHigh, PayloadHash: write.PayloadHash,
 			FirstSentUnixMilliseconds: write.FirstSentUnixMilliseconds, Account: write.Account,
 		}
 		b.writes, b.results = append(b.writes, &b.values[index]), append(b.results, nil)

@@ -111,7 +111,6 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 				continue
 			}
 			p.inFlight.Set(write.RequestHashLow, true)
-			write.LegacyRequestHashHigh, write.LegacyRequestHashLow, write.LegacyPayloadHash = 0, 0, 0
 		}
 		entry.command.Writes = append(entry.command.Writes, write)
 		byteCount += len(write.Key) + len(write.Body) + 1

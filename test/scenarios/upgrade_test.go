@@ -41,6 +41,9 @@ const (
 	fixtureAge = 10 * time.Second
 )
 
+// legacyHashFixtures have deduplication records with XXH3 hashes, which refuse a retry instead of answering it.
+var legacyHashFixtures = []string{"v1.zip", "v2.zip", "v2-released.zip"}
+
 // newRetriedPut is the same request for every cluster that has not advanced its time yet.
 func (s *scenario) newRetriedPut() *zephyrv1.PutRequest {
 	return &zephyrv1.PutRequest{Key: "retried", IfAbsent: true, RequestId: "fixture", FirstSentAt: timestamppb.New(s.process.WallTime())}
@@ -73,7 +76,15 @@ func TestFixturesOpenWithEveryKey(t *testing.T) {
 
 			// Deduplication records and version counters are part of the format too.
 			original, _ := s.getObject(s.readerCache, retried.Key)
-			require.Equal(t, original.Version, s.putObject(retried).Version)
+			retried.Bucket = simulation.Bucket
+			reply := s.waitForReply(s.startCall(s.writerCache, &wire.Message{Body: &wire.Message_Put{Put: retried}}, callTimeout))
+			if slices.Contains(legacyHashFixtures, filepath.Base(fixturePath)) {
+				// A second evaluation of if_absent would give FAILED_PRECONDITION.
+				require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, reply.GetError().GetCode())
+				require.Contains(t, reply.GetError().GetMessage(), "this attempt was not applied")
+			} else {
+				require.Equal(t, original.Version, reply.GetWriteReply().GetVersion())
+			}
 			for _, object := range expected {
 				require.Greater(t, s.putObject(&zephyrv1.PutRequest{Key: object.Key}).Version, object.Version)
 			}

@@ -8,7 +8,7 @@ var clockMutants = []mutant{
 	{"request-id-needs-no-first-sent-at", "internal/base/keys", replace("base/keys", `requestID != "" && firstSentAt == nil`, "false")},
 	{"json-null-is-unset", "internal/server/httpapi", replace("server/httpapi", "return checkJSONValues(message.ProtoReflect().Descriptor(), data)", "return nil")},
 	{"expired-request-is-new", simulationPackage, replace("store/dedup", "t.GetHistory().mayContain(hash.getDigest(), firstSent)", "false")},
-	{"retry-across-upgrade-is-new", "test/scenarios", replace("store/dedup", "write.LegacyRequestHashLow != 0", "false")},
+	{"retry-across-upgrade-is-new", "test/scenarios", replace("store/dedup", "t.refuseUntil(s.maxFirstSent)", "")},
 	{"history-is-a-horizon", simulationPackage, replace("store/dedup", "if h.isContinuedBy(b.times, windowStart) {", "if b.times.first = 0; true {")},
 	{"future-write-becomes-a-span", simulationPackage, replace("store/dedup", "if h.isContinuedBy(b.times, windowStart) {", "if true {")},
 	{"snapshot-omits-history", statePackage, replace("store/apply", "history: m.requests.table.GetHistory(),", "")},

@@ -56,7 +56,7 @@ func (w *workload) addWrite(bucket int, isDelete bool) {
 	w.writeCount++
 	now := time.Duration(w.writeCount) * writeInterval
 	write := &wire.Write{
-		IsDelete: isDelete, RequestHashHigh: w.random.Uint64(), RequestHashLow: w.random.Uint64(),
+		IsDelete: isDelete, RequestHashHigh: w.random.Uint64(), RequestHashLow: w.random.Uint64(), PayloadHashHigh: 1,
 		FirstSentUnixMilliseconds: testTime.Add(now).UnixMilli(),
 	}
 	sequence := &w.firstSequences[bucket]

@@ -145,7 +145,7 @@ func newPut(key, body string) *wire.Write { return &wire.Write{Key: []byte(key),
 func newRequest(key string, firstSent time.Time) *wire.Write {
 	hash := xxh3.HashString128(key)
 	return &wire.Write{
-		Key: []byte(key), RequestHashHigh: hash.Hi, RequestHashLow: hash.Lo, ReturnPrevious: true,
+		Key: []byte(key), RequestHashHigh: hash.Hi, RequestHashLow: hash.Lo, PayloadHashHigh: 1, ReturnPrevious: true,
 		FirstSentUnixMilliseconds: firstSent.UnixMilli(),
 	}
 }

@@ -189,7 +189,7 @@ func (s *stressTest) applyRandomWrites(m *rangeModel, current *modelState) error
 		command.Writes = append(command.Writes, write)
 	}
 	next.request = command.Writes[0]
-	next.request.RequestHashHigh, next.request.RequestHashLow = rand.Uint64(), rand.Uint64()
+	next.request.RequestHashHigh, next.request.RequestHashLow, next.request.PayloadHashHigh = rand.Uint64(), rand.Uint64(), 1
 	next.request.FirstSentUnixMilliseconds = testTime.Add(time.Duration(s.elapsed.Load())).UnixMilli()
 
 	batch := s.NewBatch()

@@ -34,8 +34,8 @@ const (
 
 type requestHash struct {
 	high, low uint64
-	// isLegacy marks the XXH3 hash of disk formats 1 and 2. Users can give that any value, so it must
-	// never equal a current one.
+	// isLegacy marks the XXH3 hash of disk formats 1 and 2, in their blobs and log entries. No retry has such a
+	// hash, so Table.Insert turns the record into a refusal.
 	isLegacy bool
 }
 
@@ -43,10 +43,6 @@ type payloadHash struct{ high, low uint64 }
 
 func getRequestHash(write *wire.Write) requestHash {
 	return requestHash{high: write.RequestHashHigh, low: write.RequestHashLow, isLegacy: write.PayloadHashHigh == 0}
-}
-
-func getLegacyRequestHash(write *wire.Write) requestHash {
-	return requestHash{high: write.LegacyRequestHashHigh, low: write.LegacyRequestHashLow, isLegacy: true}
 }
 
 func getPayloadHash(write *wire.Write) payloadHash {

@@ -55,13 +55,15 @@ type bucket struct {
 }
 
 // Table finds the records of one store. The zero value is an empty table. It is safe for concurrent
-// use, except that CloseBucket, LoadBlob, Expire and MergeHistory must not overlap with each other. The
+// use, except that CloseBucket, LoadBlob and Expire must not overlap with each other. The
 // first two must not overlap with the time from PrepareBlobs to Insert either.
 type Table struct {
 	index     index
 	directory blobDirectory
 	// history is replaced before the records that it gains are evicted. It is nil while empty.
 	history atomic.Pointer[History]
+	// historyMutex serializes the replacements of history.
+	historyMutex sync.Mutex
 	// openMutex guards nextBlob, and openTimes, the times of its bucket, which are nil while that is empty.
 	openMutex                   sync.Mutex
 	openTimes                   *timeSpan
@@ -105,9 +107,6 @@ func (t *Table) Lookup(write *wire.Write, wallTime time.Time, readBlob BlobReade
 	}
 	firstSent := write.FirstSentUnixMilliseconds
 	result := t.findResult(getRequestHash(write), getPayloadHash(write), firstSent, readBlob)
-	if result == nil && write.LegacyRequestHashLow != 0 {
-		result = t.findResult(getLegacyRequestHash(write), payloadHash{low: write.LegacyPayloadHash}, firstSent, readBlob)
-	}
 	if result == nil && !isInWindow(firstSent, wallTime) {
 		return &wire.WriteResult{Code: wire.Code_CODE_DEADLINE_EXCEEDED}
 	}
@@ -143,11 +142,9 @@ func isInWindow(firstSent int64, wallTime time.Time) bool {
 func (t *Table) PrefetchLookups(writes []*wire.Write) {
 	for _, write := range writes {
 		t.index.prefetchShard(getRequestHash(write).getFingerprint())
-		t.index.prefetchShard(getLegacyRequestHash(write).getFingerprint())
 	}
 	for _, write := range writes {
 		t.index.prefetchSlot(getRequestHash(write).getFingerprint())
-		t.index.prefetchSlot(getLegacyRequestHash(write).getFingerprint())
 	}
 }
 
@@ -188,6 +185,10 @@ func (t *Table) Insert(blob Blob) error {
 	err := visitSections(blob.Sections, func(s section) error {
 		t.extendOpenTimes(s.maxFirstSent)
 		return s.visitRecords(func(r record, previous []byte) {
+			if r.hash.isLegacy {
+				t.refuseUntil(s.maxFirstSent)
+				return
+			}
 			f := r.hash.getFingerprint()
 			t.index.prefetchShard(f)
 			byteCount += GetRecordSize(len(previous))
@@ -200,6 +201,13 @@ func (t *Table) Insert(blob Blob) error {
 	t.insertGroup(group, blob.sequence)
 	t.insertedBytes.Add(int64(byteCount))
 	return err
+}
+
+// refuseUntil refuses every write without a record that may be the retry of one in a section with sectionTime.
+func (t *Table) refuseUntil(sectionTime int64) {
+	if !t.GetHistory().overlapsSpan(timeSpan{sectionTime, sectionTime}) {
+		t.MergeHistory(NewHistoryAt(sectionTime))
+	}
 }
 
 func (t *Table) extendOpenTimes(sectionTime int64) {
@@ -267,6 +275,8 @@ func (t *Table) GetHistory() History {
 
 // MergeHistory adds others to the table's history.
 func (t *Table) MergeHistory(others ...History) {
+	t.historyMutex.Lock()
+	defer t.historyMutex.Unlock()
 	t.history.Store(new(t.GetHistory().Merge(others...)))
 }
 
@@ -292,6 +302,8 @@ type BucketReader func(number uint64, visit func(blob []byte) error) error
 
 // Expire evicts the closed buckets whose retention has ended. now is monotonic.
 func (t *Table) Expire(now time.Duration, wallTime time.Time, readBucket BucketReader) error {
+	t.historyMutex.Lock()
+	defer t.historyMutex.Unlock()
 	for _, b := range t.closedBuckets {
 		if !b.hasClosedAt {
 			b.closedAt, b.hasClosedAt = now, true

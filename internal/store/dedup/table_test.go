@@ -117,7 +117,7 @@ func TestLookupOutcomes(t *testing.T) {
 	}
 }
 
-func TestLegacyHashMatchesOnlyLegacyRecords(t *testing.T) {
+func TestLegacyRecordRefusesEveryWriteThatMayBeItsRetry(t *testing.T) {
 	legacy, current := newWrite(2, startTime), newWrite(3, startTime)
 	legacy.PayloadHashHigh = 0
 	var builder SectionBuilder
@@ -125,22 +125,18 @@ func TestLegacyHashMatchesOnlyLegacyRecords(t *testing.T) {
 	builder.Add(current, newResult(3))
 	var table testTable
 	require.NoError(t, table.Insert(builder.Finish(nil)))
-	lookUpByLegacyHash := func(recorded *wire.Write) *wire.WriteResult {
-		write := newWrite(9, startTime)
-		write.LegacyRequestHashHigh, write.LegacyRequestHashLow = recorded.RequestHashHigh, recorded.RequestHashLow
-		write.LegacyPayloadHash = recorded.PayloadHash
-		return table.Lookup(write, startTime)
-	}
-	require.Equal(t, newResult(2), lookUpByLegacyHash(legacy))
-	require.Nil(t, lookUpByLegacyHash(current))
 
+	retry := newWrite(9, startTime)
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, table.Lookup(retry, startTime).Code)
+	require.Nil(t, table.Lookup(newWrite(9, startTime.Add(time.Millisecond)), startTime))
+	require.Equal(t, newResult(3), table.Lookup(current, startTime))
 	current.PayloadHashHigh++
 	require.Equal(t, wire.Code_CODE_INVALID_ARGUMENT, table.Lookup(current, startTime).Code)
 
 	// The record expires, and the wall clock then steps back.
 	table.expire(t, 0, startTime)
 	table.expire(t, MaxRetention, startTime.Add(MaxRetention))
-	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, lookUpByLegacyHash(legacy).Code)
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, table.Lookup(retry, startTime).Code)
 }
 
 func TestWriteWithoutRequestHashIsNotRecorded(t *testing.T) {

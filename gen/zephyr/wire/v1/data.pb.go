@@ -509,12 +509,8 @@ type Write struct {
 	RequestHashLow  uint64 `protobuf:"fixed64,8,opt,name=request_hash_low,json=requestHashLow,proto3" json:"request_hash_low,omitempty"`
 	// 128 bits of the SHA-256 of fields 2 to 6, and 12. The high half is 0 only in a log entry of disk
 	// format 1 or 2, whose hashes are all XXH3.
-	PayloadHash     uint64 `protobuf:"fixed64,9,opt,name=payload_hash,json=payloadHash,proto3" json:"payload_hash,omitempty"`
-	PayloadHashHigh uint64 `protobuf:"fixed64,14,opt,name=payload_hash_high,json=payloadHashHigh,proto3" json:"payload_hash_high,omitempty"`
-	// The XXH3 hashes, which find a deduplication record of disk format 1 or 2. A log entry omits them.
-	LegacyRequestHashHigh     uint64 `protobuf:"fixed64,16,opt,name=legacy_request_hash_high,json=legacyRequestHashHigh,proto3" json:"legacy_request_hash_high,omitempty"`
-	LegacyRequestHashLow      uint64 `protobuf:"fixed64,17,opt,name=legacy_request_hash_low,json=legacyRequestHashLow,proto3" json:"legacy_request_hash_low,omitempty"`
-	LegacyPayloadHash         uint64 `protobuf:"fixed64,18,opt,name=legacy_payload_hash,json=legacyPayloadHash,proto3" json:"legacy_payload_hash,omitempty"`
+	PayloadHash               uint64 `protobuf:"fixed64,9,opt,name=payload_hash,json=payloadHash,proto3" json:"payload_hash,omitempty"`
+	PayloadHashHigh           uint64 `protobuf:"fixed64,14,opt,name=payload_hash_high,json=payloadHashHigh,proto3" json:"payload_hash_high,omitempty"`
 	FirstSentUnixMilliseconds int64  `protobuf:"varint,10,opt,name=first_sent_unix_milliseconds,json=firstSentUnixMilliseconds,proto3" json:"first_sent_unix_milliseconds,omitempty"`
 	Account                   uint32 `protobuf:"fixed32,11,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -631,27 +627,6 @@ func (x *Write) GetPayloadHash() uint64 {
 func (x *Write) GetPayloadHashHigh() uint64 {
 	if x != nil {
 		return x.PayloadHashHigh
-	}
-	return 0
-}
-
-func (x *Write) GetLegacyRequestHashHigh() uint64 {
-	if x != nil {
-		return x.LegacyRequestHashHigh
-	}
-	return 0
-}
-
-func (x *Write) GetLegacyRequestHashLow() uint64 {
-	if x != nil {
-		return x.LegacyRequestHashLow
-	}
-	return 0
-}
-
-func (x *Write) GetLegacyPayloadHash() uint64 {
-	if x != nil {
-		return x.LegacyPayloadHash
 	}
 	return 0
 }
@@ -864,7 +839,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x04cost\x18\x05 \x01(\rR\x04cost\"X\n" +
 	"\fWriteRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12-\n" +
-	"\x06writes\x18\x02 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\"\xad\x05\n" +
+	"\x06writes\x18\x02 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\"\x93\x04\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_delete\x18\x02 \x01(\bR\bisDelete\x12\x12\n" +
@@ -878,13 +853,10 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x11request_hash_high\x18\a \x01(\x06R\x0frequestHashHigh\x12(\n" +
 	"\x10request_hash_low\x18\b \x01(\x06R\x0erequestHashLow\x12!\n" +
 	"\fpayload_hash\x18\t \x01(\x06R\vpayloadHash\x12*\n" +
-	"\x11payload_hash_high\x18\x0e \x01(\x06R\x0fpayloadHashHigh\x127\n" +
-	"\x18legacy_request_hash_high\x18\x10 \x01(\x06R\x15legacyRequestHashHigh\x125\n" +
-	"\x17legacy_request_hash_low\x18\x11 \x01(\x06R\x14legacyRequestHashLow\x12.\n" +
-	"\x13legacy_payload_hash\x18\x12 \x01(\x06R\x11legacyPayloadHash\x12?\n" +
+	"\x11payload_hash_high\x18\x0e \x01(\x06R\x0fpayloadHashHigh\x12?\n" +
 	"\x1cfirst_sent_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x19firstSentUnixMilliseconds\x12\x18\n" +
-	"\aaccount\x18\v \x01(\aR\aaccount\"\x87\x01\n" +
+	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\x87\x01\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +

@@ -219,9 +219,6 @@ func (m *Write) CloneVT() *Write {
 	r.RequestHashLow = m.RequestHashLow
 	r.PayloadHash = m.PayloadHash
 	r.PayloadHashHigh = m.PayloadHashHigh
-	r.LegacyRequestHashHigh = m.LegacyRequestHashHigh
-	r.LegacyRequestHashLow = m.LegacyRequestHashLow
-	r.LegacyPayloadHash = m.LegacyPayloadHash
 	r.FirstSentUnixMilliseconds = m.FirstSentUnixMilliseconds
 	r.Account = m.Account
 	if rhs := m.Key; rhs != nil {
@@ -563,15 +560,6 @@ func (this *Write) EqualVT(that *Write) bool {
 		return false
 	}
 	if this.PayloadHashHigh != that.PayloadHashHigh {
-		return false
-	}
-	if this.LegacyRequestHashHigh != that.LegacyRequestHashHigh {
-		return false
-	}
-	if this.LegacyRequestHashLow != that.LegacyRequestHashLow {
-		return false
-	}
-	if this.LegacyPayloadHash != that.LegacyPayloadHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1106,30 +1094,6 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LegacyPayloadHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LegacyPayloadHash))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x91
-	}
-	if m.LegacyRequestHashLow != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LegacyRequestHashLow))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x89
-	}
-	if m.LegacyRequestHashHigh != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LegacyRequestHashHigh))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x81
 	}
 	if m.PayloadHashHigh != 0 {
 		i -= 8
@@ -1713,15 +1677,6 @@ func (m *Write) SizeVT() (n int) {
 	}
 	if m.PayloadHashHigh != 0 {
 		n += 9
-	}
-	if m.LegacyRequestHashHigh != 0 {
-		n += 10
-	}
-	if m.LegacyRequestHashLow != 0 {
-		n += 10
-	}
-	if m.LegacyPayloadHash != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3197,36 +3152,6 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PayloadHashHigh = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 16:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyRequestHashHigh", wireType)
-			}
-			m.LegacyRequestHashHigh = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LegacyRequestHashHigh = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 17:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyRequestHashLow", wireType)
-			}
-			m.LegacyRequestHashLow = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LegacyRequestHashLow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 18:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyPayloadHash", wireType)
-			}
-			m.LegacyPayloadHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LegacyPayloadHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -4952,36 +4877,6 @@ func (m *Write) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PayloadHashHigh = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 16:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyRequestHashHigh", wireType)
-			}
-			m.LegacyRequestHashHigh = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LegacyRequestHashHigh = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 17:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyRequestHashLow", wireType)
-			}
-			m.LegacyRequestHashLow = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LegacyRequestHashLow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 18:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyPayloadHash", wireType)
-			}
-			m.LegacyPayloadHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LegacyPayloadHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
