@@ -128,7 +128,7 @@ func runNode(ctx context.Context, config node.Config) error {
 		skipDrain()
 	}()
 
-	var running *node.Node
+	var running *node.Process
 	started := make(chan error, 1)
 	go func() {
 		var err error

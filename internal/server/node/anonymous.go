@@ -14,7 +14,7 @@ var errNoCertificate = errors.New("a client certificate is required for all path
 
 // restrictAnonymous serves only the probes to a TLS client without a certificate, such as a kubelet,
 // and passes all other clients to next.
-func (n *Node) restrictAnonymous(next http.Handler) http.Handler {
+func (n *node) restrictAnonymous(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.TLS == nil || len(request.TLS.PeerCertificates) > 0 {

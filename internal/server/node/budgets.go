@@ -91,7 +91,7 @@ func (c *Config) getTableBytes() int64 {
 	return max(c.MemoryBytes-codeBytes-c.getRuntimeBytes(), minBytes)
 }
 
-func (n *Node) applyBudgets() error {
+func (n *node) applyBudgets() error {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)

@@ -10,7 +10,7 @@ import (
 )
 
 // loadCertificates leaves n.credentials nil without TLS.
-func (n *Node) loadCertificates() (err error) {
+func (n *node) loadCertificates() (err error) {
 	if n.config.CertificateDirectory == "" {
 		return nil
 	}
@@ -30,9 +30,7 @@ func (n *Node) loadCertificates() (err error) {
 	return nil
 }
 
-// ReloadCertificates reads the certificates again, for new connections. If they are invalid, it
-// logs the cause and keeps the old ones.
-func (n *Node) ReloadCertificates() {
+func (n *node) reloadCertificates() {
 	if n.credentials == nil {
 		return
 	}
@@ -41,11 +39,4 @@ func (n *Node) ReloadCertificates() {
 		return
 	}
 	n.logger.Info("reloaded the certificates")
-}
-
-// ReloadChangedCertificates calls ReloadCertificates if the files have changed.
-func (n *Node) ReloadChangedCertificates() {
-	if n.credentials != nil && n.credentials.HasChangedFiles() {
-		n.ReloadCertificates()
-	}
 }

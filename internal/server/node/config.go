@@ -24,7 +24,10 @@ import (
 // usableCPUCount reflects the affinity and the CPU quota. It is read before a node raises GOMAXPROCS.
 var usableCPUCount = runtime.GOMAXPROCS(0)
 
-const minMemoryBytes = 16 << 20
+const (
+	minMemoryBytes = 16 << 20
+	maxThreadCount = 256
+)
 
 // Config configures a node. A zero value means the default, unless the field is required.
 type Config struct {

@@ -36,7 +36,7 @@ const (
 	maxPartitionSize = 1 << 20
 )
 
-func (n *Node) startHTTPServer() {
+func (n *node) startHTTPServer() {
 	n.registerRoutes()
 	// httpapi.DirectHandler must decline every call that this chain could refuse.
 	handler := restrictToAdmin(n.adminRoutes, n.routes)
@@ -74,12 +74,12 @@ func (n *Node) startHTTPServer() {
 	}
 	go func() {
 		if err := n.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			n.reportFatal(fmt.Errorf("serve HTTP: %w", err))
+			n.process.reportFatal(fmt.Errorf("serve HTTP: %w", err))
 		}
 	}()
 }
 
-func (n *Node) registerRoutes() {
+func (n *node) registerRoutes() {
 	n.routes.Handle("GET "+adminclient.MetricsPath, httpapi.SerializeRendering(http.HandlerFunc(n.handleMetrics)))
 	n.routes.HandleFunc("GET "+adminclient.HealthPath, handleHealth)
 	n.routes.HandleFunc("GET "+adminclient.ReadinessPath, n.handleReadiness)
@@ -93,7 +93,7 @@ func (n *Node) registerRoutes() {
 	}
 }
 
-func (n *Node) handleMetrics(writer http.ResponseWriter, request *http.Request) {
+func (n *node) handleMetrics(writer http.ResponseWriter, request *http.Request) {
 	gatherers := prometheus.Gatherers{n.metrics}
 	if storeMetrics := n.storeMetrics.Load(); storeMetrics != nil {
 		gatherers = append(gatherers, storeMetrics)
@@ -103,7 +103,7 @@ func (n *Node) handleMetrics(writer http.ResponseWriter, request *http.Request) 
 
 func handleHealth(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }
 
-func (n *Node) handleReadiness(writer http.ResponseWriter, request *http.Request) {
+func (n *node) handleReadiness(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), readinessTimeout)
 	defer cancel()
 	var isReady bool
@@ -123,7 +123,7 @@ func (n *Node) handleReadiness(writer http.ResponseWriter, request *http.Request
 	}
 }
 
-func (n *Node) handlePartition(writer http.ResponseWriter, request *http.Request) {
+func (n *node) handlePartition(writer http.ResponseWriter, request *http.Request) {
 	var partition transport.Partition
 	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxPartitionSize))
 	decoder.DisallowUnknownFields()
@@ -155,11 +155,11 @@ func restrictToAdmin(adminRoutes *http.ServeMux, next http.Handler) http.Handler
 
 // isHostAllowed defeats DNS rebinding: a web page can point its own name at 127.0.0.1, and
 // the browser then treats this port as the page's origin, but still sends that name as Host.
-func (n *Node) isHostAllowed(host string) bool {
+func (n *node) isHostAllowed(host string) bool {
 	return !n.config.isLoopbackOnly() || isLoopback((&url.URL{Host: host}).Hostname())
 }
 
-func (n *Node) requireAllowedHost(next http.Handler) http.Handler {
+func (n *node) requireAllowedHost(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !n.isHostAllowed(request.Host) {
 			http.Error(writer, fmt.Sprintf("Host is %q; without TLS it must be localhost or a loopback address", request.Host),

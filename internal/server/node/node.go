@@ -9,10 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
-	"runtime"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -20,23 +17,12 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/base/goheap"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/h1server"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 	"github.com/zephyrline/zephyr/internal/server/httpapi"
-)
-
-const (
-	maxThreadCount = 256
-	// The Go scheduler would leave a store's loop behind a flush or a merge for up to 10 ms. With a
-	// processor for each of them the kernel decides, and it prefers a thread that has slept.
-	minStoreProcessorCount = 8
-	// drainTimeout bounds the hand-off of work at shutdown, and closeTimeout the closing of files.
-	drainTimeout = 10 * time.Second
-	closeTimeout = 10 * time.Second
 )
 
 // service is the part of a node that depends on its role. Its methods run on the first loop.
@@ -52,8 +38,7 @@ type service interface {
 
 // environment is what a node provides to its service.
 type environment struct {
-	memoryLimiter memoryLimiter
-
+	process     *Process
 	config      *Config
 	description *wire.Node
 	logger      *slog.Logger
@@ -65,19 +50,10 @@ type environment struct {
 	routes, adminRoutes *http.ServeMux
 	// apiBackend is set by a service that answers MetadataService.
 	apiBackend httpapi.Backend
-	// fatalErrors has space for the first error that the node cannot survive.
-	fatalErrors chan error
 }
 
-func (e *environment) reportFatal(err error) {
-	select {
-	case e.fatalErrors <- err:
-	default:
-	}
-}
-
-// Node is a running store, witness or cache.
-type Node struct {
+// node is a running store, witness or cache.
+type node struct {
 	environment
 	// credentials is nil without TLS, and faults without fault injection.
 	credentials *certs.Credentials
@@ -91,72 +67,38 @@ type Node struct {
 	isDraining   atomic.Bool
 }
 
-// Start opens the node's ports and its data directory, and starts to serve. The node joins its
-// cluster in the background. Start also sets the process's garbage collection pacing and the
-// priorities of its threads.
-func Start(config Config) (*Node, error) {
-	if err := config.Validate(); err != nil {
-		return nil, err
-	}
-	if err := config.applyDefaults(); err != nil {
-		return nil, err
-	}
-	n := &Node{environment: environment{
-		config: &config, description: config.describeNode(), logger: config.Logger.With("node", config.Name),
+func newNode(process *Process, config *Config) *node {
+	return &node{environment: environment{
+		process: process, config: config, description: config.describeNode(), logger: config.Logger.With("node", config.Name),
 		metrics: newRegistry(), routes: http.NewServeMux(), adminRoutes: http.NewServeMux(),
-		fatalErrors: make(chan error, 1),
 	}}
-	if config.MemoryBytes >= minHugeHeapMemoryBytes {
-		goheap.UseHugePages(heapHeadroomFactor * int(getHeadroomBytes(config.MemoryBytes)))
-	}
-	goheap.KeepHeadroom(getHeadroomBytes(config.MemoryBytes))
-	n.memoryLimiter.start(config.getRuntimeBytes())
-	// The ports come first, so that a failed start binds no new data directory to a bad address.
-	for _, step := range []func() error{n.loadCertificates, n.openPorts, n.applyBudgets, n.startLoops, n.offerDatagrams, n.openService} {
-		if err := step(); err != nil {
-			n.closeTransport()
-			return nil, err
-		}
-	}
+}
+
+func (n *node) serve() {
 	handlers := make([]event.Handler, len(n.loops))
 	for index, handler := range n.service.Handlers() {
 		handlers[index] = rpc.Serve(handler)
 	}
 	n.listener.Serve(n.loops, handlers)
 	n.startHTTPServer()
-	n.logger.Info("started", "role", member.FormatRole(config.Role), "cell", config.Cell,
+	n.logger.Info("started", "role", member.FormatRole(n.config.Role), "cell", n.config.Cell,
 		"address", n.description.Address, "http_address", n.description.HttpAddress,
-		"tls", n.credentials != nil, "memory_bytes", config.MemoryBytes, "threads", len(n.loops))
-	return n, nil
+		"tls", n.credentials != nil, "memory_bytes", n.config.MemoryBytes, "threads", len(n.loops))
 }
 
-// FatalErrors delivers an error after which the process must exit.
-func (n *Node) FatalErrors() <-chan error { return n.fatalErrors }
-
-// Shutdown hands off the node's work and then closes it. The end of ctx cuts the hand-off short.
-func (n *Node) Shutdown(ctx context.Context) error {
+// drain hands off the node's work until ctx ends, and closes its HTTP port.
+func (n *node) drain(ctx context.Context) {
 	n.logger.Info("draining")
 	n.isDraining.Store(true)
-	drainContext, cancelDrain := context.WithTimeout(ctx, drainTimeout)
-	defer cancelDrain()
-	err := errors.Join(n.waitOnLoop(drainContext, n.service.Drain), n.httpServer.Shutdown(drainContext))
+	err := errors.Join(n.waitOnLoop(ctx, n.service.Drain), n.httpServer.Shutdown(ctx))
 	if errors.Is(err, context.DeadlineExceeded) {
 		n.logger.Warn("stopping before the drain is complete", "timeout", drainTimeout)
 	}
 	n.httpServer.Close()
-
-	closeContext, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
-	defer cancelClose()
-	if err := n.waitOnLoop(closeContext, n.service.Close); err != nil {
-		return fmt.Errorf("the %s did not close within %v", member.FormatRole(n.config.Role), closeTimeout)
-	}
-	n.closeTransport()
-	n.logger.Info("stopped")
-	return nil
 }
 
 // waitOnLoop starts operation on the first loop, and waits until it calls done or ctx ends.
-func (n *Node) waitOnLoop(ctx context.Context, operation func(done func())) error {
+func (n *node) waitOnLoop(ctx context.Context, operation func(done func())) error {
 	finished := make(chan struct{})
 	n.loops[0].Post(func() { operation(func() { close(finished) }) })
 	select {
@@ -167,7 +109,7 @@ func (n *Node) waitOnLoop(ctx context.Context, operation func(done func())) erro
 	}
 }
 
-func (n *Node) openPorts() (err error) {
+func (n *node) openPorts() (err error) {
 	if n.listener, err = transport.Listen(n.config.ListenAddress, n.credentials); err != nil {
 		return fmt.Errorf("open the native port: %w", err)
 	}
@@ -177,7 +119,7 @@ func (n *Node) openPorts() (err error) {
 	return nil
 }
 
-func (n *Node) startLoops() error {
+func (n *node) startLoops() error {
 	if n.config.EnableFaultInjection {
 		n.faults = transport.NewFaults()
 	}
@@ -197,21 +139,10 @@ func (n *Node) startLoops() error {
 		}
 		n.loops = append(n.loops, loop)
 	}
-	switch n.config.Role {
-	case wire.NodeRole_NODE_ROLE_CACHE:
-		if err := transport.PinLoops(n.loops); err != nil {
-			n.logger.Warn("cannot pin the event loops, which raises the tail latency", "error", err)
-		}
-	case wire.NodeRole_NODE_ROLE_STORE:
-		if runtime.GOMAXPROCS(0) < minStoreProcessorCount && os.Getenv("GOMAXPROCS") == "" {
-			runtime.GOMAXPROCS(minStoreProcessorCount)
-		}
-	default:
-	}
 	return nil
 }
 
-func (n *Node) offerDatagrams() error {
+func (n *node) offerDatagrams() error {
 	if n.config.Role != wire.NodeRole_NODE_ROLE_CACHE || n.config.Cache.DisableDatagrams {
 		return nil
 	}
@@ -221,7 +152,7 @@ func (n *Node) offerDatagrams() error {
 	return nil
 }
 
-func (n *Node) openService() (err error) {
+func (n *node) openService() (err error) {
 	open := map[wire.NodeRole]func(*environment) (service, error){
 		wire.NodeRole_NODE_ROLE_STORE:   openStoreService,
 		wire.NodeRole_NODE_ROLE_WITNESS: openWitnessService,
@@ -231,7 +162,7 @@ func (n *Node) openService() (err error) {
 	return err
 }
 
-func (n *Node) closeTransport() {
+func (n *node) closeTransport() {
 	if n.listener != nil {
 		n.listener.Close()
 	}

@@ -42,7 +42,7 @@ func openStoreService(env *environment) (service, error) {
 	s.storeConfig = store.Config{
 		Node: env.description, Identity: identity, FS: env.getDataFS(), Directory: env.config.DataDirectory,
 		JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID, CPUCount: usableCPUCount,
-		MemoryBytes: env.config.MemoryBytes, EngineBytes: env.config.getTableBytes(), OnBorrow: env.memoryLimiter.borrowedBytes.Store,
+		MemoryBytes: env.config.MemoryBytes, EngineBytes: env.config.getTableBytes(), OnBorrow: env.process.memoryLimiter.borrowedBytes.Store,
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, DeadTimeout: settings.DeadTimeout,
 		StartController: controller.NewStarter(env.loops[0], controller.Config{
 			DeadTimeout: settings.DeadTimeout, LeaseDuration: settings.WitnessLease,
@@ -90,7 +90,7 @@ func (s *storeService) openStore() (err error) {
 
 func (s *storeService) handleFatal(cause error) {
 	if !errors.Is(cause, store.ErrRetired) {
-		s.reportFatal(cause)
+		s.process.reportFatal(cause)
 		return
 	}
 	if s.store == nil {
@@ -101,7 +101,7 @@ func (s *storeService) handleFatal(cause error) {
 		if s.onClosed != nil {
 			s.onClosed()
 		} else if err := s.openStore(); err != nil {
-			s.reportFatal(err)
+			s.process.reportFatal(err)
 		}
 	})
 }
