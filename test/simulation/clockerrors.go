@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -65,7 +66,9 @@ func runClockError(c *Cluster) error {
 
 func jumpClocks(nodes []*Node, clients []*Client, offset time.Duration) {
 	for _, node := range nodes {
-		node.Process.JumpWallClock(offset)
+		if !slices.Contains(nodes, node.host) { // The two have one clock.
+			node.Process.JumpWallClock(offset)
+		}
 	}
 	for _, client := range clients {
 		client.Process.JumpWallClock(offset)

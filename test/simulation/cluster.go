@@ -45,6 +45,8 @@ type Options struct {
 	StoreCount, WitnessCount, CacheCount int
 	// ReplicationFactor is 3 or 5.
 	ReplicationFactor int
+	// ColocatesCaches runs the n-th cache of each cell in the process of its n-th store.
+	ColocatesCaches bool
 	// InitialVersion is clusterversion.Latest by default. See [Cluster.FinalizeUpgrade].
 	InitialVersion clusterversion.Version
 	// ZoneCount is the number of zones, "a" and so on, over which each role's nodes alternate. By default they have none.
@@ -129,6 +131,9 @@ func newCluster(world *simloop.World, id uint64, namePrefix string, options Opti
 		c.addNodes(cell+1, RoleStore, c.options.StoreCount)
 		c.addNodes(cell+1, RoleWitness, c.options.WitnessCount)
 		c.addNodes(cell+1, RoleCache, c.options.CacheCount)
+		if c.options.ColocatesCaches {
+			c.colocateCaches(cell + 1)
+		}
 	}
 	c.StartAll()
 	return c
@@ -259,6 +264,13 @@ func (c *Cluster) addNodes(cell uint32, role wire.NodeRole, count int) {
 			Node:    &wire.Node{Role: role, Cell: cell, Name: name, Address: name, Machine: name, Zone: zone},
 			cluster: c, logger: c.newLogger(name), disk: &disk{memory: vfs.NewCrashableMem()},
 		})
+	}
+}
+
+func (c *Cluster) colocateCaches(cell uint32) {
+	stores := c.GetNodes(cell, RoleStore)
+	for index, node := range c.GetNodes(cell, RoleCache) {
+		node.host, node.Machine, stores[index].guest = stores[index], stores[index].Machine, node
 	}
 }
 

@@ -236,6 +236,7 @@ func (i *injector) wipeStore() {
 func (i *injector) destroySpareNode() {
 	node := i.pickNode()
 	switch count := len(i.GetNodes(node.Cell, node.Role)); {
+	case node.guest != nil: // Clients are pinned to its cache.
 	case node.Role == RoleStore && count > i.options.ReplicationFactor && i.losses.checkLossBudget():
 		i.losses.recordLoss(node.GetID())
 		node.Destroy()

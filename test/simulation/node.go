@@ -39,6 +39,9 @@ type Node struct {
 	// DiskUsage, unless it is nil, is what a store is told about its file system. Writes succeed regardless.
 	DiskUsage *vfs.DiskUsage
 
+	// host is the store in whose process a cache runs, and guest the cache in a store's process. Both may be nil.
+	host, guest *Node
+
 	cluster  *Cluster
 	logger   *slog.Logger
 	disk     *disk
@@ -79,6 +82,10 @@ func (n *Node) IsReady() bool { return n.IsRunning() && n.isReady() }
 
 // Start starts the node from its disk, unless it is running or destroyed.
 func (n *Node) Start() {
+	if n.host != nil {
+		n.host.Start()
+		return
+	}
 	if n.IsRunning() || n.isDestroyed {
 		return
 	}
@@ -99,22 +106,37 @@ func (n *Node) Start() {
 	default:
 		err = n.startCache()
 	}
+	if err == nil && n.guest != nil {
+		n.guest.Process = n.Process.AddAddress(n.guest.Address)
+		err = n.guest.startCache()
+	}
 	if err != nil {
 		n.cluster.Failf("%s cannot start: %w", n.Name, err)
 	}
 }
 
+// getOwner returns the node that owns the process and the disk of n.
+func (n *Node) getOwner() *Node { return cmp.Or(n.host, n) }
+
+// listProcessMembers returns the nodes in the process of n.
+func (n *Node) listProcessMembers() []*Node {
+	if owner := n.getOwner(); owner.guest != nil {
+		return []*Node{owner.guest, owner}
+	}
+	return []*Node{n}
+}
+
 // Kill is SIGKILL: connections are reset, and unsynced writes survive.
-func (n *Node) Kill() { n.crash("kill", copyDisk(n.disk.memory, true), true) }
+func (n *Node) Kill() { n.crash("kill", copyDisk(n.getOwner().disk.memory, true), true) }
 
 // CutPower silences the machine and drops its unsynced writes.
-func (n *Node) CutPower() { n.crash("power loss", copyDisk(n.disk.memory, false), false) }
+func (n *Node) CutPower() { n.crash("power loss", copyDisk(n.getOwner().disk.memory, false), false) }
 
 // CutPowerAtSync makes a running store lose power just before the syncCount-th next fsync of its
 // workers. 0 cancels that.
 func (n *Node) CutPowerAtSync(syncCount int) { n.disk.scheduleCapture(syncCount) }
 
-// Wipe stops the node and empties its disk.
+// Wipe stops the node and empties its disk, which for a cache in a store's process is the store's.
 func (n *Node) Wipe() { n.crash("wipe", vfs.NewCrashableMem(), false) }
 
 // Destroy removes the node from the cluster for good.
@@ -135,24 +157,31 @@ func (n *Node) RestoreDisk(image *vfs.MemFS) {
 
 // DrainAndStop makes a running node hand off its work and then exit.
 func (n *Node) DrainAndStop() {
-	process := n.Process
-	n.drain(func() {
-		n.cluster.After(0, func() {
-			if !process.IsCrashed() {
-				n.Kill()
-			}
+	process, members := n.Process, n.listProcessMembers()
+	remainingCount := len(members)
+	for _, draining := range members {
+		draining.drain(func() {
+			remainingCount--
+			n.cluster.After(0, func() {
+				if remainingCount == 0 && !process.IsCrashed() {
+					n.Kill()
+				}
+			})
 		})
-	})
+	}
 }
 
 // crash leaves the old disk to the old run, whose release may still write to it.
 func (n *Node) crash(cause string, nextDisk *vfs.MemFS, resetsConnections bool) {
+	n = n.getOwner()
 	n.logger.Info("simulation: stop", "cause", cause)
 	n.cluster.losses.recordAppliedState(n)
 	n.disk = &disk{memory: nextDisk}
 	if n.IsRunning() {
 		n.Process.Crash(resetsConnections)
-		n.release()
+		for _, crashed := range n.listProcessMembers() {
+			crashed.release()
+		}
 	}
 }
 

@@ -46,6 +46,7 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	if seed%upgradeSeedInterval == 3 {
 		options.InitialVersion = clusterversion.Oldest
 	}
+	chooseLayout(rand.New(rand.NewPCG(seed, 3)), &options)
 	options.Log = log
 	datagramFaults := chooseDatagramFaults(rand.New(rand.NewPCG(seed, 1)), &options)
 	c := NewCluster(seed, options)
@@ -151,6 +152,13 @@ func chooseOptions(random *rand.Rand) Options {
 	options.Controller.Policy.MinStoreLoad = pick[float64](random, 0, 100)
 	options.Cache.MaxEntries = pick[int64](random, 0, 0, 0, 2, 4, -1)
 	return options
+}
+
+// chooseLayout puts the caches into the processes of some or all stores in half of the seeds.
+func chooseLayout(random *rand.Rand, options *Options) {
+	if isChosen(random, 50) {
+		options.ColocatesCaches, options.CacheCount = true, pick(random, 1, 2, 3)
+	}
 }
 
 // chooseDatagramFaults returns nil for a run without datagrams. It may lower the request limit in

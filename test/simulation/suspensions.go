@@ -10,7 +10,9 @@ import (
 // Suspend stops the node and all its clocks, until Process.Wake.
 func (n *Node) Suspend() {
 	n.Process.Suspend()
-	n.cluster.revocations.wasSuspended[n.Address] = true
+	for _, suspended := range n.listProcessMembers() {
+		n.cluster.revocations.wasSuspended[suspended.Address] = true
+	}
 }
 
 func (i *injector) suspendNode() { i.suspend([]*Node{i.pickNode()}) }

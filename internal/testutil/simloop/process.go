@@ -17,26 +17,31 @@ var DefaultWorkDelay = Interval{50 * time.Microsecond, 500 * time.Microsecond}
 // Process is one run of a program at an address. It is its own first loop.
 type Process struct {
 	*Loop
+	*runState
 
-	world     *World
-	address   string
-	startedAt time.Duration
-	// wallOffset outlives the process: the next one at the same address inherits it.
-	wallOffset time.Duration
-	loops      []*Loop
+	world   *World
+	address string
+	loops   []*Loop
 	// conns holds the open connections of all loops, oldest first.
 	conns []*conn
 	// machine is nil for a process without costs.
 	machine *machine
-	// binaryVersion is the argument of SetBinaryVersion, or 0.
-	binaryVersion clusterversion.Version
-
-	isCrashed bool
 	// isHostDown is set by a crash that takes the machine along. Nothing answers at the address.
 	isHostDown bool
 	// successorAddress is the argument of PassAddressTo, or empty.
 	successorAddress string
-	isPaused         bool
+}
+
+// runState is what all addresses of one process have in common. See AddAddress.
+type runState struct {
+	members   []*Process
+	startedAt time.Duration
+	// wallOffset outlives the process: the next one at the same address inherits it.
+	wallOffset time.Duration
+	// binaryVersion is the argument of SetBinaryVersion, or 0.
+	binaryVersion clusterversion.Version
+
+	isCrashed, isPaused bool
 	// suspension is nil unless the process is suspended. stoppedDuration sums the earlier ones.
 	suspension      *suspension
 	stoppedDuration time.Duration
@@ -51,19 +56,27 @@ type Process struct {
 
 // StartProcess starts a process at address. It panics if one is still running there.
 func (w *World) StartProcess(address string) *Process {
-	p := &Process{
-		world:     w,
-		address:   address,
-		startedAt: w.now,
-		workDelay: DefaultWorkDelay,
+	state := &runState{startedAt: w.now, workDelay: DefaultWorkDelay}
+	if previous := w.processes[address]; previous != nil {
+		state.wallOffset = previous.wallOffset
 	}
-	p.Loop = p.AddLoop()
+	return w.bindAddress(address, state)
+}
+
+// AddAddress returns a part of p with another address and its own loops. The two have the same clocks and the
+// same disk, and they crash, pause and are suspended together.
+func (p *Process) AddAddress(address string) *Process {
+	return p.world.bindAddress(address, p.runState)
+}
+
+func (w *World) bindAddress(address string, state *runState) *Process {
+	p := &Process{runState: state, world: w, address: address}
+	p.Loop, state.members = p.AddLoop(), append(state.members, p)
 	if previous := w.processes[address]; previous != nil {
 		if !previous.isCrashed {
 			panic("simloop: a process is still running at " + address)
 		}
 		previous.endTakeover()
-		p.wallOffset = previous.wallOffset
 	}
 	w.processes[address] = p
 	w.resumeLinks()
@@ -98,13 +111,16 @@ func (p *Process) Crash(resetConnections bool) {
 	if p.isCrashed {
 		return
 	}
-	p.isCrashed, p.isHostDown = true, !resetConnections
-	for _, c := range slices.Clone(p.conns) {
-		c.unflushed = nil
-		if resetConnections {
-			c.Close()
-		} else {
-			c.markClosed()
+	p.isCrashed = true
+	for _, member := range p.members {
+		member.isHostDown = !resetConnections
+		for _, c := range slices.Clone(member.conns) {
+			c.unflushed = nil
+			if resetConnections {
+				c.Close()
+			} else {
+				c.markClosed()
+			}
 		}
 	}
 }
@@ -119,8 +135,10 @@ func (p *Process) Resume() {
 }
 
 func (p *Process) continueRunning() {
-	for _, loop := range p.loops {
-		loop.scheduleIteration()
+	for _, member := range p.members {
+		for _, loop := range member.loops {
+			loop.scheduleIteration()
+		}
 	}
 	p.releaseWork()
 }

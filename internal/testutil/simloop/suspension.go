@@ -54,7 +54,7 @@ func (q *eventQueue) removeTimers(p *Process) (timers []scheduledEvent) {
 		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.sequence, b.sequence))
 	})
 	q.events = slices.DeleteFunc(q.events, func(event scheduledEvent) bool {
-		isTimer := event.loop != nil && event.loop.process == p
+		isTimer := event.loop != nil && event.loop.process.runState == p.runState
 		if isTimer {
 			timers = append(timers, event)
 		}
