@@ -22,6 +22,16 @@ them to repair, drain, migration, recovery and the witnesses of system ranges. B
 | Should `init` refuse founders that share a domain? | No. | It knows only the founders, and three of them on one machine may be the whole cell. The controller moves the three empty ranges as soon as other stores join. |
 | Report a cell's only machine or zone? | No. | Every development cluster and every cluster without `--zone` would have a permanent alert. Two machines or two zones are reported. |
 
+## How long repair waits for a zone
+
+With the default dead timeout, a zone's outage of 30 s began to copy all of the zone's data. With three zones the limits
+now forbid that. With more, repair waits ten dead timeouts if all stores of a zone are down. The end of an outage is as
+costly: machines boot at different speeds, and the first to return would receive the replicas of all others. So they
+get one more dead timeout. A zone on one machine gets neither delay, because its failure cannot be told from a store's.
+
+The 5 s after which a silent voter counts as absent were a sixth of `--dead-timeout`. Raising that flag to avoid the
+copies therefore widened a window of the guarantees to 100 s. The window is now at most 5 s.
+
 ## Cost
 
 While one of three zones is down, nothing restores the third replica. A further lost disk then leaves one copy. The old

@@ -23,6 +23,9 @@ const tickInterval = replica.TickInterval
 
 func countTicks(duration time.Duration) int { return max(1, int(duration/tickInterval)) }
 
+// maxAbsenceDelay is the window that docs/guarantees.md states, which a longer Config.DeadTimeout must not widen.
+const maxAbsenceDelay = 5 * time.Second
+
 // Config configures a store. A zero value means the default.
 type Config struct {
 	Node     *wire.Node
@@ -65,7 +68,7 @@ type Config struct {
 	// DeadTimeout is how long a replica that waits for evidence may keep the store from being ready.
 	DeadTimeout time.Duration
 	// AbsenceDelay is the silence after which a leader records a voter as absent, so that later
-	// restarts do not wait for it. The default is a sixth of DeadTimeout.
+	// restarts do not wait for it. The default is maxAbsenceDelay, or a sixth of DeadTimeout if that is less.
 	AbsenceDelay time.Duration
 
 	StartController systemrange.StartFunc
@@ -87,7 +90,7 @@ func (c Config) applyDefaults() Config {
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
 	c.BackupPartBytes = cmp.Or(c.BackupPartBytes, int(getBackupPartBytes(c.MemoryBytes)))
 	c.DeadTimeout = cmp.Or(c.DeadTimeout, member.DefaultDeadTimeout)
-	c.AbsenceDelay = cmp.Or(c.AbsenceDelay, c.DeadTimeout/6)
+	c.AbsenceDelay = cmp.Or(c.AbsenceDelay, min(maxAbsenceDelay, c.DeadTimeout/6))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.OpenBackupRepository == nil {
 		c.OpenBackupRepository = repository.Open

@@ -74,6 +74,9 @@ type node struct {
 	// cacheFault lasts while the store is blamed for failing connections of caches, and sets isCutOffFromCaches after cutOffDelay.
 	cacheFault         fault
 	isCutOffFromCaches bool
+	// isRepairDelayed means that the store is down with its whole zone, or was until a dead timeout before zoneRecoveryEndsAt.
+	isRepairDelayed    bool
+	zoneRecoveryEndsAt time.Duration
 	// lastActiveAt is when the store last reported a change.
 	lastActiveAt time.Duration
 }
@@ -116,9 +119,13 @@ func (n *node) recordReport(report *wire.StoreReport, now time.Duration) {
 	n.capacityBytes, n.availableBytes, n.isBulkLoading = report.DiskCapacityBytes, report.DiskAvailableBytes, report.IsBulkLoading
 }
 
+func (n *node) getDowntime(now time.Duration) time.Duration {
+	return max(now-n.lastSeenAt, n.dialFault.getDuration(now), n.diskFault.getDuration(now))
+}
+
 func (m *membership) computeState(n *node) placement.State {
 	now, config := m.cell.uptime, &m.cell.config
-	downtime := max(now-n.lastSeenAt, n.dialFault.getDuration(now), n.diskFault.getDuration(now))
+	downtime := n.getDowntime(now)
 	switch {
 	case n.IsRevoking || downtime >= config.DeadTimeout:
 		return placement.Dead
@@ -166,6 +173,9 @@ func (m *membership) tick() {
 		}
 		m.updateState(n)
 		m.updateFullness(n)
+		if n.isStore() {
+			m.updateRepairDelay(n)
+		}
 	}
 }
 
@@ -210,7 +220,7 @@ func (m *membership) isReported(rangeID uint64) bool {
 func (m *membership) summarize() (stores, witnesses []placement.Node) {
 	for _, n := range m.nodes {
 		summary := placement.Node{
-			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.state,
+			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.getPlacementState(),
 			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, ReserveBytes: n.reserveBytes, IsFull: n.isFull,
 			IsBulkLoading: n.isBulkLoading, IsUnfitToLead: m.isUnfitToLead(n.Id), IsCutOffFromCaches: n.isCutOffFromCaches,
 		}

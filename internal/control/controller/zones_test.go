@@ -143,3 +143,40 @@ func TestRecoverSpreadsTheRangeOverZones(t *testing.T) {
 	require.Positive(t, routing.CountRecoveries(f.listUserRanges()[0].Range.Generation))
 	require.Nil(t, f.findZoneMajority())
 }
+
+func TestRepairWaitsLongerForAZoneThanForAStore(t *testing.T) {
+	f := newZonedFixture(t, 8, 4)
+	f.split(1, 7)
+	stores := f.GetNodes(1, simulation.RoleStore)
+	zoneStores := []*simulation.Node{stores[2], stores[6]}
+	countReplicas := func() int { return f.countRanges(zoneStores[0].GetID()) + f.countRanges(zoneStores[1].GetID()) }
+	f.RunFor(20 * time.Second)
+	replicaCount := countReplicas()
+	require.Positive(t, replicaCount)
+
+	for _, store := range zoneStores {
+		f.SetIsolated(store, true)
+	}
+	f.RunFor(9 * zoneDeadTimeout)
+	require.Equal(t, replicaCount, countReplicas())
+	f.RunFor(4 * zoneDeadTimeout)
+	require.Zero(t, countReplicas())
+
+	f.SetIsolated(stores[1], true)
+	f.RunFor(4 * zoneDeadTimeout)
+	require.Zero(t, f.countRanges(stores[1].GetID()))
+}
+
+func TestStoresOfAReturningZoneGetAnotherDeadTimeout(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6, ZoneCount: 3})
+	stores := f.GetNodes(1, simulation.RoleStore)
+	first, last := stores[5], stores[2]
+	replicaCount := f.countRanges(last.GetID())
+	f.SetIsolated(first, true)
+	f.SetIsolated(last, true)
+	f.RunFor(time.Minute)
+	f.SetIsolated(first, false)
+	f.RunFor(25 * time.Second)
+	require.Equal(t, replicaCount, f.countRanges(last.GetID()))
+	f.waitUntil("the repair", func() bool { return f.countRanges(last.GetID()) == 0 })
+}

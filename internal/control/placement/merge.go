@@ -81,7 +81,7 @@ func (p *planner) addMergeStep(left, right *Range) {
 		store := p.getNode(id)
 		return !slices.Contains(right.Stores, id) && (!store.canCopy(right, copyBudget) || !store.hasSpaceFor(right.SizeBytes))
 	})
-	limits := p.getVoterLimits(right)
+	limits := p.getVoterLimits()
 	if !isBlocked && p.getNode(right.Leader).canCopy(right, copyBudget) && p.sumConflicts(limits, left.Stores) <= p.sumConflicts(limits, right.Stores) {
 		p.addMove(ForMerge, right, Placement{Stores: left.Stores, Leader: right.Leader, Witnesses: right.Witnesses})
 	}

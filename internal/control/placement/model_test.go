@@ -157,7 +157,7 @@ func (c *modelCell) requireBalance(t testing.TB, limit float64) {
 func (c *modelCell) requireDistinctZones(t testing.TB) {
 	p := newPlanner(&c.Summary)
 	for _, r := range c.Ranges {
-		require.Zero(t, p.sumConflicts(p.getVoterLimits(r), r.Stores), "range %d is on stores %v", r.ID, r.Stores)
+		require.Zero(t, p.sumConflicts(p.getVoterLimits(), r.Stores), "range %d is on stores %v", r.ID, r.Stores)
 	}
 }
 

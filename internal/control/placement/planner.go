@@ -199,24 +199,21 @@ func (n *node) getUsableBytes() uint64 {
 	return max(1, uint64(n.usage[storedBytes])-min(n.incomingBytes, uint64(n.usage[storedBytes]))+n.AvailableBytes)
 }
 
-// getVoterCount returns how many voters r should have.
-func (p *planner) getVoterCount(r *Range) int { return max(p.ReplicationFactor, len(r.Stores)) }
-
-func (p *planner) getVoterLimits(r *Range) domainLimits {
-	return p.stores.getLimits(p.getVoterCount(r))
+func (p *planner) getVoterLimits() domainLimits {
+	return p.stores.getLimits(p.ReplicationFactor)
 }
 
 // pickStore returns the best store for a replica of r that joins members in place of replacedID, which
 // may be 0. It returns nil if there is none.
 func (p *planner) pickStore(r *Range, members []uint32, replacedID uint32, budget int) *node {
-	candidates := slices.DeleteFunc(p.listCandidates(&p.stores, p.getVoterCount(r), members, replacedID), func(store *node) bool {
+	candidates := slices.DeleteFunc(p.listCandidates(&p.stores, p.ReplicationFactor, members, replacedID), func(store *node) bool {
 		return !store.hasSpaceFor(r.SizeBytes)
 	})
 	hasFailed := func(store *node) bool { return slices.Contains(r.FailedTargets, store.ID) }
 	if slices.ContainsFunc(candidates, func(store *node) bool { return !hasFailed(store) }) {
 		candidates = slices.DeleteFunc(candidates, hasFailed) // The leader may be unable to reach them.
 	}
-	return p.pickNode(p.getVoterLimits(r), candidates, removeID(members, replacedID), func(store *node) (float64, bool) {
+	return p.pickNode(p.getVoterLimits(), candidates, removeID(members, replacedID), func(store *node) (float64, bool) {
 		return p.scale.getAdditionCost(&store.bin, r.getReplicaUsage()), store.canCopy(r, budget)
 	})
 }

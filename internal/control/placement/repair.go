@@ -10,19 +10,21 @@ import (
 // their quorum first, and then separates replicas that share a machine or zone.
 func (p *planner) repairReplicas() {
 	var conflicting []*Range
-	damaged := map[int][]*Range{}        // by urgency
-	achievableConflicts := map[int]int{} // by voter count
+	damaged := map[int][]*Range{} // by urgency
+	// On a single machine, every set of stores has the conflicts of a well-spread one.
+	limits := p.getVoterLimits()
+	achievableConflicts := p.sumConflicts(limits, p.extendMembers(&p.stores, p.ReplicationFactor, nil, func(*node) float64 { return 0 }))
 	for _, r := range p.Ranges {
 		switch leader := p.getNode(r.Leader); {
 		case !p.isAvailable(r) || !p.hasQuorum(r):
 		case leader.IsCutOffFromCaches && leader.State < Draining: // It would receive no request for a move.
 			p.handOffRange(r)
-		case len(r.Stores) < p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
+		case len(r.Stores) != p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
 			urgency := p.getUrgency(r)
 			damaged[urgency] = append(damaged[urgency], r)
 		case p.needsHandOff(r):
 			p.handOffRange(r)
-		case !r.IsInconsistent && p.hasAvoidableConflicts(r, achievableConflicts):
+		case !r.IsInconsistent && p.sumConflicts(limits, r.Stores) > achievableConflicts:
 			conflicting = append(conflicting, r)
 		}
 	}
@@ -88,12 +90,11 @@ func (p *planner) repairRange(r *Range) {
 	if !p.getNode(r.Leader).canCopy(r, repairCopyBudget) {
 		return
 	}
-	replacements := p.listReplacedNodes(r.Stores)
-	if len(r.Stores) < p.ReplicationFactor {
-		replacements = []*node{p.getNode(0)}
+	if len(r.Stores) != p.ReplicationFactor && p.changeVoterCount(r) {
+		return
 	}
 	// The limits can forbid the replacement of one store, whose zone is down, and allow that of the next.
-	for _, replaced := range replacements {
+	for _, replaced := range p.listReplacedNodes(r.Stores) {
 		if store := p.pickStore(r, r.Stores, replaced.ID, repairCopyBudget); store != nil {
 			target.Stores = replaceID(r.Stores, replaced.ID, store.ID)
 			p.addMove(replaced.getReplacementReason(), r, target)
@@ -109,7 +110,7 @@ func (p *planner) markBlockedRepair(r *Range) {
 		return
 	}
 	survivors := slices.DeleteFunc(slices.Clone(r.Stores), func(id uint32) bool { return p.getNode(id).State == Dead })
-	candidates := p.listCandidates(&p.stores, p.getVoterCount(r), survivors, 0)
+	candidates := p.listCandidates(&p.stores, p.ReplicationFactor, survivors, 0)
 	if slices.ContainsFunc(candidates, func(store *node) bool { return store.hasSpaceFor(r.SizeBytes) }) {
 		return
 	}
@@ -148,7 +149,7 @@ func (p *planner) addMove(reason Reason, r *Range, target Placement) {
 
 // diversifyRange moves the replica whose move removes the most conflicts. A violation of the limits is as urgent as a repair.
 func (p *planner) diversifyRange(r *Range) {
-	limits, budget := p.getVoterLimits(r), copyBudget
+	limits, budget := p.getVoterLimits(), copyBudget
 	if p.sumConflicts(limits, r.Stores) >= violationConflict {
 		budget = repairCopyBudget
 	}
@@ -170,18 +171,8 @@ func (p *planner) diversifyRange(r *Range) {
 	}
 }
 
-// hasAvoidableConflicts reports whether the voters of r have more conflicts than a well-spread set of live
-// stores. On a single machine every set has as many. achievableConflicts caches that number by voter count.
-func (p *planner) hasAvoidableConflicts(r *Range, achievableConflicts map[int]int) bool {
-	limits, voterCount := p.getVoterLimits(r), len(r.Stores)
-	if _, ok := achievableConflicts[voterCount]; !ok {
-		achievableConflicts[voterCount] = p.sumConflicts(limits, p.extendMembers(&p.stores, voterCount, nil, func(*node) float64 { return 0 }))
-	}
-	return p.sumConflicts(limits, r.Stores) > achievableConflicts[voterCount]
-}
-
 // keepsSpread reports whether a replica of r has no more conflicts on to than on from.
 func (p *planner) keepsSpread(r *Range, from, to *node) bool {
-	limits := p.getVoterLimits(r)
+	limits := p.getVoterLimits()
 	return p.getConflicts(limits, to, r.Stores, from.ID) <= p.getConflicts(limits, from, r.Stores, from.ID)
 }

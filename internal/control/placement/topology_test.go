@@ -192,3 +192,18 @@ func TestNoPlanViolatesTheLimits(t *testing.T) {
 		})
 	}
 }
+
+func TestVoterCountChangesInOneMove(t *testing.T) {
+	c := newZonedCell("a1 b1 c1 a2 b2 c2", 5)
+	r := c.addRange(Load{}, 1, 2, 3)
+	for _, c.ReplicationFactor = range []int{5, 3} {
+		c.setState("c", Suspect)
+		if c.ReplicationFactor == 3 {
+			require.Empty(t, Plan(&c.Summary), "two zones must not get all three voters")
+		}
+		c.setState("c", Live)
+		require.Equal(t, 1, c.runUntilStable(t, 5))
+		require.Len(t, r.Stores, c.ReplicationFactor)
+		c.requireQuorumAfterAnyLoss(t)
+	}
+}
