@@ -242,6 +242,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A needless wait, and two wrong lines of `status`](bugs/needless-waits-in-status.md)
 - [A cell that has just joined is not found (open)](bugs/new-cell-is-not-found.md)
 - [One failing link stopped ranges for the clients of a cache](bugs/one-link-cuts-cache-off.md)
+- [A very old range counted as recovered, and its recovery repeated versions](bugs/old-range-counts-as-recovered.md)
 - [A witness at the address of a dead cache called valid writes invalid](bugs/other-role-at-cache-address.md)
 - [An outdated descriptor hid an unreachable range](bugs/outdated-descriptor-hides-range.md)
 - [Caches and cells kept outdated routes for good](bugs/outdated-route-is-kept.md)

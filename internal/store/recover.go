@@ -10,10 +10,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
-// A recovery skips this many versions for each generation gap that it skips, so that no version that a
-// client holds can match again.
-const recoveryVersionGap = 1 << 40
-
 // handleRecover first lets a leader that has lost its quorum step down. Raft takes up to twice
 // raft.QuorumTicks for that, which can be longer than the controller's dead timeout.
 func (s *Store) handleRecover(c call, r *localReplica, request *wire.Recover) {
@@ -67,11 +63,10 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
 	d.SkipPositions = nil
 	assignVoters(d, request.Stores)
-	gapCount := max(uint64(request.EarlierAttemptCount+1), routing.CountRecoveries(d.Generation)-routing.CountRecoveries(old.Generation))
 	recovered := &wire.RangeState{
 		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition),
 		ImportHistory: r.GetState().ImportHistory,
-		LastVersion:   max(r.GetState().LastVersion, request.RestoreVersion) + gapCount*recoveryVersionGap,
+		LastVersion:   getRecoveredVersion(r.GetState(), d.Generation, request),
 	}
 	r.stop()
 	s.workers.MustRun("recover a range", func() error {

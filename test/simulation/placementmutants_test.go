@@ -12,5 +12,6 @@ var placementMutants = []mutant{
 	{"balancing-ignores-domains", placementPackage, replace("control/placement:keepsSpread", "return p.getConflicts(", "return true || p.getConflicts(")},
 	{"joint-configuration-is-never-at-risk", placementPackage, replace("control/placement", "{r.Stores, r.OldStores, r.Witnesses}", "{r.Stores, r.Witnesses}")},
 	{"revoked-witness-leaves-its-zone", cellControllerPackage, replace("control/controller", "&& !hasSuccessor && hasStoreInZone {", "&& !hasSuccessor && hasStoreInZone && false {")},
+	{"zone-is-repaired-like-a-store", cellControllerPackage, replace("control/controller", "if n.state == placement.Dead && n.isRepairDelayed", "if false && n.isRepairDelayed")},
 	{"last-node-of-a-zone-is-drained", cellControllerPackage, replace("control/controller", "requiredCount, nil, nil)) < requiredCount {", "requiredCount, nil, nil)) < 0 {")},
 }

@@ -67,6 +67,24 @@ func (m *CellStatus) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.CriticalDomains {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *CriticalDomain) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

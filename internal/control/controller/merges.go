@@ -43,10 +43,10 @@ func (o *operator) startMerge(left *rangeRecord) {
 	c.storage.runAfterCommits(func() { c.stores.callLeader(request, operationTimeout, handleReply) })
 }
 
-// recordMergedGeneration notes that a range is about to inherit the generation and the versions of a
-// recovered one. A later recovery from a replica that has missed the merge has to outrank both.
+// recordMergedGeneration notes that a range is about to inherit the generation and the versions of
+// another, which may be old or recovered. A later recovery from a replica that has missed the merge has to outrank both.
 func (m *membership) recordMergedGeneration(generation uint64) {
-	if routing.CountRecoveries(generation) > 0 && generation > m.record.MaxMergedGeneration {
+	if generation > m.record.MaxMergedGeneration {
 		m.record.MaxMergedGeneration = generation
 		m.save()
 	}

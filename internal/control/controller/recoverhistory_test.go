@@ -79,6 +79,29 @@ func TestRecoveryOutranksAMergeWithARecoveredRange(t *testing.T) {
 	require.Greater(t, f.getLastVersion(survivor, leftKey), lostVersion+1<<39)
 }
 
+func TestRecoveryOutranksAMergeWithAnOlderRange(t *testing.T) {
+	f, stores := newFixtureWithMerges(t, 8)
+	survivor := stores[3]
+	f.moveRange(leftKey, stores[3:6]...)
+	for range 5 {
+		f.moveRange(rightKey, stores[5:]...)
+		f.moveRange(rightKey, stores[4:7]...)
+	}
+	leftID, olderGeneration := f.findRoute(leftKey).Range.RangeId, f.findRoute(rightKey).Range.Generation
+	survivor.Kill()
+	f.moveRange(leftKey, stores[4:7]...)
+	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
+
+	for _, store := range stores[4:7] {
+		store.Kill()
+	}
+	f.transferController(1)
+	survivor.Start()
+	f.waitUntilDead(stores[4:7]...)
+	require.Nil(t, f.recoverRange(leftID))
+	require.GreaterOrEqual(t, f.findRoute(leftKey).Range.Generation, olderGeneration+routing.RecoveryGenerationGap)
+}
+
 // loseMergedRange merges two ranges on survivor and lost, calls each of afterMerge, and kills lost.
 // It returns the routes from before.
 func (f *fixture) loseMergedRange(survivor *simulation.Node, lost []*simulation.Node, afterMerge ...func()) (left, right *wire.Route) {

@@ -3067,7 +3067,7 @@ type MembershipRecord struct {
 	DepartedMembers []*MemberRecord `protobuf:"bytes,51,rep,name=departed_members,json=departedMembers,proto3" json:"departed_members,omitempty"`
 	// No lease that may still be running is longer.
 	MaxLeaseMilliseconds uint32 `protobuf:"varint,40,opt,name=max_lease_milliseconds,json=maxLeaseMilliseconds,proto3" json:"max_lease_milliseconds,omitempty"`
-	// The highest generation with which a range that descends from a recovery has entered a merge, or 0.
+	// The highest generation with which a range has entered a merge, or 0. Version 4 records only recovered ranges.
 	MaxMergedGeneration uint64 `protobuf:"varint,52,opt,name=max_merged_generation,json=maxMergedGeneration,proto3" json:"max_merged_generation,omitempty"`
 	// The leases of disk format 1, in which no cache registered, may still be running.
 	MayHaveUnregisteredCaches bool `protobuf:"varint,53,opt,name=may_have_unregistered_caches,json=mayHaveUnregisteredCaches,proto3" json:"may_have_unregistered_caches,omitempty"`
