@@ -79,19 +79,25 @@ type class struct {
 	readPicker, writePicker *keyPicker
 }
 
-// New returns a driver once all its clients have connected.
-func New(ctx context.Context, config Config) (*Driver, error) {
-	d := &Driver{config: config}
-	// Read-after-write and races need several clients on one worker.
-	minClientsPerWorker := 2
-	for index := range config.Workload.Tenants {
-		tenant := &config.Workload.Tenants[index]
-		space := config.Dataset.FindSpace(tenant.GetSpaceName())
-		d.classes = append(d.classes, &class{
+func newClasses(load *workload.Workload, dataset keyspace.Dataset) (classes []*class) {
+	for index := range load.Tenants {
+		tenant := &load.Tenants[index]
+		space := dataset.FindSpace(tenant.GetSpaceName())
+		classes = append(classes, &class{
 			Tenant: tenant, index: index, space: space, mix: newMixSampler(tenant.Mix),
 			readPicker:  newKeyPicker(tenant.ReadPopularity, space),
 			writePicker: newKeyPicker(tenant.WritePopularity, space),
 		})
+	}
+	return classes
+}
+
+// New returns a driver once all its clients have connected.
+func New(ctx context.Context, config Config) (*Driver, error) {
+	d := &Driver{config: config, classes: newClasses(config.Workload, config.Dataset)}
+	// Read-after-write and races need several clients on one worker.
+	minClientsPerWorker := 2
+	for _, tenant := range d.classes {
 		minClientsPerWorker = max(minClientsPerWorker, tenant.ContenderCount)
 	}
 	clientCount := max(1, config.Share.GetSize(config.Workload.ClientCount))
