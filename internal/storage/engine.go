@@ -65,6 +65,9 @@ type Engine interface {
 	// NewView returns the content of spans, with every batch whose Commit has returned, and all or
 	// nothing of any other. It is cheap enough for each page of a listing.
 	NewView(spans ...Span) (View, error)
+	// TryNewView is like NewView, for an event loop. The call and the view's iterators fail with ErrWouldBlock
+	// where they would wait for the disk or for a commit.
+	TryNewView(span Span) (View, error)
 
 	// NewIngestion starts to stage the future content of spans in files. They ascend and are disjoint.
 	NewIngestion(spans ...Span) Ingestion

@@ -25,6 +25,14 @@ const (
 	maxPagePrefixes = 256
 )
 
+// A scan on an event loop gives up beyond these limits, which keep it near 100 µs.
+const (
+	maxLoopEncodedObjects = 256
+	maxLoopPrefixes       = 16
+	maxLoopSteps          = 1 << 10
+	maxLoopReadBytes      = maxPageBytes
+)
+
 // The work of a scan is measured in point lookups.
 const (
 	scanBaseCost          = 4
@@ -49,6 +57,8 @@ type scanProgress struct {
 	scan *wire.Scan
 	// keyOffset is the length of the bucket and its terminator in a storage key.
 	keyOffset int
+	// isNonBlocking is set by TryScan.
+	isNonBlocking bool
 
 	itemCount, decodedBytes, readBytes                                  int
 	prefixCount, encodedObjectCount, copiedObjectCount, skippedKeyCount int
@@ -64,18 +74,40 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 	if scan.Garbage != nil {
 		return m.scanGarbage(scan, rangeEnd, buffer)
 	}
+	return m.scanObjects(scanProgress{scan: scan}, rangeEnd, buffer, cache)
+}
+
+// TryScan is like Scan, for an event loop. It fails with storage.ErrWouldBlock where Scan would wait for the
+// disk or for a commit, or take long. buffer may then have been overwritten.
+func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
+	if scan.Garbage != nil {
+		return nil, storage.ErrWouldBlock
+	}
+	return m.scanObjects(scanProgress{scan: scan, isNonBlocking: true}, rangeEnd, buffer, cache)
+}
+
+func (m *StateMachine) openScanView(span storage.Span, isNonBlocking bool) (storage.View, error) {
+	if isNonBlocking {
+		return m.engine.TryNewView(span)
+	}
+	return m.engine.NewView(span)
+}
+
+func (m *StateMachine) scanObjects(progress scanProgress, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
+	scan := progress.scan
 	if bytes.IndexByte(scan.Prefix, 0) < 0 || string(scan.Prefix) < keys.UserStart || string(scan.Prefix) >= keys.UserEnd {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
 	prefixEnd := keys.GetPrefixEnd(scan.Prefix)
 	s := scanners.Get().(*scanner)
 	defer scanners.Put(s)
-	s.scanProgress = scanProgress{scan: scan, keyOffset: bytes.IndexByte(scan.Prefix, 0) + 1}
+	s.scanProgress = progress
+	s.keyOffset = bytes.IndexByte(scan.Prefix, 0) + 1
 	s.writer.Reset(buffer, cache)
 	span := storage.Span{Start: storage.GetMaxKey(scan.StartKey, scan.Prefix), End: storage.GetMinKey(prefixEnd, rangeEnd)}
 	s.nextKey = append(s.nextKey[:0], span.Start...)
 	if !span.IsEmpty() {
-		view, err := m.engine.NewView(span)
+		view, err := m.openScanView(span, s.isNonBlocking)
 		if err != nil {
 			return nil, err
 		}
@@ -96,10 +128,17 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 // addItems adds the items of span that fit, and advances s.nextKey from the start of span.
 func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byte) error {
 	maxItems := getMaxItems(s.scan)
-	iterator := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps})
+	options := storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps}
+	if s.isNonBlocking {
+		options.MaxSkipCount = maxLoopSteps
+	}
+	iterator := view.NewIterator(span, options)
 	pages, _ := iterator.(storage.PageIterator)
 	key, value := iterator.Seek(span.Start)
 	for value != nil && s.itemCount < maxItems && s.decodedBytes < maxPageBytes && s.readBytes < maxPageReadBytes && s.prefixCount < maxPagePrefixes {
+		if s.isNonBlocking && (s.encodedObjectCount >= maxLoopEncodedObjects || s.prefixCount >= maxLoopPrefixes || s.readBytes >= maxLoopReadBytes) {
+			return cmp.Or(iterator.Close(), storage.ErrWouldBlock)
+		}
 		if commonPrefix := findCommonPrefix(key, s.scan); commonPrefix != nil {
 			s.readBytes += len(value)
 			key, value = iterator.Seek(s.addCommonPrefix(commonPrefix))
@@ -117,6 +156,8 @@ func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byt
 	switch {
 	case key == nil && (!isFull || bytes.Equal(span.End, prefixEnd)):
 		s.skipTo(span.End)
+	case key != nil && value == nil && !isFull && s.isNonBlocking:
+		return cmp.Or(iterator.Close(), storage.ErrWouldBlock)
 	case key != nil && value == nil && !isFull:
 		s.skipTo(key)
 		s.skippedKeyCount = maxPageSteps

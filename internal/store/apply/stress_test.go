@@ -242,7 +242,10 @@ func (s *stressTest) readRange(m *rangeModel) error {
 	case choice < 98:
 		scan := &wire.Scan{StartKey: m.keys[index], Prefix: m.prefix, MaxItems: 1 + rand.Uint32N(modelKeyCount), Delimiter: []byte("/")[:rand.IntN(2)]}
 		return m.checkRead("a scan", func() (func(*modelState) bool, error) {
-			page, err := s.Scan(scan, m.descriptor.EndKey, nil, nil)
+			page, err := s.TryScan(scan, m.descriptor.EndKey, nil, nil)
+			if errors.Is(err, storage.ErrWouldBlock) {
+				page, err = s.Scan(scan, m.descriptor.EndKey, nil, nil)
+			}
 			actual := decodeItems(page.GetItems())
 			return func(state *modelState) bool { return reflect.DeepEqual(m.encodeResponse(state, scan), actual) }, err
 		})
