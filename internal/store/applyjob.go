@@ -164,11 +164,8 @@ func (t *applyTask) run(batch *apply.Batch, log *raftlog.Log, entries []jobEntry
 		}
 		current = entry.outcome.State
 		t.writeCount += len(command.GetWrites())
-		for _, write := range command.GetWrites() {
-			if write.IsDelete {
-				t.deleteCount, t.deletedKeyBytes = t.deleteCount+1, t.deletedKeyBytes+len(write.Key)
-			}
-		}
+		t.deleteCount += entry.outcome.DeleteCount
+		t.deletedKeyBytes += entry.outcome.DeletedKeyBytes
 	}
 	return nil
 }

@@ -6,9 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 const (
@@ -138,10 +138,10 @@ func (m *diskMonitor) getRangePressure(r *localReplica) wire.DiskPressure {
 }
 
 func hasSpaceFor(write *wire.Write, pressure wire.DiskPressure) bool {
-	switch {
-	case !write.IsDelete:
+	switch cost := writeop.Decode(write).GetCost(); {
+	case !cost.FreesSpace:
 		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_PUTS
-	case admission.CopiesPrevious(write):
+	case cost.CopiesPrevious:
 		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_COPIES
 	default:
 		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_DELETES

@@ -6,9 +6,8 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
 
@@ -58,7 +57,7 @@ func (p *proposer) reservePosition(l *leadership, wallTime time.Time) {
 		if len(keyHashes) < maxReservedKeys && p.needsReservation(l, batch, wallTime) {
 			batch.reservedIndex = l.replica.GetLog().GetLastIndex() + 2
 			for _, write := range batch.writes {
-				keyHashes = append(keyHashes, keys.Hash(apply.GetWrittenKey(write)))
+				keyHashes = writeop.Decode(write).AppendKeyHashes(keyHashes)
 			}
 		}
 	}

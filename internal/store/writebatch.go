@@ -9,6 +9,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 // maxPooledBytes bounds the keys and bodies for which a pooled request keeps memory.
@@ -61,7 +62,7 @@ func (b *writeBatch) fill(c call, writes []*wire.Write) {
 		b.values[index] = wire.Write{
 			Key: copyInto(&b.data, write.Key), Body: copyInto(&b.data, write.Body), IsDelete: write.IsDelete,
 			IfVersion: write.IfVersion, IfAbsent: write.IfAbsent, ReturnPrevious: write.ReturnPrevious,
-			EnqueuePrevious: write.EnqueuePrevious, AcknowledgesGarbage: write.AcknowledgesGarbage,
+			EnqueuePrevious: write.EnqueuePrevious, AcknowledgesGarbage: write.AcknowledgesGarbage, Arguments: write.Arguments.CloneVT(),
 			RequestHashHigh: write.RequestHashHigh, RequestHashLow: write.RequestHashLow,
 			PayloadHashHigh: write.PayloadHashHigh, PayloadHash: write.PayloadHash,
 			FirstSentUnixMilliseconds: write.FirstSentUnixMilliseconds, Account: write.Account,
@@ -137,13 +138,13 @@ func (p *proposal) recycle() {
 }
 
 func getWriteCost(write *wire.Write) int {
-	return admission.GetWriteCost(len(write.Key) + len(write.Body))
+	return admission.GetWriteCost(writeop.CountBytes(write))
 }
 
 // getCost returns the capacity that write holds as element index of admitted.
 func (b *writeBatch) getCost(write *wire.Write, index int) int {
 	cost := getWriteCost(write)
-	if write.ReturnPrevious {
+	if writeop.Decode(write).GetCost().ReturnsPrevious {
 		cost += keys.MaxObjectBytes / admission.BytesPerCost
 	}
 	if index == 0 {

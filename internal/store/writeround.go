@@ -7,8 +7,10 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 // This file is the second stage of a write: a round turns the queue of each leader into an entry.
@@ -95,7 +97,7 @@ func (p *proposer) proposeWrites(l *leadership) {
 }
 
 // addToProposal adds the writes of batch that are not retries, and returns their size. It answers
-// a batch that has nothing left to propose.
+// a batch that has nothing left to propose. After a split, a retry is redirected to the range of its anchor, which has its record.
 func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBatch, wallTime time.Time) (byteCount int) {
 	d := l.replica.GetSummary()
 	if d.FrozenFor != nil || slices.ContainsFunc(batch.writes, func(write *wire.Write) bool { return !routing.ContainsKey(d, write.Key) }) {
@@ -106,14 +108,19 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 		if batch.results[index] != nil {
 			continue
 		}
+		if writeop.GetMinVersion(write) > clusterversion.GetRangeVersion(d) { // The range is about to follow its cluster.
+			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
+			continue
+		}
 		if write.RequestHashLow|write.RequestHashHigh != 0 {
-			if batch.results[index] = p.findEarlierResult(write, wallTime); batch.results[index] != nil {
+			batch.results[index] = p.findEarlierResult(write, wallTime)
+			if batch.results[index] != nil {
 				continue
 			}
 			p.inFlight.Set(write.RequestHashLow, true)
 		}
 		entry.command.Writes = append(entry.command.Writes, write)
-		byteCount += len(write.Key) + len(write.Body) + 1
+		byteCount += writeop.CountBytes(write) + 1
 		p.load.recordWrite(l, write.Key)
 	}
 	if byteCount == 0 {

@@ -34,6 +34,7 @@ var layers = [][]string{
 		"internal/base/routing", "internal/net/rpc",
 		"internal/net/budget", "internal/net/certs", "internal/net/h1server", "internal/net/h2server", "internal/base/cgroup", "internal/base/cpuset", "internal/base/goheap", "internal/base/offheap",
 	},
+	{"internal/store/writeop"},
 	{"internal/net/method"},
 	{"internal/base/admission"},
 	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/strictbase64", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror", "internal/storage"},

@@ -39,8 +39,10 @@ var mutants = []struct {
 		Location: "internal/store/apply", Original: "remainingSpans: GetSpans(state.Range)", Replacement: "remainingSpans: GetSpans(state.Range)[:1]",
 	}},
 	{"a failed condition enqueues the object", []promise{promiseNoLiveEntry}, mutation.Mutation{
-		Location: "internal/store/apply", Original: "result.Code = wire.Code_CODE_FAILED_PRECONDITION",
-		Replacement: "if result.Code = wire.Code_CODE_FAILED_PRECONDITION; len(value) > 0 { b.enqueueGarbage(write.Key, value, unixNanoseconds) }",
+		Location: "internal/store/apply", Original: "\tfor index := range mutations {",
+		Replacement: "if result.Code != 0 && len(previous) > 0 { b.applyMutation(previous, &writeop.Mutation{Keyspace: keys.Garbage, " +
+			"Suffix: keys.AppendGarbageSuffix(nil, keys.GetVersion(previous)), Body: keys.AppendGarbageValue(nil, previous, entry.evaluation.UnixNanoseconds)}) }\n" +
+			"for index := range mutations {",
 	}},
 	{"an import keeps cached misses valid", []promise{promiseImport}, mutation.Mutation{
 		Location: "internal/store/replica", Original: "command.GetImport() != nil || ", Replacement: "",

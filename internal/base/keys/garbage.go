@@ -19,7 +19,12 @@ const (
 
 // AppendGarbageKey appends the key of the record for the given version of objectKey to buffer.
 func AppendGarbageKey(buffer, objectKey []byte, version uint64) []byte {
-	return binary.BigEndian.AppendUint64(Garbage.AppendKeyPrefix(buffer, objectKey), version)
+	return AppendGarbageSuffix(Garbage.AppendKeyPrefix(buffer, objectKey), version)
+}
+
+// AppendGarbageSuffix appends the end of that key to buffer.
+func AppendGarbageSuffix(buffer []byte, version uint64) []byte {
+	return binary.BigEndian.AppendUint64(buffer, version)
 }
 
 // AppendGarbageValue appends the value of the record for the stored value of an object to buffer.

@@ -3,7 +3,10 @@ package keys
 // These have only callers that are about to be replaced.
 
 // GarbageStart and GarbageEnd are the bounds of Garbage.
-const GarbageStart, GarbageEnd = UserEnd + "g", UserEnd + "h"
+const (
+	GarbageStart = UserEnd + "g"
+	GarbageEnd   = UserEnd + "h"
+)
 
 // IsGarbage reports whether storageKey is in Garbage.
 func IsGarbage(storageKey []byte) bool { return FindKeyspace(storageKey) == Garbage }

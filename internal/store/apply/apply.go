@@ -1,14 +1,12 @@
 package apply
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
@@ -23,6 +21,8 @@ type Outcome struct {
 	IsImportRefused bool
 	// Results has one element per write, if they were requested and the entry is not rejected.
 	Results []*wire.WriteResult
+	// DeleteCount counts the records that the writes have deleted, and DeletedKeyBytes the bytes of their keys.
+	DeleteCount, DeletedKeyBytes int
 	// Children are the ranges that a split created, in key order.
 	Children []*wire.RangeState
 }
@@ -60,7 +60,7 @@ func (b *Batch) Apply(
 	case command.GetImport() != nil:
 		outcome.IsImportRefused, err = b.applyImportedRecords(outcome.State, command.Import)
 	case len(command.GetWrites()) > 0:
-		outcome.Results, err = b.applyWrites(outcome.State, command, returnsResults)
+		err = b.applyWrites(&outcome, command, returnsResults)
 	}
 	if err != nil {
 		b.endOnError(fmt.Errorf("apply entry %v of range %d: %w", position, current.Range.RangeId, err))
@@ -109,77 +109,4 @@ func (b *Batch) applyChange(state *wire.RangeState, change *wire.Change, absorbe
 		err = errors.Join(err, b.putRange(child))
 	}
 	return children, err
-}
-
-// applyWrites evaluates the writes of command in order and advances state.LastVersion.
-func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, returnsResults bool) ([]*wire.WriteResult, error) {
-	if b.sectionRangeID != state.Range.RangeId {
-		b.blob, b.sectionRangeID = b.section.Finish(b.blob), state.Range.RangeId
-	}
-	b.entryCount++
-	var results []*wire.WriteResult
-	var resultValues []wire.WriteResult
-	var deletedKeys [][]byte
-	if returnsResults {
-		results = make([]*wire.WriteResult, len(command.Writes))
-		resultValues = make([]wire.WriteResult, len(command.Writes))
-	}
-	for index, write := range command.Writes {
-		if err := b.conditions.readValues(b.machine.engine, command.Writes[index:]); err != nil {
-			return nil, err
-		}
-		var result wire.WriteResult
-		buffered := b.applyWrite(state, write, command.UnixNanoseconds, &result)
-		b.section.Add(write, &result)
-		if buffered != nil && write.IsDelete && state.ImportHistory != nil {
-			deletedKeys = append(deletedKeys, write.Key)
-		}
-		if !returnsResults {
-			continue
-		}
-		results[index] = &resultValues[index]
-		resultValues[index] = wire.WriteResult{
-			Code: result.Code, Version: result.Version, ModifiedUnixNanoseconds: result.ModifiedUnixNanoseconds,
-			Previous: result.Previous, IsFinal: buffered != nil,
-		}
-		if buffered != nil {
-			if buffered.entryNumber == b.entryCount {
-				buffered.result.IsFinal = false
-			}
-			buffered.result, buffered.entryNumber = results[index], b.entryCount
-		}
-	}
-	if len(deletedKeys) > 0 {
-		return results, b.recordDeletes(state, deletedKeys)
-	}
-	return results, nil
-}
-
-// applyWrite fills result. It returns the key's new state, or nil if the key is unchanged.
-func (b *Batch) applyWrite(state *wire.RangeState, write *wire.Write, unixNanoseconds int64, result *wire.WriteResult) *bufferedWrite {
-	if needsValue(write) {
-		value := b.conditions.takeValue()
-		if buffered := b.writes.findWrite(write.Key); buffered != nil {
-			value = buffered.Value
-		}
-		b.readBytes += len(value)
-		if (write.IfAbsent && len(value) > 0) || (write.IfVersion != 0 && write.IfVersion != keys.GetVersion(value)) {
-			result.Code = wire.Code_CODE_FAILED_PRECONDITION
-			return nil
-		}
-		if write.ReturnPrevious && len(value) > 0 {
-			result.Previous = bytes.Clone(value)
-		}
-		if write.EnqueuePrevious && becomesGarbage(value, write) {
-			b.enqueueGarbage(write.Key, value, unixNanoseconds)
-		}
-	} else if write.AcknowledgesGarbage {
-		b.deleteGarbage(write.Key, write.IfVersion)
-		return nil
-	}
-	if !write.IsDelete && !keys.IsSystem(write.Key) {
-		state.LastVersion++
-		result.Version, result.ModifiedUnixNanoseconds = state.LastVersion, unixNanoseconds
-	}
-	return b.writes.addWrite(write, result.Version, unixNanoseconds)
 }

@@ -19,8 +19,7 @@ var errBatchEnded = errors.New("the batch has already ended")
 type batchBuffers struct {
 	writes     writeBuffer
 	conditions conditionReader
-	// garbage is scratch memory for the write of one garbage record.
-	garbage wire.Write
+	entry      writeEntry
 	// changes has the deleted spans and the records of changed descriptors. Commit adds the rest.
 	changes storage.Batch
 	// states has the newest state of each range that the batch changed and did not destroy.
@@ -40,10 +39,8 @@ var batchBufferPool = sync.Pool{New: func() any {
 // It ends with Commit, Abort or its first error.
 type Batch struct {
 	*batchBuffers
-	machine *StateMachine
-	// entryCount numbers the entries with writes.
-	entryCount int
-	readBytes  int
+	machine   *StateMachine
+	readBytes int
 	// err is set once the batch has ended.
 	err error
 }
@@ -141,6 +138,7 @@ func (b *Batch) endOnError(err error) {
 	if cap(b.writes.arena)+cap(b.conditions.buffer)+cap(b.blob) <= maxPooledArenaBytes {
 		b.writes.reset()
 		b.conditions.reset()
+		b.entry = writeEntry{key: b.entry.key, value: b.entry.value}
 		clear(b.changes.Writes)
 		b.changes = storage.Batch{Writes: b.changes.Writes[:0]}
 		clear(b.states)

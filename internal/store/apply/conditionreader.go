@@ -3,6 +3,7 @@ package apply
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 // maxConditionLookups bounds the stored values that a conditionReader holds at once.
@@ -16,33 +17,30 @@ type conditionReader struct {
 	nextIndex int
 }
 
-func needsValue(write *wire.Write) bool {
-	return write.IfVersion != 0 && !write.AcknowledgesGarbage || write.IfAbsent || write.ReturnPrevious || write.EnqueuePrevious
+// takeValue returns the stored value for the first of writes. The others are the rest of its entry, and it must
+// be called for each with writeop.Cost.ReadsPrevious. The value is valid until the next call.
+func (r *conditionReader) takeValue(engine storage.Engine, writes []*wire.Write) ([]byte, error) {
+	if r.nextIndex == len(r.lookups) {
+		if err := r.readGroup(engine, writes); err != nil {
+			return nil, err
+		}
+	}
+	r.nextIndex++
+	return r.lookups[r.nextIndex-1].Value, nil
 }
 
-// readValues makes sure that takeValue has the value for the first of writes, if that needs one. The others
-// are the rest of its entry. It invalidates the values that have been taken.
-func (r *conditionReader) readValues(engine storage.Engine, writes []*wire.Write) (err error) {
-	if r.nextIndex < len(r.lookups) || !needsValue(writes[0]) {
-		return nil
-	}
+func (r *conditionReader) readGroup(engine storage.Engine, writes []*wire.Write) (err error) {
 	r.reset()
 	for _, write := range writes {
 		if len(r.lookups) == maxConditionLookups {
 			break
 		}
-		if needsValue(write) {
+		if writeop.Decode(write).GetCost().ReadsPrevious {
 			r.lookups = append(r.lookups, storage.Lookup{Key: write.Key})
 		}
 	}
 	r.buffer, err = engine.Get(r.lookups, r.buffer)
 	return err
-}
-
-// takeValue returns the stored value for the next write that needs one.
-func (r *conditionReader) takeValue() []byte {
-	r.nextIndex++
-	return r.lookups[r.nextIndex-1].Value
 }
 
 func (r *conditionReader) reset() {

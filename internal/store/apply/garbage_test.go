@@ -10,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 func newEnqueuingPut(key, location string) *wire.Write {
@@ -79,7 +80,7 @@ func TestAcknowledgementDoesNotInvalidateLiveObject(t *testing.T) {
 	require.True(t, results[0].IsFinal)
 	require.False(t, results[1].IsFinal)
 	require.EqualValues(t, 1, keys.GetVersion(s.getValue(ack.Key)))
-	require.NotEqual(t, ack.Key, GetWrittenKey(ack))
+	require.NotContains(t, writeop.Decode(ack).AppendKeyHashes(nil), keys.Hash(ack.Key))
 }
 
 func TestSnapshotReplacesGarbage(t *testing.T) {

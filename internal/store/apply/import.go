@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 // ErrUploadMissing means that an entry installs files which this store has not staged. Only a snapshot
@@ -99,7 +100,7 @@ func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) er
 	existing := view.NewIterator(span, storage.IteratorOptions{})
 	existingKey, _ := existing.Seek(firstKey)
 
-	var write wire.Write
+	var next writeop.Mutation
 	loaded := importhistory.ListLoaded(load.Run, state.ImportHistory)
 	err = VisitImportedRecords(load.Records, func(key, value []byte) {
 		if existingKey != nil && bytes.Compare(existingKey, key) < 0 {
@@ -108,8 +109,8 @@ func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) er
 		if !bytes.Equal(existingKey, key) && !loaded.Contains(key) {
 			version := baseVersion + keys.GetVersion(value)
 			state.LastVersion = max(state.LastVersion, version)
-			write.Key, write.Body = key, keys.AppendWithVersion(write.Body[:0], value, version)
-			b.writes.addWrite(&write, 0, 0)
+			next.Body = keys.AppendWithVersion(next.Body[:0], value, version)
+			b.writes.addWrite(key, &next)
 		}
 	})
 	return errors.Join(err, existing.Close())

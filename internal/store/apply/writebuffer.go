@@ -7,6 +7,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 const minSlotCount = 256
@@ -59,31 +60,30 @@ func (b *writeBuffer) findWrite(key []byte) *bufferedWrite {
 	return nil
 }
 
-// addWrite buffers the effect of write. If version is 0, the body is stored verbatim. The returned
-// pointer is valid until the next call.
-func (b *writeBuffer) addWrite(write *wire.Write, version uint64, unixNanoseconds int64) *bufferedWrite {
+// addWrite buffers next as the state of key. The returned pointer is valid until the next call.
+func (b *writeBuffer) addWrite(key []byte, next *writeop.Mutation) *bufferedWrite {
 	if 2*len(b.writes) >= len(b.slots) {
 		b.rebuildSlots(max(minSlotCount, 4*len(b.slots)))
 	}
-	if byteCount := len(write.Key) + len(write.Body) + keys.MaxValueOverheadBytes; byteCount > cap(b.arena)-len(b.arena) {
+	if byteCount := len(key) + len(next.Body) + keys.MaxValueOverheadBytes; byteCount > cap(b.arena)-len(b.arena) {
 		b.arena = make([]byte, 0, max(2*cap(b.arena), byteCount)) // The earlier writes keep the old memory, so a copy would only add to it.
 	}
-	slot := b.findSlot(write.Key)
+	slot := b.findSlot(key)
 	if *slot == 0 {
-		b.arena = append(b.arena, write.Key...)
-		b.writes = append(b.writes, bufferedWrite{Write: storage.Write{Key: b.arena[len(b.arena)-len(write.Key):]}})
+		b.arena = append(b.arena, key...)
+		b.writes = append(b.writes, bufferedWrite{Write: storage.Write{Key: b.arena[len(b.arena)-len(key):]}})
 		*slot = int32(len(b.writes))
 	}
 	buffered := &b.writes[*slot-1]
 	valueStart := len(b.arena)
 	switch {
-	case write.IsDelete:
-	case version == 0:
-		b.arena = append(b.arena, write.Body...)
+	case next.IsDelete:
+	case next.Version == 0:
+		b.arena = append(b.arena, next.Body...)
 	default:
-		b.arena = keys.AppendValue(b.arena, version, unixNanoseconds, write.Body)
+		b.arena = keys.AppendValue(b.arena, next.Version, next.ModifiedUnixNanoseconds, next.Body)
 	}
-	buffered.Value, buffered.IsDelete = b.arena[valueStart:], write.IsDelete
+	buffered.Value, buffered.IsDelete = b.arena[valueStart:], next.IsDelete
 	return buffered
 }
 

@@ -5,11 +5,10 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/knownfields"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 // An entry's data is a kind byte and a wire.Command. The byte lets the loop find the commands
@@ -90,7 +89,7 @@ func newAnnouncement(rangeID uint64, position routing.Position, command *wire.Co
 	announcement.RaisesFloor, announcement.IsSplit = raisesFloor, len(command.GetChange().GetChildren()) > 0
 	announcement.KeyHashes = slices.Grow(memory.keyHashes[:0], len(command.Writes))
 	for _, write := range command.Writes {
-		announcement.KeyHashes = append(announcement.KeyHashes, keys.Hash(apply.GetWrittenKey(write)))
+		announcement.KeyHashes = writeop.Decode(write).AppendKeyHashes(announcement.KeyHashes)
 	}
 	return announcement
 }

@@ -490,6 +490,7 @@ func (x *WriteRequest) GetWrites() []*Write {
 	return nil
 }
 
+// Write is one operation of package writeop, which alone interprets fields 2 to 6, 12, 13 and 19.
 type Write struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -504,10 +505,12 @@ type Write struct {
 	// The write deletes the garbage record of key and if_version, and leaves the key alone. It has
 	// is_delete, and needs no request hash, because no version is enqueued twice.
 	AcknowledgesGarbage bool `protobuf:"varint,13,opt,name=acknowledges_garbage,json=acknowledgesGarbage,proto3" json:"acknowledges_garbage,omitempty"`
+	// Set only if the operation cannot be expressed without it. It needs a range of version 5.
+	Arguments *WriteArguments `protobuf:"bytes,19,opt,name=arguments,proto3" json:"arguments,omitempty"`
 	// 128 bits of the SHA-256 of the key and the request ID. Both are 0 in a system range.
 	RequestHashHigh uint64 `protobuf:"fixed64,7,opt,name=request_hash_high,json=requestHashHigh,proto3" json:"request_hash_high,omitempty"`
 	RequestHashLow  uint64 `protobuf:"fixed64,8,opt,name=request_hash_low,json=requestHashLow,proto3" json:"request_hash_low,omitempty"`
-	// 128 bits of the SHA-256 of fields 2 to 6, and 12. The high half is 0 only in a log entry of disk
+	// 128 bits of the SHA-256 of the operation. The high half is 0 only in a log entry of disk
 	// format 1 or 2, whose hashes are all XXH3.
 	PayloadHash               uint64 `protobuf:"fixed64,9,opt,name=payload_hash,json=payloadHash,proto3" json:"payload_hash,omitempty"`
 	PayloadHashHigh           uint64 `protobuf:"fixed64,14,opt,name=payload_hash_high,json=payloadHashHigh,proto3" json:"payload_hash_high,omitempty"`
@@ -603,6 +606,13 @@ func (x *Write) GetAcknowledgesGarbage() bool {
 	return false
 }
 
+func (x *Write) GetArguments() *WriteArguments {
+	if x != nil {
+		return x.Arguments
+	}
+	return nil
+}
+
 func (x *Write) GetRequestHashHigh() uint64 {
 	if x != nil {
 		return x.RequestHashHigh
@@ -645,6 +655,44 @@ func (x *Write) GetAccount() uint32 {
 	return 0
 }
 
+// WriteArguments is for the operations, conditions and options that version 4 lacks. Its encoding is part of
+// the payload hash, so it must have no map and no field that the cache chooses.
+type WriteArguments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteArguments) Reset() {
+	*x = WriteArguments{}
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteArguments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteArguments) ProtoMessage() {}
+
+func (x *WriteArguments) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteArguments.ProtoReflect.Descriptor instead.
+func (*WriteArguments) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The tag and position of the entry that applied the writes marked is_final.
@@ -658,7 +706,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +718,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +731,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteResponse) GetWitnessEpoch() uint32 {
@@ -711,7 +759,7 @@ type WriteResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Success, FAILED_PRECONDITION, INVALID_ARGUMENT (request ID reused with another payload),
 	// DEADLINE_EXCEEDED (first_sent_at outside the deduplication window), RESOURCE_EXHAUSTED
-	// (shed) or UNAVAILABLE (an earlier attempt is still in flight).
+	// (shed) or UNAVAILABLE (an earlier attempt is still in flight, or the range's version is still too low).
 	Code Code `protobuf:"varint,1,opt,name=code,proto3,enum=zephyr.wire.v1.Code" json:"code,omitempty"`
 	// Set for a successful put.
 	Version                 uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
@@ -728,7 +776,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +788,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +801,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteResult) GetCode() Code {
@@ -839,7 +887,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x04cost\x18\x05 \x01(\rR\x04cost\"X\n" +
 	"\fWriteRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12-\n" +
-	"\x06writes\x18\x02 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\"\x93\x04\n" +
+	"\x06writes\x18\x02 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\"\xd1\x04\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_delete\x18\x02 \x01(\bR\bisDelete\x12\x12\n" +
@@ -849,14 +897,16 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\x12'\n" +
 	"\x0freturn_previous\x18\x06 \x01(\bR\x0ereturnPrevious\x12)\n" +
 	"\x10enqueue_previous\x18\f \x01(\bR\x0fenqueuePrevious\x121\n" +
-	"\x14acknowledges_garbage\x18\r \x01(\bR\x13acknowledgesGarbage\x12*\n" +
+	"\x14acknowledges_garbage\x18\r \x01(\bR\x13acknowledgesGarbage\x12<\n" +
+	"\targuments\x18\x13 \x01(\v2\x1e.zephyr.wire.v1.WriteArgumentsR\targuments\x12*\n" +
 	"\x11request_hash_high\x18\a \x01(\x06R\x0frequestHashHigh\x12(\n" +
 	"\x10request_hash_low\x18\b \x01(\x06R\x0erequestHashLow\x12!\n" +
 	"\fpayload_hash\x18\t \x01(\x06R\vpayloadHash\x12*\n" +
 	"\x11payload_hash_high\x18\x0e \x01(\x06R\x0fpayloadHashHigh\x12?\n" +
 	"\x1cfirst_sent_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x19firstSentUnixMilliseconds\x12\x18\n" +
-	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\x87\x01\n" +
+	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\x10\n" +
+	"\x0eWriteArguments\"\x87\x01\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +
@@ -882,31 +932,33 @@ func file_zephyr_wire_v1_data_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_data_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_zephyr_wire_v1_data_proto_goTypes = []any{
-	(*ReadRequest)(nil),   // 0: zephyr.wire.v1.ReadRequest
-	(*ReadResponse)(nil),  // 1: zephyr.wire.v1.ReadResponse
-	(*Scan)(nil),          // 2: zephyr.wire.v1.Scan
-	(*GarbageScan)(nil),   // 3: zephyr.wire.v1.GarbageScan
-	(*ScanPage)(nil),      // 4: zephyr.wire.v1.ScanPage
-	(*WriteRequest)(nil),  // 5: zephyr.wire.v1.WriteRequest
-	(*Write)(nil),         // 6: zephyr.wire.v1.Write
-	(*WriteResponse)(nil), // 7: zephyr.wire.v1.WriteResponse
-	(*WriteResult)(nil),   // 8: zephyr.wire.v1.WriteResult
-	(Code)(0),             // 9: zephyr.wire.v1.Code
+	(*ReadRequest)(nil),    // 0: zephyr.wire.v1.ReadRequest
+	(*ReadResponse)(nil),   // 1: zephyr.wire.v1.ReadResponse
+	(*Scan)(nil),           // 2: zephyr.wire.v1.Scan
+	(*GarbageScan)(nil),    // 3: zephyr.wire.v1.GarbageScan
+	(*ScanPage)(nil),       // 4: zephyr.wire.v1.ScanPage
+	(*WriteRequest)(nil),   // 5: zephyr.wire.v1.WriteRequest
+	(*Write)(nil),          // 6: zephyr.wire.v1.Write
+	(*WriteArguments)(nil), // 7: zephyr.wire.v1.WriteArguments
+	(*WriteResponse)(nil),  // 8: zephyr.wire.v1.WriteResponse
+	(*WriteResult)(nil),    // 9: zephyr.wire.v1.WriteResult
+	(Code)(0),              // 10: zephyr.wire.v1.Code
 }
 var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
-	2, // 0: zephyr.wire.v1.ReadRequest.scan:type_name -> zephyr.wire.v1.Scan
-	4, // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
-	3, // 2: zephyr.wire.v1.Scan.garbage:type_name -> zephyr.wire.v1.GarbageScan
-	6, // 3: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
-	8, // 4: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
-	9, // 5: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: zephyr.wire.v1.ReadRequest.scan:type_name -> zephyr.wire.v1.Scan
+	4,  // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
+	3,  // 2: zephyr.wire.v1.Scan.garbage:type_name -> zephyr.wire.v1.GarbageScan
+	6,  // 3: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
+	7,  // 4: zephyr.wire.v1.Write.arguments:type_name -> zephyr.wire.v1.WriteArguments
+	9,  // 5: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
+	10, // 6: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_data_proto_init() }
@@ -921,7 +973,7 @@ func file_zephyr_wire_v1_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_data_proto_rawDesc), len(file_zephyr_wire_v1_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -108,6 +108,22 @@ func (m *Write) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetArguments().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *WriteArguments) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

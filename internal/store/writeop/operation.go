@@ -1,0 +1,70 @@
+// Package writeop defines the operations that change a range, each as one type: how a request is encoded
+// as a wire.Write, what it costs, and which mutations it makes. It has no state and does no I/O.
+//
+// The anchor of an operation is Write.Key, the storage key of an object that need not exist. The anchor routes the
+// operation, selects its deduplication record for a snapshot, and owns every record that it reads or writes. So no
+// split divides an operation, or separates it from the record that answers its retry.
+//
+// The flat fields of wire.Write encode what version 4 has. They are frozen, because the payload hash of a retry
+// must match across an upgrade. Every later operation, condition and option is a field of Write.Arguments.
+package writeop
+
+import (
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+)
+
+// Operation is a typed view of a wire.Write, whose memory it shares.
+type Operation interface {
+	GetCost() Cost
+	// AppendKeyHashes appends at least one hash of a written key, for the witnesses. The hash of the anchor
+	// is among them if the operation can change the answer of a Get, and it invalidates the cached object.
+	AppendKeyHashes(hashes []uint64) []uint64
+	// Evaluate sets result, which is empty, and returns the changes. A failed condition returns none. Every replica
+	// calls it, so it may depend only on the operation and on e. The mutations are valid until the next call with e.
+	Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation
+
+	// BuildRequest returns a request that has this encoding, for the cache of another cell.
+	BuildRequest(accountName, requestID string) *wire.Message
+	// AppendFinalValue appends the stored value of the anchor after a result with IsFinal.
+	AppendFinalValue(buffer []byte, result *wire.WriteResult) []byte
+	// DescribeFailedCondition returns the message for a result with FAILED_PRECONDITION.
+	DescribeFailedCondition(result *wire.WriteResult) string
+}
+
+// Decode returns the operation that write encodes. It does not allocate.
+func Decode(write *wire.Write) Operation {
+	switch {
+	case write.AcknowledgesGarbage:
+		return (*garbageAck)(write)
+	case write.IsDelete:
+		return (*deletion)(write)
+	default:
+		return (*put)(write)
+	}
+}
+
+// Cost is what an operation takes beyond its encoding, as far as that is known before its evaluation.
+type Cost struct {
+	// ReadsPrevious makes every replica read the object at the anchor.
+	ReadsPrevious bool
+	// CopiesPrevious means that the operation stores a copy of that object. See admission.MaxCopyingWrites.
+	CopiesPrevious bool
+	// ReturnsPrevious means that the result, and so the deduplication record, has that object.
+	ReturnsPrevious bool
+	// FreesSpace lets the operation pass while a disk is too full for new records.
+	FreesSpace bool
+}
+
+// CountBytes returns the size of the parts of write whose length varies.
+func CountBytes(write *wire.Write) int {
+	return len(write.Key) + len(write.Body) + write.Arguments.SizeVT()
+}
+
+// GetMinVersion returns the lowest version of a range whose log may have write.
+func GetMinVersion(write *wire.Write) clusterversion.Version {
+	if write.Arguments != nil {
+		return clusterversion.V5
+	}
+	return clusterversion.V4
+}
