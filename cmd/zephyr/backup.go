@@ -2,11 +2,8 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
-	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -15,10 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/net/certs"
-	"github.com/zephyrline/zephyr/internal/store/salvage"
 )
-
-const salvageMemoryBytes = 256 << 20
 
 const backupURLHelp = `
 
@@ -103,49 +97,6 @@ there is a newer backup by then, and keep clients away until it has succeeded.` 
 			return printBackupSummary(command, "verified", summary, endpoint.isJSON)
 		}
 		return printBackupSummary(command, "restored", summary, endpoint.isJSON)
-	}
-	return command
-}
-
-func newSalvageCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "salvage DATA_DIR --to URL",
-		Short: "Turn the disk of a stopped store into a backup",
-		Long: `Write everything that one store has, including its Raft log, as a backup for
-"zephyr restore". No other node is needed, and DATA_DIR is only read.
-
-If the URL has a backup of the same cluster, each key comes from whichever is newer.
-So repeat the command for each surviving disk, one at a time and in any order. It lists
-the spans that are missing or may lack writes, for which restore needs --allow-partial.` + backupURLHelp,
-		Args: cobra.ExactArgs(1),
-	}
-	command.Flags().String("to", "", "`URL` of the backups")
-	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the replay, which needs about three times the size of the log, and for disk format 1 that of the state")
-	isJSON := command.Flags().Bool("json", false, "print JSON")
-
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		files, location, err := openBackups(command, "to")
-		if err != nil {
-			return err
-		}
-		workingCopy, err := salvage.NewWorkingCopy(arguments[0], *directory)
-		if err != nil {
-			return err
-		}
-		defer workingCopy.Close()
-		disk, err := salvage.Open(command.Context(), salvage.Config{
-			FS: vfs.Default, Directory: workingCopy.Directory, ClusterID: workingCopy.ClusterID, CopyDamage: workingCopy.Damage, MemoryBytes: salvageMemoryBytes,
-			OpenRepository: repository.Open, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
-		})
-		if err != nil {
-			return fmt.Errorf("read %s: %w", arguments[0], err)
-		}
-		defer disk.Close()
-		summary, err := backupclient.BackUp(command.Context(), disk, files, backupclient.Options{Location: location, Mode: backup.Partial, Progress: command.ErrOrStderr()})
-		if err != nil {
-			return err
-		}
-		return printBackupSummary(command, "wrote", summary, *isJSON)
 	}
 	return command
 }

@@ -25,11 +25,7 @@ const maxJoinedBytes = 64 << 10
 
 // UnavailableError means that a source cannot supply the keys of a request below EndBound, so that only
 // a partial backup is possible.
-type UnavailableError struct {
-	EndBound []byte
-	// IncompleteUntil, unless it is nil, shows that the previous backup lacks writes which the source had.
-	IncompleteUntil *zephyrv1.RangePosition
-}
+type UnavailableError struct{ EndBound []byte }
 
 func (UnavailableError) Error() string { return "the keys cannot be read" }
 
@@ -207,8 +203,8 @@ func CheckClusterID(expectedID, clusterID uint64) error {
 	return nil
 }
 
-// CheckPreviousCluster returns an error if the previous backup comes only from disks without an identity
-// file. A running cluster must not supersede it, because that may be the one that was restored from it.
+// CheckPreviousCluster returns an error if the previous backup is an earlier release's salvage of disks without an
+// identity file. A running cluster must not supersede it, because that may be the one that was restored from it.
 func (j *Job) CheckPreviousCluster() error {
 	if j.followsUnknownCluster {
 		return errors.New("the URL has the salvaged disks of an unknown cluster; use another URL")
@@ -225,7 +221,7 @@ func (j *Job) Skip(request *zephyrv1.ExportPartRequest, cause UnavailableError) 
 	skipped := storage.Span{Start: request.StartBound, End: storage.GetMinKey(cause.EndBound, request.EndBound)}
 	for _, previous := range j.selectPrevious(skipped) {
 		part, span := proto.CloneOf(previous), GetBounds(previous).Intersect(skipped)
-		part.StartBound, part.EndBound, part.IncompleteUntil = span.Start, span.End, cmp.Or(cause.IncompleteUntil, part.IncompleteUntil)
+		part.StartBound, part.EndBound = span.Start, span.End
 		j.manifest.Parts = append(j.manifest.Parts, part)
 		if !bytes.Equal(part.StartBound, previous.StartBound) || !bytes.Equal(part.EndBound, previous.EndBound) {
 			j.narrowedParts = append(j.narrowedParts, part)

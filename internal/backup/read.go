@@ -17,10 +17,7 @@ const MaxConcurrentReads = 8
 
 // VerifyPart returns an error that names a file of part that is missing or damaged.
 func VerifyPart(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) error {
-	if _, err := readPart(ctx, files, part); err != nil {
-		return err
-	}
-	_, err := ReadLoggedWrites(ctx, files, part)
+	_, err := readPart(ctx, files, part)
 	return err
 }
 

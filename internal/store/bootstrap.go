@@ -8,7 +8,6 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
@@ -77,7 +76,7 @@ func (s *Store) createFoundingRanges() {
 	if bootstrap == nil {
 		return
 	}
-	for _, d := range getFoundingDescriptors(bootstrap) {
+	for _, d := range routing.GetFoundingDescriptors(bootstrap) {
 		if s.replicas.get(d.RangeId) != nil || s.replicas.tombstones[d.RangeId] != 0 {
 			continue
 		}
@@ -109,35 +108,4 @@ func (s *Store) writeFoundingState(d *wire.Descriptor, bootstrap *wire.Bootstrap
 		return nil, err
 	}
 	return outcome.State, batch.Commit()
-}
-
-func getFoundingDescriptors(bootstrap *wire.Bootstrap) []*wire.Descriptor {
-	var descriptors []*wire.Descriptor
-	add := func(rangeID uint64, start, end []byte) {
-		d := &wire.Descriptor{
-			RangeId: rangeID, StartKey: start, EndKey: end, Generation: 1, Cell: bootstrap.Cell, WitnessEpoch: 1,
-			StateMachineVersion: bootstrap.ClusterVersion,
-		}
-		assignVoters(d, bootstrap.Stores)
-		descriptors = append(descriptors, d)
-	}
-	addSystemRange := func(cell uint32) {
-		start, end := keys.GetSystemSpan(cell)
-		add(uint64(cell)+1, start, end)
-	}
-	addSystemRange(bootstrap.Cell)
-	if len(bootstrap.JoinAddresses) == 0 {
-		addSystemRange(0)
-		add(routing.FirstUserRangeID, []byte(keys.UserStart), []byte(keys.UserEnd))
-	}
-	return descriptors
-}
-
-// assignVoters gives the descriptor of a new range one voter on each of stores.
-func assignVoters(d *wire.Descriptor, stores []*wire.Member) {
-	d.Replicas = nil
-	for index, store := range stores {
-		d.Replicas = append(d.Replicas, &wire.Replica{Id: uint32(index + 1), Store: store, Role: wire.ReplicaRole_REPLICA_ROLE_VOTER})
-	}
-	d.NextReplicaId = uint32(len(stores) + 1)
 }

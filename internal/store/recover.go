@@ -62,7 +62,7 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	d.Generation, d.Cell = max(old.Generation, request.BaseGeneration)+routing.RecoveryGenerationGap, cmp.Or(request.Cell, old.Cell)
 	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
 	d.SkipPositions = nil
-	assignVoters(d, request.Stores)
+	routing.AssignVoters(d, request.Stores)
 	recovered := &wire.RangeState{
 		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition),
 		ImportHistory: r.GetState().ImportHistory,

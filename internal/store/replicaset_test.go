@@ -25,7 +25,7 @@ func newTestSet(logs map[raftlog.GroupID]*raftlog.Recovered) (*replicaSet, []*lo
 	var replicas []*localReplica
 	for _, d := range []*wire.Descriptor{newSpan("b", "d"), newSpan("d", "f"), newSpan("h", "k")} {
 		r := &localReplica{}
-		assignVoters(d, []*wire.Member{{Id: 1}})
+		routing.AssignVoters(d, []*wire.Member{{Id: 1}})
 		r.Start(environment, 1, &wire.RangeState{Range: d}, nil, recovery.Fence{})
 		replicas = append(replicas, r)
 	}

@@ -217,16 +217,19 @@ func TestOneDiskOfThreeIsEnough(t *testing.T) {
 	source.splitRange(backupBucket, "m")
 	source.putObject("a")
 	source.putObject("z")
+	source.persistCommitIndexes()
 	expected := source.readContent()
-	runZephyr(t, "salvage", survivor, "--to", url).requireFailure(t, 1, "stop its store first")
+	runZephyr(t, "salvage", survivor, "--to", url, "--unproven-file", filepath.Join(t.TempDir(), "unproven")).requireFailure(t, 1, "stop its store first")
 	require.NoError(t, source.Wipe("store-2"))
 	require.NoError(t, source.Kill("store-3"))
 
 	hashes := hashFiles(t, survivor)
-	require.Empty(t, parseSummary(t, runZephyr(t, "salvage", survivor, "--to", url, "--json")).MissingSpans)
+	output, _ := runSalvage(t, url, survivor)
+	require.Contains(t, output, "not proven current: the disks have the whole logs of 1 of its 3 voters")
 	require.Equal(t, hashes, hashFiles(t, survivor))
 	target := startCluster(t, localcluster.Options{Caches: 1})
-	target.runClientCommand("restore", "--from", url).requireSuccess(t)
+	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "backup 1 is incomplete")
+	target.runClientCommand("restore", "--from", url, "--allow-partial").requireSuccess(t)
 	require.Equal(t, expected, target.readContent())
 }
 
@@ -239,6 +242,7 @@ func TestSalvagedDiskCompletesTheBackupOfTheOtherCell(t *testing.T) {
 	source.importObjects(1500, 4000)
 	source.putObject("z")
 	source.putObject("a")
+	source.persistCommitIndexes()
 	expected := source.readContent()
 	require.NoError(t, source.Wipe("store-2"))
 	require.NoError(t, source.Kill("store-3"))
@@ -250,9 +254,10 @@ func TestSalvagedDiskCompletesTheBackupOfTheOtherCell(t *testing.T) {
 	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "backup 1 is incomplete")
 
 	hashes := hashFiles(t, survivor)
-	require.Contains(t, runZephyr(t, "salvage", survivor, "--to", url).requireSuccess(t), "from an earlier backup: clips/m to (end) (backup 1)")
+	output, _ := runSalvage(t, url, survivor)
+	require.Contains(t, output, "from an earlier backup: clips/m to (end) (backup 1)")
 	require.Equal(t, hashes, hashFiles(t, survivor))
-	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "backup 2 is incomplete: it has 1 spans only from earlier backups")
+	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "it has 1 spans only from earlier backups")
 	target.runClientCommand("restore", "--from", url, "--allow-partial").requireSuccess(t)
 	require.Equal(t, expected, target.readContent())
 }

@@ -71,9 +71,7 @@ func TestBackupsOfFormatVersion3RestoreWhole(t *testing.T) {
 	requireRestored(t, expectedSizes, 2, directory, "--allow-partial")
 	manifest, err := backup.FindManifest(t.Context(), repository.Directory(directory), 3)
 	require.NoError(t, err)
-	logged, err := backup.ReadLoggedWrites(t.Context(), repository.Directory(directory), manifest.Parts[0])
-	require.NoError(t, err)
-	require.Len(t, logged.Writes, 2)
+	require.NotNil(t, manifest.Parts[0].LoggedWrites)
 }
 
 // requireRestored restores directory into a new cluster, and compares the sizes of all objects.

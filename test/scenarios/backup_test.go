@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,9 +9,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
-	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -21,21 +18,6 @@ import (
 func (s *scenario) startExport(store *node, rangeID uint64, key string) *pendingCall {
 	export := &zephyrv1.ExportPartRequest{BackupNumber: 1, StartBound: backup.EncodeBound(encodeKey(key)), EndBound: []byte(keys.UserEnd)}
 	return s.startStoreRequest(store, &wire.StoreRequest{RangeId: rangeID, Operation: &wire.StoreRequest_ExportPart{ExportPart: export}}, callTimeout)
-}
-
-// requireSalvaged salvages stores in the given order, and compares the result with expected.
-func (s *scenario) requireSalvaged(expected map[string]simulation.Value, stores ...*node) {
-	s.t.Helper()
-	files, actual := &backuptest.Repository{}, map[string]simulation.Value{}
-	for _, store := range stores {
-		require.NoError(s.t, store.Salvage(files))
-	}
-	objects, err := simulation.ReadBackup(files)
-	require.NoError(s.t, err)
-	for key, object := range objects {
-		actual[key] = simulation.Value(object.Size)
-	}
-	require.Equal(s.t, expected, actual)
 }
 
 func TestDeposedLeaderExportsNothing(t *testing.T) {
@@ -78,64 +60,4 @@ func TestFrozenRangeExportsNothing(t *testing.T) {
 	s.splitRange(splitKey)
 	frozen := s.freezeRightRange()
 	s.requireError(s.startExport(s.getLeader(rightKey), frozen.RangeId, rightKey), wire.Code_CODE_UNAVAILABLE)
-}
-
-func TestSalvageReplaysAnUnflushedSplitAndMerge(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
-	s.putValue(rightKey)
-	s.splitRange(splitKey)
-	expected := map[string]simulation.Value{rightKey: s.putValue(rightKey), splitKey: s.putValue(splitKey)}
-	s.commitMerge(s.freezeRightRange())
-	expected[splitKey] = s.putValue(splitKey)
-	s.RunFor(settleDelay)
-	for _, store := range s.GetNodes(1, simulation.RoleStore) {
-		s.requireSalvaged(expected, store)
-	}
-}
-
-func TestSalvageHasAWriteWhoseCommitTheSurvivorMissed(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
-	_, survivor, lagging := s.getReplicas(leftKey)
-	s.putValue(leftKey)
-	s.RunFor(settleDelay)
-	s.holdAppends(leftKey, lagging)
-	s.holdRaftMessages(func(m raftMessage) bool {
-		return m.isTo(survivor) && (!m.hasType(raft.MsgAppend) || len(m.Entries) == 0)
-	})
-	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
-	s.requireSalvaged(expected, survivor)
-	s.requireSalvaged(expected, survivor, lagging)
-	s.requireSalvaged(expected, lagging, survivor)
-}
-
-func TestUncommittedSplitDoesNotOutrankANewerDisk(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
-	deposed := s.getLeader(rightKey)
-	s.putValue(rightKey)
-	s.SetIsolated(deposed, true)
-	s.startSplit(splitKey)
-	s.RunFor(100 * time.Millisecond)
-	successor := s.waitForNewLeader(rightKey, deposed)
-	expected := map[string]simulation.Value{rightKey: s.putValue(rightKey)}
-	s.requireSalvaged(expected, successor, deposed)
-
-	s.splitRange(splitKey)
-	expected[rightKey] = s.putValue(rightKey)
-	s.RunFor(settleDelay)
-	s.requireSalvaged(expected, successor, deposed)
-	s.requireSalvaged(expected, deposed, successor)
-}
-
-func TestSalvageReadsEveryDiskFormat(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.zip")
-	require.NoError(t, err)
-	for _, fixturePath := range paths {
-		t.Run(filepath.Base(fixturePath), func(t *testing.T) {
-			s, expected := newScenarioWithoutBootstrap(t, simulation.Options{}), map[string]simulation.Value{}
-			for _, object := range s.restoreFixture(fixturePath) {
-				expected[object.Key] = simulation.Value(object.Size)
-			}
-			s.requireSalvaged(expected, s.GetNodes(1, simulation.RoleStore)[:2]...)
-		})
-	}
 }

@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/backup"
-	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -225,10 +223,7 @@ func TestReplicaWithoutKeysVotesAndServesNoData(t *testing.T) {
 	s, full, capacityBytes := startFullStoreWithOutdatedObjects(t)
 	s.pollUntil("the full store has freed space", func() bool { return capacityBytes-getStateBytes(t, full) > reserveBytes/16 })
 	full.Kill()
-	files := &backuptest.Repository{}
-	require.NoError(t, full.Salvage(files))
-	_, err := backup.FindManifest(t.Context(), files, 0)
-	require.Error(t, err, "the disk has no copy of the range")
+	require.Empty(t, s.salvageStores(full).Manifest.Parts, "the disk has no copy of the range")
 	full.Start()
 	s.RunFor(settleDelay)
 

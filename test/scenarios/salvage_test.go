@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"path"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -15,26 +16,77 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
+	"github.com/zephyrline/zephyr/internal/backup/unproven"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage/table"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-// salvageStores returns the manifest after the salvage of stores, in the given order.
-func (s *scenario) salvageStores(stores ...*node) *zephyrv1.BackupManifest {
-	files := &backuptest.Repository{}
-	for _, store := range stores {
-		require.NoError(s.t, store.Salvage(files))
-	}
-	manifest, err := backup.FindManifest(s.t.Context(), files, 0)
+func (s *scenario) salvageStores(stores ...*node) *simulation.Salvaged {
+	salvaged, err := s.SalvageStores(&backuptest.Repository{}, stores...)
 	require.NoError(s.t, err)
-	return manifest
+	return salvaged
 }
 
 // isSalvageComplete reports whether the salvage of stores restores without --allow-partial.
 func (s *scenario) isSalvageComplete(stores ...*node) bool {
-	manifest := s.salvageStores(stores...)
-	return len(backup.ListGaps(manifest.Parts))+len(backup.ListIncompleteSpans(manifest.Parts)) == 0
+	parts := s.salvageStores(stores...).Manifest.Parts
+	return len(backup.ListGaps(parts))+len(backup.ListIncompleteSpans(parts)) == 0
+}
+
+func (s *scenario) readSalvagedValues(salvaged *simulation.Salvaged) map[string]simulation.Value {
+	objects, err := simulation.ReadBackup(salvaged.Files)
+	require.NoError(s.t, err)
+	values := map[string]simulation.Value{}
+	for key, object := range objects {
+		values[key] = simulation.Value(object.Size)
+	}
+	return values
+}
+
+// requireSalvaged compares expected with the backup that the salvage of stores writes.
+func (s *scenario) requireSalvaged(expected map[string]simulation.Value, stores ...*node) {
+	s.t.Helper()
+	require.Equal(s.t, expected, s.readSalvagedValues(s.salvageStores(stores...)))
+}
+
+// requireRecovered compares expected with what a restore of that backup and an import of the unproven writes give.
+func (s *scenario) requireRecovered(expected map[string]simulation.Value, stores ...*node) {
+	s.t.Helper()
+	salvaged := s.salvageStores(stores...)
+	values := s.readSalvagedValues(salvaged)
+	for _, line := range salvaged.Unproven {
+		switch write, isDecided := line.FindLastEffective(); {
+		case write == nil || !isDecided:
+		case write.Operation == unproven.Delete:
+			delete(values, line.Key)
+		default:
+			values[line.Key] = simulation.Value(write.Size)
+		}
+	}
+	require.Equal(s.t, expected, values)
+}
+
+// requireRetained requires each expected value to be in the backup or among the unproven writes. It is for damage
+// after which only an operator can tell the last write of a key.
+func (s *scenario) requireRetained(expected map[string]simulation.Value, stores ...*node) {
+	s.t.Helper()
+	salvaged, candidates := s.salvageStores(stores...), map[string][]simulation.Value{}
+	for key, value := range s.readSalvagedValues(salvaged) {
+		candidates[key] = []simulation.Value{value}
+	}
+	for _, line := range salvaged.Unproven {
+		for _, write := range line.Writes {
+			if write.Operation == unproven.Put {
+				candidates[line.Key] = append(candidates[line.Key], simulation.Value(write.Size))
+			}
+		}
+	}
+	for key, value := range expected {
+		require.Contains(s.t, candidates[key], value, key)
+		require.False(s.t, salvaged.IsCurrent(key), key)
+	}
 }
 
 // damageLogFrame flips a bit in the first frame of the log of store that contains text.
@@ -60,22 +112,21 @@ func (s *scenario) waitForCheckpoints() { s.RunFor(2*time.Minute + settleDelay) 
 
 func TestSalvageHasTheWritesAfterAMissedImport(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
-	leader, _, unstaged := s.getReplicas(leftKey)
+	leader, follower, unstaged := s.getReplicas(leftKey)
 	s.SetPartition(simulation.ImporterAddress, unstaged.Address, true)
 	s.holdSnapshotChunks(unstaged)
 	s.waitForImport(s.startImport(asFiles))
 	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
 	s.RunFor(settleDelay)
-	s.requireSalvaged(expected, unstaged)
+	s.requireRecovered(expected, unstaged)
 	require.False(t, s.isSalvageComplete(unstaged))
 
 	for _, key := range importedKeys {
 		expected[key] = importedSize
 	}
-	for _, stores := range [][]*node{{leader, unstaged}, {unstaged, leader}} {
-		s.requireSalvaged(expected, stores...)
-		require.True(t, s.isSalvageComplete(stores...))
-	}
+	s.requireSalvaged(expected, leader, unstaged)
+	s.requireSalvaged(expected, unstaged, leader)
+	require.True(t, s.isSalvageComplete(unstaged, leader, follower))
 }
 
 func TestSalvageHasTheWritesAroundADamagedFrame(t *testing.T) {
@@ -93,7 +144,7 @@ func TestSalvageHasTheWritesAroundADamagedFrame(t *testing.T) {
 			survivor.Kill()
 			s.damageLogFrame(survivor, encodeKey(damagedKey))
 			delete(expected, damagedKey)
-			s.requireSalvaged(expected, survivor)
+			s.requireRecovered(expected, survivor)
 			require.False(t, s.isSalvageComplete(survivor))
 			require.False(t, s.isSalvageComplete(survivor, lagging))
 			require.False(t, s.isSalvageComplete(lagging, survivor))
@@ -103,7 +154,7 @@ func TestSalvageHasTheWritesAroundADamagedFrame(t *testing.T) {
 
 func TestSalvageOfAnOlderStateHasTheWritesOfTheLog(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
-	_, survivor, _ := s.getReplicas(leftKey)
+	leader, survivor, follower := s.getReplicas(leftKey)
 	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
 	s.writeUnrecorded(firstImportedKey, false)
 	s.waitForCheckpoints()
@@ -114,14 +165,14 @@ func TestSalvageOfAnOlderStateHasTheWritesOfTheLog(t *testing.T) {
 	s.writeUnrecorded(firstImportedKey, true)
 	s.RunFor(settleDelay)
 	survivor.Kill()
-	require.True(t, s.isSalvageComplete(survivor))
+	require.True(t, s.isSalvageComplete(leader, survivor, follower))
 	for _, filePath := range survivor.ListFiles() {
 		if path.Base(filePath) == "state" {
 			survivor.DamageFile(filePath, simulation.RollBackFile(older))
 		}
 	}
-	s.requireSalvaged(expected, survivor)
-	require.False(t, s.isSalvageComplete(survivor))
+	s.requireRecovered(expected, survivor)
+	require.False(t, s.isSalvageComplete(leader, survivor, follower))
 }
 
 // readKeyPrefix returns the first two bytes of the last key of a table file.
@@ -157,7 +208,10 @@ func TestDamagedFileWithoutObjectsCostsSalvageNoObject(t *testing.T) {
 			t.Logf("damaging the records with the prefix %q", prefix)
 			damagedPrefixes = append(damagedPrefixes, prefix)
 			survivor.DamageFile(filePath, simulation.TruncateFile(0.1))
-			s.requireSalvaged(expected, survivor)
+			s.requireRecovered(expected, survivor)
+			if prefix != "\x00a" && prefix != "\x00d" {
+				s.requireSalvaged(expected, survivor)
+			}
 			survivor.DamageFile(filePath, simulation.RollBackFile(intact))
 		}
 	}
@@ -167,12 +221,14 @@ func TestDamagedFileWithoutObjectsCostsSalvageNoObject(t *testing.T) {
 func TestSalvageListsAReplicaThatHasLeftItsStore(t *testing.T) {
 	s := newScenario(t, simulation.Options{StoreCount: 4})
 	leader, follower, removed := s.getReplicas(leftKey)
+	added := s.getSpareStores(leftKey)[0]
 	s.putValue(leftKey)
-	s.finishChange(s.startMove(leftKey, leader, follower, s.getSpareStores(leftKey)[0]))
+	s.finishChange(s.startMove(leftKey, leader, follower, added))
 	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
 	s.RunFor(settleDelay)
 	require.False(t, s.isSalvageComplete(removed))
-	require.True(t, s.isSalvageComplete(leader, removed))
+	require.False(t, s.isSalvageComplete(leader, follower, removed))
+	require.True(t, s.isSalvageComplete(leader, follower, added))
 	s.requireSalvaged(expected, leader, removed)
 }
 
@@ -185,26 +241,20 @@ func (s *scenario) damageTables(store *node, key []byte) {
 	}
 }
 
-func TestSalvageContinuesAfterAWriteThatReadsADamagedFile(t *testing.T) {
+func TestSalvageStopsAtAWriteThatReadsADamagedFile(t *testing.T) {
 	for name, isConditional := range map[string]bool{"previous value": false, "condition": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, simulation.Options{})
 			_, survivor, _ := s.getReplicas(leftKey)
 			s.waitForImport(s.startImport(asFiles))
 			s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey("import-b"), EnqueuePrevious: true, IfAbsent: isConditional}})
-			version := s.writeUnrecorded("later", false)
+			s.writeUnrecorded("later", false)
 			s.RunFor(settleDelay)
 			survivor.Kill()
 			s.damageTables(survivor, encodeKey(""))
-			files := &backuptest.Repository{}
-			require.NoError(t, survivor.Salvage(files))
-			objects, err := simulation.ReadBackup(files)
-			require.NoError(t, err)
-			if isConditional { // Its outcome is unknown, and with it the later versions.
-				require.Greater(t, objects["later"].GetVersion(), version)
-			} else {
-				require.Equal(t, version, objects["later"].GetVersion())
-			}
+			expected := map[string]simulation.Value{"later": 0, "import-b": 0}
+			s.requireRecovered(expected, survivor)
+			require.NotContains(t, s.readSalvagedValues(s.salvageStores(survivor)), "later", "no committed state has it without the damaged key")
 		})
 	}
 }
@@ -230,7 +280,7 @@ func TestSalvageFollowsTheRangesAfterAConditionOnADamagedKey(t *testing.T) {
 			s.RunFor(settleDelay)
 			survivor.Kill()
 			s.damageTables(survivor, encodeKey(""))
-			s.requireSalvaged(expected, survivor)
+			s.requireRecovered(expected, survivor)
 			require.False(t, s.isSalvageComplete(survivor))
 		})
 	}
@@ -256,7 +306,7 @@ func TestSalvageCombinesADamagedDiskWithALaggingOne(t *testing.T) {
 			damaged.Kill()
 			damage(s, damaged)
 			for _, stores := range [][]*node{{damaged, lagging}, {lagging, damaged}, {damaged, lagging, lagging, damaged}} {
-				s.requireSalvaged(expected, stores...)
+				s.requireRecovered(expected, stores...)
 				require.False(t, s.isSalvageComplete(stores...))
 			}
 		})
@@ -282,8 +332,8 @@ func TestSalvagePrefersTheLaterStateWithoutRangeRecords(t *testing.T) {
 	s.RunFor(settleDelay)
 	damaged.Kill()
 	s.damageTables(damaged, []byte("\x00a"))
-	s.requireSalvaged(expected, damaged, lagging)
-	s.requireSalvaged(expected, lagging, damaged)
+	s.requireRecovered(expected, damaged, lagging)
+	s.requireRecovered(expected, lagging, damaged)
 }
 
 func TestLaggingDiskDoesNotHideTheLossOfALastEntry(t *testing.T) {
@@ -297,12 +347,12 @@ func TestLaggingDiskDoesNotHideTheLossOfALastEntry(t *testing.T) {
 	s.putValue(rightKey)
 	damaged.Kill()
 	s.damageLogFrame(damaged, encodeKey(leftKey+"-lost"))
-	manifest := s.salvageStores(damaged, lagging)
+	manifest := s.salvageStores(damaged, lagging).Manifest
 	require.True(t, backup.ListIncompleteSpans(manifest.Parts)[0].Contains(backup.EncodeBound(encodeKey(leftKey))))
 }
 
 // The damage is in a page, an index or a filter. Lookups and scans read different ones of these.
-func TestSalvageListsEveryWriteThatAFlippedBitCosts(t *testing.T) {
+func TestSalvagedPositionHasEveryWriteDespiteAFlippedBit(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, survivor, _ := s.getReplicas(leftKey)
 	const deletedKey, replacedKey = "import-deleted", "import-replaced"
@@ -311,6 +361,7 @@ func TestSalvageListsEveryWriteThatAFlippedBitCosts(t *testing.T) {
 	s.waitForCheckpoints()
 	s.applyWrites(deletedKey, []*wire.Write{{Key: encodeKey(deletedKey), IsDelete: true, IfVersion: version}, {Key: encodeKey(replacedKey), EnqueuePrevious: true}})
 	s.RunFor(settleDelay)
+	lastPosition := s.getAppliedPosition(survivor, leftKey)
 	survivor.Kill()
 	intact, completeCount := survivor.SaveDisk(), 0
 	for _, filePath := range survivor.ListFiles() {
@@ -326,8 +377,8 @@ func TestSalvageListsEveryWriteThatAFlippedBitCosts(t *testing.T) {
 				continue
 			}
 			survivor.DamageFile(filePath, simulation.FlipBit(float64(offset)/float64(len(content))))
-			manifest := s.salvageStores(survivor)
-			if len(backup.ListIncompleteSpans(manifest.Parts)) == 0 {
+			manifest := s.salvageStores(survivor).Manifest
+			if parts := manifest.Parts; len(parts) == 1 && len(backup.ListGaps(parts)) == 0 && parts[0].Position == lastPosition {
 				require.Equal(t, [2]uint64{1, 1}, [2]uint64{manifest.Parts[0].ObjectCount, manifest.Parts[0].GarbageCount}, "offset %d", offset)
 				completeCount++
 			}
@@ -355,9 +406,9 @@ func TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite(t *testing.T) {
 	damaged.Kill()
 	s.damageTables(damaged, []byte("\x00a"))
 	expected[lockKey] = 0
-	s.requireSalvaged(expected, damaged)
-	s.requireSalvaged(expected, damaged, intact)
-	s.requireSalvaged(expected, intact, damaged)
+	s.requireRecovered(expected, damaged)
+	s.requireRecovered(expected, damaged, intact)
+	s.requireRecovered(expected, intact, damaged)
 }
 
 func TestSalvageWithoutTombstonesIgnoresTheLogOfAMergedRange(t *testing.T) {
@@ -374,6 +425,68 @@ func TestSalvageWithoutTombstonesIgnoresTheLogOfAMergedRange(t *testing.T) {
 	s.RunFor(settleDelay)
 	damaged.Kill()
 	s.damageTables(damaged, []byte("\x00t"))
-	s.requireSalvaged(expected, damaged)
+	s.requireRecovered(expected, damaged)
 	require.False(t, s.isSalvageComplete(damaged))
+}
+
+func TestSalvageReplaysAnUnflushedSplitAndMerge(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.putValue(rightKey)
+	s.splitRange(splitKey)
+	expected := map[string]simulation.Value{rightKey: s.putValue(rightKey), splitKey: s.putValue(splitKey)}
+	s.commitMerge(s.freezeRightRange())
+	expected[splitKey] = s.putValue(splitKey)
+	s.RunFor(settleDelay)
+	for _, store := range s.GetNodes(1, simulation.RoleStore) {
+		s.requireSalvaged(expected, store)
+	}
+}
+
+func TestSalvageHasAWriteWhoseCommitTheSurvivorMissed(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, survivor, lagging := s.getReplicas(leftKey)
+	committed := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.RunFor(settleDelay)
+	s.holdAppends(leftKey, lagging)
+	s.holdRaftMessages(func(m raftMessage) bool {
+		return m.isTo(survivor) && (!m.hasType(raft.MsgAppend) || len(m.Entries) == 0)
+	})
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.requireSalvaged(committed, survivor)
+	s.requireRecovered(expected, survivor)
+	s.requireRecovered(expected, survivor, lagging)
+	s.requireRecovered(expected, lagging, survivor)
+	s.requireSalvaged(expected, survivor, leader)
+}
+
+func TestUncommittedSplitDoesNotOutrankANewerDisk(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	deposed := s.getLeader(rightKey)
+	s.putValue(rightKey)
+	s.SetIsolated(deposed, true)
+	s.startSplit(splitKey)
+	s.RunFor(100 * time.Millisecond)
+	successor := s.waitForNewLeader(rightKey, deposed)
+	expected := map[string]simulation.Value{rightKey: s.putValue(rightKey)}
+	s.requireRecovered(expected, successor, deposed)
+
+	s.splitRange(splitKey)
+	expected[rightKey] = s.putValue(rightKey)
+	s.RunFor(settleDelay)
+	s.requireSalvaged(expected, successor, deposed)
+	s.requireSalvaged(expected, deposed, successor)
+}
+
+func TestSalvageReadsEveryDiskFormat(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.zip")
+	require.NoError(t, err)
+	for _, fixturePath := range paths {
+		t.Run(filepath.Base(fixturePath), func(t *testing.T) {
+			s, expected := newScenarioWithoutBootstrap(t, simulation.Options{}), map[string]simulation.Value{}
+			for _, object := range s.restoreFixture(fixturePath) {
+				expected[object.Key] = simulation.Value(object.Size)
+			}
+			s.requireSalvaged(expected, s.GetNodes(1, simulation.RoleStore)[:2]...)
+		})
+	}
 }

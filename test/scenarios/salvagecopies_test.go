@@ -107,7 +107,11 @@ func TestSalvageWithoutRangeRecordsFollowsAKeyAcrossRanges(t *testing.T) {
 				for _, kinds := range recordKindSets {
 					t.Log("damaging", kinds)
 					repair := s.damageRangeRecords(damaged, kinds)
-					s.requireSalvaged(expected, damaged)
+					if name == "merge after a fast clock" { // Only the leaders' clocks order the logs of two ranges.
+						s.requireRetained(expected, damaged)
+					} else {
+						s.requireRecovered(expected, damaged)
+					}
 					require.False(t, s.isSalvageComplete(damaged))
 					repair()
 				}
@@ -170,14 +174,14 @@ func TestSalvageWithoutRangeRecordsKeepsAnObjectThatNoLoggedPutHasWritten(t *tes
 			for _, kinds := range recordKindSets {
 				t.Log("damaging", kinds)
 				repair := s.damageRangeRecords(damaged, kinds)
-				s.requireSalvaged(expected, damaged)
+				s.requireRetained(expected, damaged)
 				repair()
 			}
 		})
 	}
 }
 
-func TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord(t *testing.T) {
+func TestSalvageRetainsConditionalWritesWithoutOneKindOfRangeRecord(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, damaged, _ := s.getReplicas(leftKey)
 	put := func(key string, size simulation.Value, ifAbsent bool, ifVersion uint64) uint64 {
@@ -206,27 +210,9 @@ func TestSalvageDecidesConditionsWithoutOneKindOfRangeRecord(t *testing.T) {
 	damaged.Kill()
 	for _, kinds := range []string{"a", "d"} {
 		repair := s.damageRangeRecords(damaged, kinds)
-		s.requireSalvaged(expected, damaged)
+		s.requireRetained(expected, damaged)
 		repair()
 	}
-}
-
-func TestSalvageWithoutPositionsTakesTheCounterFromTheEntries(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
-	_, damaged, _ := s.getReplicas(leftKey)
-	newPut := func(size, ifVersion uint64) []*wire.Write {
-		return []*wire.Write{{Key: encodeKey("replaced"), Body: keys.AppendBody(nil, &zephyrv1.PutRequest{Size: size}), IfVersion: ifVersion}}
-	}
-	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey), "replaced": 3}
-	s.waitForCheckpoints()
-	s.applyWrites("replaced", newPut(1, 0))
-	version := s.applyWrites("replaced", newPut(2, 0))[0].Version
-	s.applyWrites("replaced", newPut(3, version))
-	s.applyWrites("replaced", newPut(4, version))
-	s.RunFor(settleDelay)
-	damaged.Kill()
-	defer s.damageRangeRecords(damaged, "a")()
-	s.requireSalvaged(expected, damaged)
 }
 
 func TestSalvageOfAnOldDamagedDiskUndoesNoDelete(t *testing.T) {
@@ -245,8 +231,8 @@ func TestSalvageOfAnOldDamagedDiskUndoesNoDelete(t *testing.T) {
 	defer lagging.RestoreDisk(lagging.SaveDisk())
 	lagging.RestoreDisk(beforeDelete)
 	s.damageRangeRecords(lagging, "ad")
-	s.requireSalvaged(expected, current, lagging)
-	s.requireSalvaged(expected, lagging, current)
+	s.requireRecovered(expected, current, lagging)
+	s.requireRecovered(expected, lagging, current)
 }
 
 func TestSalvageWithoutRangeRecordsHasLoggedImports(t *testing.T) {
@@ -262,13 +248,13 @@ func TestSalvageWithoutRangeRecordsHasLoggedImports(t *testing.T) {
 	for _, kinds := range []string{"a", "d", "ad"} {
 		t.Log("damaging", kinds)
 		repair := s.damageRangeRecords(damaged, kinds)
-		s.requireSalvaged(expected, damaged)
+		s.requireRetained(expected, damaged)
 		require.False(t, s.isSalvageComplete(damaged))
 		repair()
 	}
 }
 
-func TestTwoDisksWithoutRangeRecordsRegressNoKey(t *testing.T) {
+func TestTwoDisksWithoutRangeRecordsRetainEveryLastWrite(t *testing.T) {
 	const deletedKey, collectedKey = "deleted", "collected"
 	for _, isSplit := range []bool{false, true} {
 		t.Run(fmt.Sprint("split: ", isSplit), func(t *testing.T) {
@@ -295,7 +281,7 @@ func TestTwoDisksWithoutRangeRecordsRegressNoKey(t *testing.T) {
 					t.Logf("damaging %q of the current disk and %q of the lagging one", currentKinds, laggingKinds)
 					repairCurrent, repairLagging := s.damageRangeRecords(current, currentKinds), s.damageRangeRecords(lagging, laggingKinds)
 					for _, stores := range [][]*node{{current, lagging}, {lagging, current}, {current, lagging, current, lagging}} {
-						s.requireSalvaged(expected, stores...)
+						s.requireRetained(expected, stores...)
 					}
 					repairCurrent()
 					repairLagging()
@@ -320,8 +306,8 @@ func TestLaterStateWithoutPositionsAndLogReplacesAnEarlierOne(t *testing.T) {
 			current.DamageFile(filePath, simulation.TruncateFile(0))
 		}
 	}
-	s.requireSalvaged(expected, current, lagging)
-	s.requireSalvaged(expected, lagging, current)
+	s.requireRecovered(expected, current, lagging)
+	s.requireRecovered(expected, lagging, current)
 }
 
 func TestStoredDeleteFromBeforeASplitRemovesNoLaterObject(t *testing.T) {
@@ -337,8 +323,8 @@ func TestStoredDeleteFromBeforeASplitRemovesNoLaterObject(t *testing.T) {
 	s.writeUnrecorded(key, false)
 	s.waitForCheckpoints()
 	s.damageRangeRecords(lagging, "d")
-	s.requireSalvaged(expected, current, lagging)
-	s.requireSalvaged(expected, lagging, current)
+	s.requireRecovered(expected, current, lagging)
+	s.requireRecovered(expected, lagging, current)
 }
 
 func TestLogOfARemovedReplicaOverridesNoIntactDisk(t *testing.T) {
@@ -361,8 +347,8 @@ func TestLogOfARemovedReplicaOverridesNoIntactDisk(t *testing.T) {
 	for _, kinds := range []string{"t", "at", "dt", "adt"} {
 		t.Log("damaging", kinds)
 		repair := s.damageRangeRecords(damaged, kinds)
-		s.requireSalvaged(expected, damaged, leader)
-		s.requireSalvaged(expected, leader, damaged)
+		s.requireRecovered(expected, damaged, leader)
+		s.requireRecovered(expected, leader, damaged)
 		repair()
 	}
 }
@@ -385,15 +371,15 @@ func TestDiskWithoutDescriptorsKeepsTheObjectsOfARangeThatHasLeftIt(t *testing.T
 	defer s.damageRangeRecords(current, "d")()
 	defer lagging.RestoreDisk(lagging.SaveDisk())
 	lagging.RestoreDisk(beforeSplit)
-	s.requireSalvaged(expected, current, lagging)
-	s.requireSalvaged(expected, lagging, current)
+	s.requireRecovered(expected, current, lagging)
+	s.requireRecovered(expected, lagging, current)
 }
 
-// A store without descriptors may lack a key because it has not had the key's range.
-func TestOnlyADescriptorShowsThatAnAbsentKeyIsDeleted(t *testing.T) {
+// A store without range records may lack a key because it has not had the key's range, or has yet to write it.
+func TestAbsentKeyOnADiskWithoutRangeRecordsDeletesNothing(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, current, lagging := s.getReplicas(leftKey)
-	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey), "deleted": 0}
 	s.writeUnrecorded("deleted", false)
 	s.waitForCheckpoints()
 	lagging.Kill()
@@ -402,11 +388,8 @@ func TestOnlyADescriptorShowsThatAnAbsentKeyIsDeleted(t *testing.T) {
 	current.Kill()
 	for _, kinds := range []string{"a", "d"} {
 		repairCurrent, repairLagging := s.damageRangeRecords(current, kinds), s.damageRangeRecords(lagging, kinds)
-		if kinds == "d" {
-			expected["deleted"] = 0
-		}
 		for _, stores := range [][]*node{{current, lagging}, {lagging, current}} {
-			s.requireSalvaged(expected, stores...)
+			s.requireRecovered(expected, stores...)
 			require.False(t, s.isSalvageComplete(stores...))
 		}
 		repairCurrent()
@@ -429,9 +412,12 @@ func TestPartThatALaggingDiskDividesIsCountedOnce(t *testing.T) {
 			lagging.DamageFile(filePath, simulation.RollBackFile(beforeMerge))
 		}
 	}
-	s.requireSalvaged(expected, current, lagging)
+	s.requireRecovered(expected, current, lagging)
 	var objectCount uint64
-	for _, part := range s.salvageStores(current, lagging).Parts {
+	salvaged, err := s.SalvageStores(s.salvageStores(current).Files, lagging)
+	require.NoError(t, err)
+	require.Equal(t, expected, s.readSalvagedValues(salvaged))
+	for _, part := range salvaged.Manifest.Parts {
 		objectCount += part.ObjectCount
 	}
 	require.EqualValues(t, 2, objectCount)

@@ -4,7 +4,7 @@ func init() { mutants = append(mutants, backupMutants...) }
 
 const backupPackage = "internal/backup"
 
-// backupMutants remove the rules of backups and of the salvage of a disk.
+// backupMutants remove the rules of backups.
 var backupMutants = []mutant{
 	{"export-without-read-index", scenariosPackage, replace("store", "!round.isConfirmed() || ", "")},
 	{"export-of-frozen-range", scenariosPackage, replace("store/exporter", "d.FrozenFor != nil || ", "")},
@@ -21,14 +21,4 @@ var backupMutants = []mutant{
 	{"revoked-backup-succeeds", backupPackage, replace("backup", "c.lastNumber > j.manifest.Number", "false")},
 	{"backup-skips-its-predecessor", backupPackage, replace("backup", "c.manifests, j.previousNumber", "c.manifests, j.manifest.Number")},
 	{"prune-ignores-oldest-backup", backupPackage, replace("backup", "oldest.GetParts(), ", "")},
-	{"salvage-stops-at-commit-index", scenariosPackage, replace("store/salvage", "len(entries) > 0; ", "len(entries) > 0 && entries[0].Position.Index() <= log.Commit; ")},
-	{"salvage-applies-uncommitted-change", scenariosPackage, replace("store/salvage", "r.isCommitted(change, log, entries)", "true")},
-	{"salvage-ignores-position", scenariosPackage, replace("store/salvage", "cmp.Compare(a.Position, b.Position)", "0")},
-	{"salvage-ignores-generation", scenariosPackage, replace("store/salvage", "cmp.Compare(a.Generation, b.Generation)", "0")},
-	{"salvage-trusts-a-damaged-log", scenariosPackage, replace("store/salvage", "checkLog(log, summary.RecoveryPoint)", "nil")},
-	{"salvage-trusts-a-removed-replica", scenariosPackage, replace("store/salvage", "isLeaving(newest, id.ReplicaID)", "newest == nil")},
-	{"salvage-stops-at-a-lost-entry", scenariosPackage, replace("store/salvage", "r.applyRemainders(ctx)", "error(nil)")},
-	{"salvage-drops-logged-writes", scenariosPackage, replace("store/salvage", "range m.other.writes {", "range m.other.writes[:0] {")},
-	{"entry-lacks-generation", scenariosPackage, replace("store/replica", "= r.GetDescriptor().Generation, ", "= 0, ")},
-	{"salvage-trusts-the-end-of-a-damaged-log", scenariosPackage, replace("store/salvage", " && !log.MayLackEnd", "")},
 }

@@ -1,88 +1,104 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"maps"
-	"path"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
+	"github.com/zephyrline/zephyr/internal/backup/unproven"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/control/member"
-	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/salvage"
 )
 
-// Salvage adds to files what a power loss would now leave on the disk of a store, quarantined data included.
-func (n *Node) Salvage(files *backuptest.Repository) error {
-	image := n.SaveDisk()
-	names, _ := image.List(dataDirectory) // A wiped disk has none.
-	identity, err := member.ReadIdentity(image, image.PathJoin(dataDirectory, member.IdentityFileName))
-	if err != nil && len(names) > 0 && !n.isDiskAltered {
-		return err
-	}
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		if !member.IsDataDirectoryName(name) {
-			continue
-		}
-		err := salvageDirectory(image, image.PathJoin(dataDirectory, name), identity.GetClusterId(), files)
-		// The engine does not open without its manifest.
-		isUnreadable := errors.Is(err, storage.ErrCorrupt) && (n.isDiskAltered || path.Ext(name) != "")
-		if err != nil && !errors.Is(err, salvage.ErrNoReplica) && !isUnreadable {
-			return err
-		}
-	}
-	return nil
+// Salvaged is the result of a salvage.
+type Salvaged struct {
+	Files    *backuptest.Repository
+	Manifest *zephyrv1.BackupManifest
+	Spans    []salvage.ExportedSpan
+	Unproven []*unproven.Line
 }
 
-func salvageDirectory(image vfs.FS, directory string, clusterID uint64, files *backuptest.Repository) error {
-	disk, err := salvage.Open(context.Background(), salvage.Config{
-		FS: image, Directory: directory, ClusterID: clusterID, MemoryBytes: 4 << 20, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
-	})
+// SalvageStores adds to files what a power loss would now leave on the disks of stores, quarantined data included.
+func (c *Cluster) SalvageStores(files *backuptest.Repository, stores ...*Node) (*Salvaged, error) {
+	var images []*vfs.MemFS
+	for _, store := range stores {
+		images = append(images, store.SaveDisk())
+	}
+	return SalvageImages(files, c.id, images)
+}
+
+// SalvageImages runs one salvage of the images of stores' disks. clusterID is the operator's word, or 0.
+func SalvageImages(files *backuptest.Repository, clusterID uint64, images []*vfs.MemFS) (*Salvaged, error) {
+	fs, ctx := vfs.NewMem(), context.Background()
+	config := salvage.Config{
+		FS: fs, ClusterID: clusterID, TemporaryDirectory: "/temporary", LinkFile: fs.Link, EngineMemoryBytes: 1 << 20,
+		OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
+	}
+	for index, image := range images {
+		if names, _ := image.List(dataDirectory); !slices.ContainsFunc(names, member.IsDataDirectoryName) {
+			continue // The disk is wiped.
+		}
+		config.Paths = append(config.Paths, fmt.Sprint("/disk-", index))
+		if _, err := vfs.Clone(image, fs, dataDirectory, config.Paths[len(config.Paths)-1]); err != nil {
+			return nil, err
+		}
+	}
+	source, err := salvage.Open(ctx, config)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_, err = backupclient.BackUp(context.Background(), disk, files, backupclient.Options{Mode: backup.Partial, Progress: io.Discard})
-	return errors.Join(err, disk.Close())
+	defer source.Close()
+	if _, err := backupclient.BackUp(ctx, source, files, backupclient.Options{Mode: backup.Partial, Progress: io.Discard}); err != nil {
+		return nil, err
+	}
+	result, output := &Salvaged{Files: files}, &bytes.Buffer{}
+	if result.Manifest, err = backup.FindManifest(ctx, files, 0); err != nil {
+		return nil, err
+	}
+	result.Spans = source.ListExportedSpans(result.Manifest)
+	if _, err := source.WriteUnproven(ctx, files, result.Manifest, output); err != nil {
+		return nil, err
+	}
+	return result, unproven.VisitLines(output, func(line *unproven.Line) error {
+		result.Unproven = append(result.Unproven, line)
+		return nil
+	})
 }
 
-// checkSalvage salvages all stores but one, or all if a disk has lost data, in random order. Their intact
-// disks have a majority of every range, so the result must be a correct read of every key, if the history
-// ends here. Only a disk that has lost data excuses a key, and only if the backup lists its span.
+// IsCurrent reports whether the salvage has proven that it has every acknowledged write of key.
+func (s *Salvaged) IsCurrent(key string) bool {
+	return slices.ContainsFunc(s.Manifest.Parts, func(part *zephyrv1.BackupPart) bool {
+		return part.IncompleteUntil == nil && backup.GetBounds(part).Contains(backup.EncodeBound(keys.Encode(Bucket, key)))
+	})
+}
+
+// checkSalvage salvages all stores. The result must be a correct read of every key, if the history ends here.
+// Only a disk that has lost data excuses a key, and only if the backup lists its span.
 func (w *workload) checkSalvage() error {
 	c, stores := w.cluster, w.cluster.GetNodes(0, RoleStore)
-	hasLostData := c.losses.totalCount > 0 || slices.ContainsFunc(stores, func(store *Node) bool { return store.isDiskAltered })
-	files, storeCount, checkedKeys := &backuptest.Repository{}, len(stores)-1, slices.Clone(w.keys)
-	if hasLostData {
-		storeCount++
-	}
-	for _, store := range sample(c.Rand(), stores, storeCount) {
-		if err := store.Salvage(files); err != nil {
-			return fmt.Errorf("salvage %s: %w", store.Name, err)
-		}
-	}
-	manifest, err := backup.FindManifest(context.Background(), files, 0)
+	salvaged, err := c.SalvageStores(&backuptest.Repository{}, stores...)
 	if err != nil {
-		return err
+		return fmt.Errorf("salvage the stores: %w", err)
 	}
-	for _, span := range backup.ListIncompleteSpans(manifest.Parts) {
-		checkedKeys = slices.DeleteFunc(checkedKeys, func(key string) bool {
-			return hasLostData && span.Contains(backup.EncodeBound(keys.Encode(Bucket, key)))
-		})
-	}
+	hasLostData := c.losses.totalCount > 0 || slices.ContainsFunc(stores, func(store *Node) bool { return store.isDiskAltered })
+	checkedKeys := slices.DeleteFunc(slices.Clone(w.keys), func(key string) bool { return hasLostData && !salvaged.IsCurrent(key) })
 	original := *c.History
 	defer func() { *c.History = original }()
 	c.History.versions = maps.Clone(original.versions)
-	if err := errors.Join(w.clients[0].recordBackup(files, checkedKeys, w.clients[0].newInstant()), c.History.Check()); err != nil {
-		return fmt.Errorf("the salvaged disks: %w", err)
+	if err := errors.Join(w.clients[0].recordBackup(salvaged.Files, checkedKeys, w.clients[0].newInstant()), c.History.Check()); err != nil {
+		return fmt.Errorf("the salvaged disks, with the spans %v: %w", salvaged.Spans, err)
 	}
 	return nil
 }

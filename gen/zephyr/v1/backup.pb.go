@@ -391,17 +391,19 @@ type BackupPart struct {
 	Base *BackupFile `protobuf:"bytes,9,opt,name=base,proto3" json:"base,omitempty"`
 	// All changes since base was written. Absent if there are none.
 	Delta *BackupFile `protobuf:"bytes,10,opt,name=delta,proto3" json:"delta,omitempty"`
-	// Set if the part is incomplete: a salvaged disk had reached this state or a later one, and the part
-	// may lack any write after its own state.
+	// Set if a salvage could not prove that the range has acknowledged nothing after the part's state. It is the
+	// last position of the range on the salvaged disks.
 	IncompleteUntil *RangePosition `protobuf:"bytes,12,opt,name=incomplete_until,json=incompleteUntil,proto3" json:"incomplete_until,omitempty"`
-	// The LoggedWrites that a salvaged part has beyond its own state, or beyond a commit index. The other files include their effect.
+	// Only the salvage of earlier releases has set these two. Such a part combines several states, and with
+	// lacks_state it has only logged writes. Nothing reads the file any more.
 	LoggedWrites *BackupFile `protobuf:"bytes,13,opt,name=logged_writes,json=loggedWrites,proto3" json:"logged_writes,omitempty"`
-	// Set if an incomplete part has nothing but its logged writes, because a table file was damaged.
-	LacksState bool `protobuf:"varint,14,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
+	LacksState   bool        `protobuf:"varint,14,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
 	// How far last_version is above the versions that the part's own state is known to include.
 	SkippedVersionCount uint64 `protobuf:"varint,15,opt,name=skipped_version_count,json=skippedVersionCount,proto3" json:"skipped_version_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if an incomplete part may lack garbage records of its state, because their file was damaged.
+	LacksGarbage  bool `protobuf:"varint,16,opt,name=lacks_garbage,json=lacksGarbage,proto3" json:"lacks_garbage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -539,183 +541,26 @@ func (x *BackupPart) GetSkippedVersionCount() uint64 {
 	return 0
 }
 
-// LoggedWrites lets a salvage add the later writes of one copy of a span to another copy.
-type LoggedWrites struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In key order, with one element per key.
-	Writes []*LoggedWrite `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
-	// The applied positions and counters on the disks without descriptors whose states the part includes.
-	StoredPositions []*RangePosition `protobuf:"bytes,2,rep,name=stored_positions,json=storedPositions,proto3" json:"stored_positions,omitempty"`
-	// The highest version among the records that come from states without a position, or 0 if the part has none.
-	MaxUnorderedVersion uint64 `protobuf:"varint,3,opt,name=max_unordered_version,json=maxUnorderedVersion,proto3" json:"max_unordered_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *LoggedWrites) Reset() {
-	*x = LoggedWrites{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LoggedWrites) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LoggedWrites) ProtoMessage() {}
-
-func (x *LoggedWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+func (x *BackupPart) GetLacksGarbage() bool {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LoggedWrites.ProtoReflect.Descriptor instead.
-func (*LoggedWrites) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *LoggedWrites) GetWrites() []*LoggedWrite {
-	if x != nil {
-		return x.Writes
-	}
-	return nil
-}
-
-func (x *LoggedWrites) GetStoredPositions() []*RangePosition {
-	if x != nil {
-		return x.StoredPositions
-	}
-	return nil
-}
-
-func (x *LoggedWrites) GetMaxUnorderedVersion() uint64 {
-	if x != nil {
-		return x.MaxUnorderedVersion
-	}
-	return 0
-}
-
-type LoggedWrite struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The stored value, or empty for a delete.
-	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	// A delete with the range ID 0 removes only the object with last_version.
-	Position *RangePosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	// The time of the log entry.
-	UnixNanoseconds int64 `protobuf:"varint,4,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	// Set if the entry lacks its generation, so that the one in position is only a lower bound.
-	HasUnknownOrder bool `protobuf:"varint,5,opt,name=has_unknown_order,json=hasUnknownOrder,proto3" json:"has_unknown_order,omitempty"`
-	// One above the range's counter before the write, or 0 if it is unknown or not recorded.
-	NextVersion uint64 `protobuf:"varint,6,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
-	// If the entry lacks its counter: the times of the earlier puts of the key in the logs of the same disk.
-	EarlierPutTimes []int64 `protobuf:"varint,8,rep,packed,name=earlier_put_times,json=earlierPutTimes,proto3" json:"earlier_put_times,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *LoggedWrite) Reset() {
-	*x = LoggedWrite{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LoggedWrite) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LoggedWrite) ProtoMessage() {}
-
-func (x *LoggedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LoggedWrite.ProtoReflect.Descriptor instead.
-func (*LoggedWrite) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *LoggedWrite) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *LoggedWrite) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
-func (x *LoggedWrite) GetPosition() *RangePosition {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-func (x *LoggedWrite) GetUnixNanoseconds() int64 {
-	if x != nil {
-		return x.UnixNanoseconds
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetHasUnknownOrder() bool {
-	if x != nil {
-		return x.HasUnknownOrder
+		return x.LacksGarbage
 	}
 	return false
 }
 
-func (x *LoggedWrite) GetNextVersion() uint64 {
-	if x != nil {
-		return x.NextVersion
-	}
-	return 0
-}
-
-func (x *LoggedWrite) GetEarlierPutTimes() []int64 {
-	if x != nil {
-		return x.EarlierPutTimes
-	}
-	return nil
-}
-
 // RangePosition identifies a state of a range.
 type RangePosition struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	RangeId    uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Position   uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	// A lower bound of the range's version counter.
-	LastVersion   uint64 `protobuf:"varint,4,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangePosition) Reset() {
 	*x = RangePosition{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +572,7 @@ func (x *RangePosition) String() string {
 func (*RangePosition) ProtoMessage() {}
 
 func (x *RangePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +585,7 @@ func (x *RangePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangePosition.ProtoReflect.Descriptor instead.
 func (*RangePosition) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RangePosition) GetRangeId() uint64 {
@@ -764,13 +609,6 @@ func (x *RangePosition) GetPosition() uint64 {
 	return 0
 }
 
-func (x *RangePosition) GetLastVersion() uint64 {
-	if x != nil {
-		return x.LastVersion
-	}
-	return 0
-}
-
 type BackupFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The backup that wrote the file.
@@ -787,7 +625,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +637,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +650,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupFile) GetBackupNumber() uint32 {
@@ -888,7 +726,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xdf\x04\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"\x84\x05\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -910,26 +748,14 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\rlogged_writes\x18\r \x01(\v2\x15.zephyr.v1.BackupFileR\floggedWrites\x12\x1f\n" +
 	"\vlacks_state\x18\x0e \x01(\bR\n" +
 	"lacksState\x122\n" +
-	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\"\xb7\x01\n" +
-	"\fLoggedWrites\x12.\n" +
-	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\x12C\n" +
-	"\x10stored_positions\x18\x02 \x03(\v2\x18.zephyr.v1.RangePositionR\x0fstoredPositions\x122\n" +
-	"\x15max_unordered_version\x18\x03 \x01(\x04R\x13maxUnorderedVersion\"\x97\x02\n" +
-	"\vLoggedWrite\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x124\n" +
-	"\bposition\x18\x03 \x01(\v2\x18.zephyr.v1.RangePositionR\bposition\x12)\n" +
-	"\x10unix_nanoseconds\x18\x04 \x01(\x03R\x0funixNanoseconds\x12*\n" +
-	"\x11has_unknown_order\x18\x05 \x01(\bR\x0fhasUnknownOrder\x12!\n" +
-	"\fnext_version\x18\x06 \x01(\x04R\vnextVersion\x12*\n" +
-	"\x11earlier_put_times\x18\b \x03(\x03R\x0fearlierPutTimesJ\x04\b\a\x10\b\"\x89\x01\n" +
+	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\x12#\n" +
+	"\rlacks_garbage\x18\x10 \x01(\bR\flacksGarbage\"l\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\x12!\n" +
-	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\"\xc1\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bpositionJ\x04\b\x04\x10\x05\"\xc1\x01\n" +
 	"\n" +
 	"BackupFile\x12#\n" +
 	"\rbackup_number\x18\x01 \x01(\rR\fbackupNumber\x12\x1a\n" +
@@ -950,38 +776,33 @@ func file_zephyr_v1_backup_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_backup_proto_rawDescData
 }
 
-var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_zephyr_v1_backup_proto_goTypes = []any{
 	(*ExportPartRequest)(nil),     // 0: zephyr.v1.ExportPartRequest
 	(*ExportPartResponse)(nil),    // 1: zephyr.v1.ExportPartResponse
 	(*BackupLocation)(nil),        // 2: zephyr.v1.BackupLocation
 	(*BackupManifest)(nil),        // 3: zephyr.v1.BackupManifest
 	(*BackupPart)(nil),            // 4: zephyr.v1.BackupPart
-	(*LoggedWrites)(nil),          // 5: zephyr.v1.LoggedWrites
-	(*LoggedWrite)(nil),           // 6: zephyr.v1.LoggedWrite
-	(*RangePosition)(nil),         // 7: zephyr.v1.RangePosition
-	(*BackupFile)(nil),            // 8: zephyr.v1.BackupFile
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*RangePosition)(nil),         // 5: zephyr.v1.RangePosition
+	(*BackupFile)(nil),            // 6: zephyr.v1.BackupFile
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_zephyr_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.ExportPartRequest.location:type_name -> zephyr.v1.BackupLocation
 	4,  // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
-	7,  // 2: zephyr.v1.ExportPartRequest.retained_view:type_name -> zephyr.v1.RangePosition
+	5,  // 2: zephyr.v1.ExportPartRequest.retained_view:type_name -> zephyr.v1.RangePosition
 	4,  // 3: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
-	9,  // 4: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
+	7,  // 4: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
 	4,  // 5: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
-	8,  // 6: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
-	8,  // 7: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
-	7,  // 8: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
-	8,  // 9: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
-	6,  // 10: zephyr.v1.LoggedWrites.writes:type_name -> zephyr.v1.LoggedWrite
-	7,  // 11: zephyr.v1.LoggedWrites.stored_positions:type_name -> zephyr.v1.RangePosition
-	7,  // 12: zephyr.v1.LoggedWrite.position:type_name -> zephyr.v1.RangePosition
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 6: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
+	6,  // 7: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
+	5,  // 8: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
+	6,  // 9: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_backup_proto_init() }
@@ -995,7 +816,7 @@ func file_zephyr_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_backup_proto_rawDesc), len(file_zephyr_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

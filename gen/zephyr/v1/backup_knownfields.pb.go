@@ -101,45 +101,6 @@ func (m *BackupPart) CheckKnownFields() error {
 }
 
 // CheckKnownFields implements knownfields.Checker.
-func (m *LoggedWrites) CheckKnownFields() error {
-	if m == nil {
-		return nil
-	}
-	if len(m.unknownFields) > 0 {
-		if err := knownfields.CheckTopLevel(m); err != nil {
-			return err
-		}
-	}
-	for _, element := range m.Writes {
-		if err := element.CheckKnownFields(); err != nil {
-			return err
-		}
-	}
-	for _, element := range m.StoredPositions {
-		if err := element.CheckKnownFields(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// CheckKnownFields implements knownfields.Checker.
-func (m *LoggedWrite) CheckKnownFields() error {
-	if m == nil {
-		return nil
-	}
-	if len(m.unknownFields) > 0 {
-		if err := knownfields.CheckTopLevel(m); err != nil {
-			return err
-		}
-	}
-	if err := m.GetPosition().CheckKnownFields(); err != nil {
-		return err
-	}
-	return nil
-}
-
-// CheckKnownFields implements knownfields.Checker.
 func (m *RangePosition) CheckKnownFields() error {
 	if m == nil {
 		return nil

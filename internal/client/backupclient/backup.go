@@ -19,7 +19,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
 )
 
-// Source is a running cluster, or the data directory of a stopped store.
+// Source is a running cluster, or the disks of stopped stores.
 type Source interface {
 	// ListRanges returns the user ranges in key order. It may be out of date, and have gaps and overlaps.
 	ListRanges(ctx context.Context) ([]*zephyrv1.RangeStatus, error)

@@ -23,11 +23,11 @@ type Summary struct {
 	TotalBytes   uint64 `json:"total_bytes"`
 	WrittenBytes uint64 `json:"written_bytes"`
 	IsPartial    bool   `json:"is_partial"`
-	// A partial backup lacks the keys of MissingSpans, except those that a salvaged log had. It has those of
+	// A partial backup lacks the keys of MissingSpans, except logged ones from an earlier release's salvage. It has those of
 	// OlderSpans from earlier backups.
 	MissingSpans []string `json:"missing_spans,omitempty"`
 	OlderSpans   []string `json:"older_spans,omitempty"`
-	// IncompleteSpans may lack writes that had reached a salvaged disk.
+	// IncompleteSpans are salvaged, and not proven to be current.
 	IncompleteSpans []string `json:"incomplete_spans,omitempty"`
 }
 

@@ -95,7 +95,7 @@ func (l *Leader) CanPropose() bool {
 	return l.phase == phaseEstablished && l.adminEntry == nil && l.replica.raft.CanPropose()
 }
 
-// Propose records the time and the applied state in command, and sends it to the log,
+// Propose records the time and the witness epoch in command, and sends it to the log,
 // the followers and the witnesses. It requires CanPropose.
 func (l *Leader) Propose(command *wire.Command) Actions {
 	r := l.replica
@@ -107,8 +107,6 @@ func (l *Leader) Propose(command *wire.Command) Actions {
 func (l *Leader) appendCommand(command *wire.Command) {
 	r := l.replica
 	command.WitnessEpoch, command.UnixNanoseconds = r.GetSummary().WitnessEpoch, r.env.Clock.WallTime().UnixNano()
-	command.Generation, command.LastVersion = r.GetDescriptor().Generation, r.state.LastVersion
-	command.UnappliedEntryCount = r.log.GetLastIndex() - r.applied.Index()
 	r.raft.Propose(encodeCommand(command))
 	r.wake()
 }

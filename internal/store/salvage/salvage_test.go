@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
@@ -40,13 +41,14 @@ func writeState(t *testing.T, directory string) {
 	require.NoError(t, err)
 	machine, err := apply.New(engine)
 	require.NoError(t, err)
-	d, batch := &wire.Descriptor{RangeId: 1, StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}, machine.NewBatch()
+	d, batch := &wire.Descriptor{RangeId: routing.FirstUserRangeID, Generation: 1, StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}, machine.NewBatch()
 	batch.CreateRange(&wire.RangeState{Range: d})
 	require.NoError(t, batch.Commit())
 	require.NoError(t, engine.Flush(storage.Urgent))
 	ingestion := engine.NewIngestion(apply.GetSpan(d))
 	for index := range keyCount {
-		require.NoError(t, ingestion.Add(keys.Encode("bucket", fmt.Sprintf("%06d", index)), keys.AppendValue(nil, 1, 0, fmt.Append(nil, rand.Perm(30)))))
+		body := keys.AppendBody(nil, &zephyrv1.PutRequest{Location: fmt.Append(nil, rand.Perm(30))})
+		require.NoError(t, ingestion.Add(keys.Encode("bucket", fmt.Sprintf("%06d", index)), keys.AppendValue(nil, 1, 0, body)))
 	}
 	require.NoError(t, ingestion.Finish())
 	require.NoError(t, ingestion.Install([]storage.Span{apply.GetSpan(d)}, nil))
@@ -63,91 +65,142 @@ func newFailingFS(name string, minOffset int64) vfs.FS {
 	}))
 }
 
+const incarnationName = "data-0123456789abcdef"
+
+func newConfig(t *testing.T, fs vfs.FS, paths ...string) Config {
+	return Config{
+		FS: fs, Paths: paths, ClusterID: 1, TemporaryDirectory: t.TempDir(), LinkFile: fs.Link, EngineMemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
 func TestWorkingCopyHasTheReadableBlocksOfAFile(t *testing.T) {
 	const readableBytes = 1 << 20
 	source, content := t.TempDir(), bytes.Repeat([]byte{1}, readableBytes+100)
 	require.NoError(t, os.WriteFile(filepath.Join(source, "segment"), content, 0o600))
-	c := &WorkingCopy{Directory: t.TempDir()}
-	require.NoError(t, c.addFiles(newFailingFS("segment", readableBytes), source))
-	require.ErrorContains(t, c.Damage, "segment has unreadable blocks")
-	copied, err := os.ReadFile(filepath.Join(c.Directory, "segment"))
+	d, target := &disk{}, t.TempDir()
+	require.NoError(t, d.copyTree(Config{FS: newFailingFS("segment", readableBytes)}, source, target))
+	require.ErrorContains(t, d.damage, "segment has unreadable blocks")
+	copied, err := os.ReadFile(filepath.Join(target, "segment"))
 	require.NoError(t, err)
 	clear(content[readableBytes:])
 	require.True(t, bytes.Equal(content, copied))
 }
 
-func TestWorkingCopyHasTheClusterOfItsIncarnation(t *testing.T) {
-	source := filepath.Join(t.TempDir(), "data-0123456789abcdef")
-	require.NoError(t, os.Mkdir(source, 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(source, "CELL-00000000000000a1-1"), nil, 0o600))
-	c, err := NewWorkingCopy(source, t.TempDir())
+// writeIdentity makes directory that of a store of clusterID, and returns the path of its incarnation.
+func writeIdentity(t *testing.T, fs vfs.FS, directory string, clusterID uint64) string {
+	file, err := member.OpenIdentity(fs, directory, &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE}, rand.New(rand.NewPCG(1, 1)))
 	require.NoError(t, err)
-	defer c.Close()
-	require.EqualValues(t, 0xa1, c.ClusterID)
+	identity := proto.CloneOf(file.Get())
+	identity.ClusterId, identity.NodeId, identity.Bootstrap = clusterID, 1, &wire.Bootstrap{Cell: 1, Stores: []*wire.Member{{Id: 1}, {Id: 2}, {Id: 3}}}
+	path := filepath.Join(directory, fmt.Sprintf("data-%016x", identity.Incarnation))
+	require.NoError(t, errors.Join(file.Save(identity), file.Close(), fs.MkdirAll(path, 0o700)))
+	return path
 }
 
-// journal/bugs/salvage-labels-quarantined-data.md describes the bug.
-func TestKnownBugSalvageGivesUnmarkedQuarantinedDataTheLaterCluster(t *testing.T) {
-	const laterClusterID = 0xb2
+func TestDataOfAnUnknownClusterNeedsTheOperatorsWord(t *testing.T) {
 	directory := t.TempDir()
-	identityFile, err := member.OpenIdentity(vfs.Default, directory, &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE}, rand.New(rand.NewPCG(1, 1)))
-	require.NoError(t, err)
-	identity := proto.CloneOf(identityFile.Get())
-	identity.ClusterId = laterClusterID
-	source := filepath.Join(directory, "data-0123456789abcdef.quarantined")
-	require.NoError(t, errors.Join(identityFile.Save(identity), identityFile.Close(), os.Mkdir(source, 0o700)))
-	c, err := NewWorkingCopy(source, t.TempDir())
-	require.NoError(t, err)
-	defer c.Close()
-	require.EqualValues(t, laterClusterID, c.ClusterID)
+	current, quarantined := writeIdentity(t, vfs.Default, directory, 0xb2), filepath.Join(directory, incarnationName+".quarantined")
+	require.NoError(t, os.Mkdir(quarantined, 0o700))
+	findClusterID := func(statedID uint64, paths ...string) (uint64, error) {
+		_, clusterID, err := findDisks(Config{FS: vfs.Default, Paths: paths, ClusterID: statedID})
+		return clusterID, err
+	}
+	requireClusterID := func(expected, statedID uint64, paths ...string) {
+		clusterID, err := findClusterID(statedID, paths...)
+		require.NoError(t, err)
+		require.Equal(t, expected, clusterID)
+	}
+	for _, paths := range [][]string{{quarantined}, {directory}, {current, quarantined}} {
+		_, err := findClusterID(0, paths...)
+		require.ErrorContains(t, err, quarantined+" does not name its cluster")
+	}
+	requireClusterID(0xb2, 0, current)
+	requireClusterID(0xb2, 0xb2, directory)
+	requireClusterID(0xa1, 0xa1, quarantined)
+	_, err := findClusterID(0xa1, directory)
+	require.ErrorContains(t, err, "is from cluster 00000000000000b2, but --cluster-id has 00000000000000a1")
+
+	require.NoError(t, os.WriteFile(filepath.Join(quarantined, "CELL-00000000000000a1-1"), nil, 0o600))
+	requireClusterID(0xa1, 0, quarantined)
+	_, err = findClusterID(0, quarantined, current)
+	require.ErrorContains(t, err, "is from cluster 00000000000000b2, but "+quarantined)
 }
 
-func TestDamageCostsOnlyTheKeysOfItsFile(t *testing.T) {
-	t.Run("truncated", func(t *testing.T) {
-		checkDamagedTable(t, func(path string) vfs.FS {
-			require.NoError(t, os.Truncate(path, 100))
+func TestDamagedTableCostsOnlyItsDamagedPages(t *testing.T) {
+	for name, damageTable := range map[string]func(t *testing.T, path string) vfs.FS{
+		"truncated": func(t *testing.T, path string) vfs.FS {
+			info, err := os.Stat(path)
+			require.NoError(t, errors.Join(err, os.Truncate(path, info.Size()*9/10)))
 			return vfs.Default
+		},
+		"unreadable": func(t *testing.T, path string) vfs.FS {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			return newFailingFS(filepath.Base(path), info.Size()*9/10)
+		},
+		"overwritten": func(t *testing.T, path string) vfs.FS {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			copy(content, bytes.Repeat([]byte{0xff}, 10_000))
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			return vfs.Default
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, tables := writeDisk(t)
+			summary, unprovenCount := salvageDisk(t, damageTable(t, tables[len(tables)/2]), directory)
+			require.Len(t, summary.MissingSpans, 1)
+			var firstMissing, lastMissing int
+			_, err := fmt.Sscanf(summary.MissingSpans[0], "bucket/%d to bucket/%d", &firstMissing, &lastMissing)
+			require.NoError(t, err)
+			missingCount := lastMissing - firstMissing + 1
+			require.Less(t, missingCount, keyCount/3)
+			require.EqualValues(t, keyCount-missingCount, summary.ObjectCount)
+			require.Less(t, unprovenCount, missingCount)
+			require.Greater(t, unprovenCount, missingCount*8/10)
 		})
-	})
-	t.Run("unreadable", func(t *testing.T) {
-		checkDamagedTable(t, func(path string) vfs.FS { return newFailingFS(filepath.Base(path), 0) })
-	})
+	}
 }
 
-// checkDamagedTable salvages a disk through the file system that damageTable returns.
-func checkDamagedTable(t *testing.T, damageTable func(path string) vfs.FS) {
-	directory := t.TempDir() // without an identity file and a log
-	state := filepath.Join(directory, "data-0123456789abcdef", "state")
+func TestLostManifestMakesEveryObjectUnproven(t *testing.T) {
+	directory, tables := writeDisk(t)
+	manifests, err := filepath.Glob(filepath.Join(filepath.Dir(tables[0]), "TREE-*"))
+	require.NoError(t, errors.Join(err, os.Remove(manifests[0])))
+	summary, unprovenCount := salvageDisk(t, vfs.Default, directory)
+	require.Equal(t, []string{"(start) to (end)"}, summary.MissingSpans)
+	require.Equal(t, keyCount, unprovenCount)
+}
+
+// writeDisk returns a data directory without an identity file and a log, and its table files.
+func writeDisk(t *testing.T) (directory string, tables []string) {
+	directory = t.TempDir()
+	state := filepath.Join(directory, incarnationName, "state")
 	writeState(t, state)
 	tables, err := filepath.Glob(filepath.Join(state, "*.table"))
 	require.NoError(t, err)
 	require.Greater(t, len(tables), 4)
-	fs := damageTable(tables[len(tables)/2])
+	return directory, tables
+}
 
-	workingCopy, err := NewWorkingCopy(directory, t.TempDir())
+func salvageDisk(t *testing.T, fs vfs.FS, directory string) (_ *backupclient.Summary, unprovenCount int) {
+	config, files := newConfig(t, fs, directory), &backuptest.Repository{}
+	config.OpenRepository = files.Open
+	source, err := Open(t.Context(), config)
 	require.NoError(t, err)
-	defer workingCopy.Close()
-	files := &backuptest.Repository{}
-	disk, err := Open(t.Context(), Config{
-		FS: fs, Directory: workingCopy.Directory, MemoryBytes: memoryBytes, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
-	})
+	defer source.Close()
+	summary, err := backupclient.BackUp(t.Context(), source, files, backupclient.Options{Mode: backup.Partial, Progress: io.Discard})
 	require.NoError(t, err)
-	defer disk.Close()
-	summary, err := backupclient.BackUp(t.Context(), disk, files, backupclient.Options{Mode: backup.Partial, Progress: io.Discard})
+	manifest, err := backup.FindManifest(t.Context(), files, 0)
 	require.NoError(t, err)
-
-	require.Len(t, summary.MissingSpans, 1)
-	var firstMissing, lastMissing int
-	_, err = fmt.Sscanf(summary.MissingSpans[0], "bucket/%d to bucket/%d", &firstMissing, &lastMissing)
+	unprovenCount, err = source.WriteUnproven(t.Context(), files, manifest, io.Discard)
 	require.NoError(t, err)
-	require.Less(t, lastMissing-firstMissing, keyCount/3)
-	require.EqualValues(t, keyCount-(lastMissing-firstMissing+1), summary.ObjectCount)
+	return summary, unprovenCount
 }
 
 // writeLog returns a disk whose log has more writes than the memtables of a salvage.
 func writeLog(t *testing.T) vfs.FS {
 	fs, id := vfs.NewMem(), raftlog.GroupID{RangeID: routing.FirstUserRangeID, ReplicaID: 1}
-	log, _, err := raftlog.Open(fs, "/log", raftlog.Retention{})
+	log, _, err := raftlog.Open(fs, filepath.Join(writeIdentity(t, fs, "/store", 1), "log"), raftlog.Retention{})
 	require.NoError(t, err)
 	var batch raftlog.Batch
 	batch.Reset(id, routing.InitialPosition)
@@ -155,8 +208,9 @@ func writeLog(t *testing.T) vfs.FS {
 		write := &wire.Write{Key: keys.Encode("bucket", fmt.Sprint(index)), Body: make([]byte, 8000)}
 		command, err := (&wire.Command{WitnessEpoch: 1, Writes: []*wire.Write{write}}).MarshalVT()
 		require.NoError(t, err)
-		batch.Append(id, []raft.Entry{{Position: routing.InitialPosition + routing.Position(index+1), Data: append([]byte{1}, command...)}})
+		batch.Append(id, []raft.Entry{{Position: routing.NewPosition(2, uint64(index+2)), Data: append([]byte{1}, command...)}})
 	}
+	batch.SetHardState(id, raft.HardState{Term: 2, Commit: 1001})
 	_, err = log.Write(&batch, true)
 	require.NoError(t, errors.Join(err, log.Close()))
 	return fs
@@ -169,18 +223,13 @@ func TestFullTemporaryDirectoryEndsTheReplay(t *testing.T) {
 		}
 		return nil
 	}))
-	_, err := Open(t.Context(), Config{FS: fs, Directory: "/", MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)})
+	_, err := Open(t.Context(), newConfig(t, fs, "/store"))
 	require.ErrorIs(t, err, syscall.ENOSPC)
 }
 
 func TestCancellationEndsTheReplay(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := Open(ctx, Config{FS: writeLog(t), Directory: "/", MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)})
+	_, err := Open(ctx, newConfig(t, writeLog(t), "/store"))
 	require.ErrorIs(t, err, context.Canceled)
-}
-
-func TestEmptyDiskHasNoReplica(t *testing.T) {
-	_, err := Open(t.Context(), Config{FS: vfs.NewMem(), Directory: "/", MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)})
-	require.ErrorIs(t, err, ErrNoReplica)
 }

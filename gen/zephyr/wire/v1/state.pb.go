@@ -31,12 +31,6 @@ type Command struct {
 	Change          *Change  `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
 	// Every replica computes a checksum of its state at this entry.
 	ComputesChecksum bool `protobuf:"varint,6,opt,name=computes_checksum,json=computesChecksum,proto3" json:"computes_checksum,omitempty"`
-	// The generation and the version counter of the proposer's applied state. Only a salvage reads them, to order
-	// the entry against another copy of its keys. They are 0 in logs before disk format 4.
-	Generation  uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
-	LastVersion uint64 `protobuf:"varint,8,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// The number of entries between that state and this entry.
-	UnappliedEntryCount uint64 `protobuf:"varint,9,opt,name=unapplied_entry_count,json=unappliedEntryCount,proto3" json:"unapplied_entry_count,omitempty"`
 	// An import of files comes with a change that only raises the generation.
 	Import        *Import `protobuf:"bytes,16,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -106,27 +100,6 @@ func (x *Command) GetComputesChecksum() bool {
 		return x.ComputesChecksum
 	}
 	return false
-}
-
-func (x *Command) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *Command) GetLastVersion() uint64 {
-	if x != nil {
-		return x.LastVersion
-	}
-	return 0
-}
-
-func (x *Command) GetUnappliedEntryCount() uint64 {
-	if x != nil {
-		return x.UnappliedEntryCount
-	}
-	return 0
 }
 
 func (x *Command) GetImport() *Import {
@@ -368,19 +341,15 @@ var File_zephyr_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/state.proto\x12\x0ezephyr.wire.v1\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\"\x92\x03\n" +
+	"\x1azephyr/wire/v1/state.proto\x12\x0ezephyr.wire.v1\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\"\xa1\x02\n" +
 	"\aCommand\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12)\n" +
 	"\x10unix_nanoseconds\x18\x03 \x01(\x03R\x0funixNanoseconds\x12-\n" +
 	"\x06writes\x18\x04 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\x12.\n" +
 	"\x06change\x18\x05 \x01(\v2\x16.zephyr.wire.v1.ChangeR\x06change\x12+\n" +
-	"\x11computes_checksum\x18\x06 \x01(\bR\x10computesChecksum\x12\x1e\n" +
-	"\n" +
-	"generation\x18\a \x01(\x04R\n" +
-	"generation\x12!\n" +
-	"\flast_version\x18\b \x01(\x04R\vlastVersion\x122\n" +
-	"\x15unapplied_entry_count\x18\t \x01(\x04R\x13unappliedEntryCount\x12.\n" +
-	"\x06import\x18\x10 \x01(\v2\x16.zephyr.wire.v1.ImportR\x06importJ\x04\b\x02\x10\x03\"\xd3\x01\n" +
+	"\x11computes_checksum\x18\x06 \x01(\bR\x10computesChecksum\x12.\n" +
+	"\x06import\x18\x10 \x01(\v2\x16.zephyr.wire.v1.ImportR\x06importJ\x04\b\x02\x10\x03J\x04\b\a\x10\n" +
+	"\"\xd3\x01\n" +
 	"\x06Change\x12'\n" +
 	"\x0fbase_generation\x18\x01 \x01(\x04R\x0ebaseGeneration\x120\n" +
 	"\x05range\x18\x02 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x126\n" +

@@ -29,9 +29,6 @@ func (m *Command) CloneVT() *Command {
 	r.UnixNanoseconds = m.UnixNanoseconds
 	r.Change = m.Change.CloneVT()
 	r.ComputesChecksum = m.ComputesChecksum
-	r.Generation = m.Generation
-	r.LastVersion = m.LastVersion
-	r.UnappliedEntryCount = m.UnappliedEntryCount
 	r.Import = m.Import.CloneVT()
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
@@ -164,15 +161,6 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.ComputesChecksum != that.ComputesChecksum {
-		return false
-	}
-	if this.Generation != that.Generation {
-		return false
-	}
-	if this.LastVersion != that.LastVersion {
-		return false
-	}
-	if this.UnappliedEntryCount != that.UnappliedEntryCount {
 		return false
 	}
 	if !this.Import.EqualVT(that.Import) {
@@ -333,21 +321,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x82
-	}
-	if m.UnappliedEntryCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnappliedEntryCount))
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.LastVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVersion))
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.ComputesChecksum {
 		i--
@@ -656,15 +629,6 @@ func (m *Command) SizeVT() (n int) {
 	if m.ComputesChecksum {
 		n += 2
 	}
-	if m.Generation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
-	}
-	if m.LastVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastVersion))
-	}
-	if m.UnappliedEntryCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnappliedEntryCount))
-	}
 	if m.Import != nil {
 		l = m.Import.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -919,63 +883,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ComputesChecksum = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion", wireType)
-			}
-			m.LastVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedEntryCount", wireType)
-			}
-			m.UnappliedEntryCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnappliedEntryCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
@@ -1747,63 +1654,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ComputesChecksum = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion", wireType)
-			}
-			m.LastVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedEntryCount", wireType)
-			}
-			m.UnappliedEntryCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnappliedEntryCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)

@@ -1,0 +1,156 @@
+// Package unproven defines the file of the writes that a salvage could read and could not prove. It has one
+// JSON line per key. docs/salvage.md describes the fields.
+package unproven
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/strictbase64"
+)
+
+// Line is the unproven writes of one key.
+type Line struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+	// BackupVersion is that of the key's object in the backup, or 0 if it has none.
+	BackupVersion uint64 `json:"backup_version,string"`
+	// Writes are in the order of each range's log, and otherwise of the leaders' clocks.
+	Writes []Write `json:"writes"`
+}
+
+// Operation is the kind of a Write.
+type Operation string
+
+// The operations. Other is everything that an import does not load, such as a garbage record.
+const (
+	Put    Operation = "put"
+	Delete Operation = "delete"
+	Other  Operation = "other"
+)
+
+// Write is a write in a log entry, or a stored record.
+type Write struct {
+	Operation Operation `json:"operation"`
+	// Source names the log entry or the disk.
+	Source string `json:"source,omitzero"`
+	// Time is that of the log entry, or the object's modified_at.
+	Time      time.Time `json:"time,omitzero"`
+	IfAbsent  bool      `json:"if_absent,omitzero"`
+	IfVersion uint64    `json:"if_version,omitzero,string"`
+	// IsUnordered marks a deletion in a table file, which has neither a version nor a time.
+	IsUnordered bool `json:"is_unordered,omitzero"`
+	// Version is that of a stored object. The version of a logged put is unknown.
+	Version      uint64            `json:"version,omitzero,string"`
+	Size         uint64            `json:"size,omitzero,string"`
+	Checksum     Bytes             `json:"checksum,omitzero"`
+	Location     Bytes             `json:"location,omitzero"`
+	UserMetadata map[string]string `json:"user_metadata,omitempty"`
+	// RawKey and RawValue are the stored record of the operation Other. For a logged one, RawValue is the wire.Write.
+	RawKey   Bytes `json:"raw_key,omitzero"`
+	RawValue Bytes `json:"raw_value,omitzero"`
+}
+
+// Bytes is base64 in JSON.
+type Bytes []byte
+
+// UnmarshalText refuses base64 that is not canonical.
+func (b *Bytes) UnmarshalText(text []byte) (err error) {
+	*b, err = strictbase64.AppendDecode(nil, text, "the value")
+	return err
+}
+
+// NewPut returns the put of a stored value or of a body.
+func NewPut(value []byte) (Write, error) {
+	object := &zephyrv1.Object{}
+	err := object.UnmarshalVT(value)
+	write := Write{Operation: Put, Version: object.Version, Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata}
+	if object.ModifiedAt != nil {
+		write.Time = object.ModifiedAt.AsTime()
+	}
+	return write, err
+}
+
+// NewPutRequest returns write as a request without a condition.
+func (l *Line) NewPutRequest(write *Write) *zephyrv1.PutRequest {
+	return &zephyrv1.PutRequest{Bucket: l.Bucket, Key: l.Key, Size: write.Size, Checksum: write.Checksum, Location: write.Location, UserMetadata: write.UserMetadata}
+}
+
+// FindLastEffective returns the last write whose condition holds if all of l.Writes follow the backup, or nil.
+// isDecided is false if that depends on an unknown version or order.
+func (l *Line) FindLastEffective() (last *Write, isDecided bool) {
+	// version is 0 after a logged put, whose version is above highestVersion.
+	exists, version, highestVersion := l.BackupVersion != 0, l.BackupVersion, l.BackupVersion
+	isDecided = true
+	for index := range l.Writes {
+		switch write := &l.Writes[index]; {
+		case write.Operation == Other, write.Version != 0 && write.Version < highestVersion, write.IfAbsent && exists:
+		case write.IsUnordered:
+			isDecided = isDecided && !exists
+		case write.IfVersion != 0 && write.IfVersion != version:
+			isDecided = isDecided && write.IfVersion <= highestVersion
+		default:
+			last, exists, version, highestVersion = write, write.Operation == Put, write.Version, max(highestVersion, write.Version)
+			isDecided = isDecided || !write.IfAbsent && write.IfVersion == 0
+		}
+	}
+	return last, isDecided
+}
+
+func (l *Line) validate() error {
+	err := errors.Join(keys.ValidateBucket(l.Bucket), keys.ValidateKey(l.Key))
+	for index := 0; index < len(l.Writes) && err == nil; index++ {
+		switch write := &l.Writes[index]; write.Operation {
+		case Put:
+			err = keys.ValidatePut(l.NewPutRequest(write))
+		case Delete, Other:
+		default:
+			err = fmt.Errorf("operation is %q, expected put, delete or other", write.Operation)
+		}
+	}
+	return err
+}
+
+// WriteLine encodes line to output.
+func WriteLine(output io.Writer, line *Line) error {
+	encoded, err := json.Marshal(line, json.Deterministic(true))
+	if err == nil {
+		_, err = output.Write(append(encoded, '\n'))
+	}
+	return err
+}
+
+// VisitLines calls visit for each line of input, until one is invalid.
+func VisitLines(input io.Reader, visit func(line *Line) error) error {
+	reader := bufio.NewReader(input)
+	for number := 1; ; number++ {
+		text, readErr := reader.ReadBytes('\n')
+		if readErr != nil && !errors.Is(readErr, io.EOF) {
+			return readErr
+		}
+		if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))); len(text) > 0 {
+			line := &Line{}
+			err := json.Unmarshal(text, line, json.RejectUnknownMembers(true))
+			if err == nil {
+				err = line.validate()
+			}
+			if err != nil {
+				return fmt.Errorf("line %d: %w", number, err)
+			}
+			if err := visit(line); err != nil {
+				return err
+			}
+		}
+		if readErr != nil {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package unproven
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLastEffectiveWrite(t *testing.T) {
+	const none, undecided = -1, -2
+	put, remove := Write{Operation: Put}, Write{Operation: Delete}
+	putIfAbsent, unordered := Write{Operation: Put, IfAbsent: true}, Write{Operation: Delete, IsUnordered: true}
+	putIfVersion := func(version uint64) Write { return Write{Operation: Put, IfVersion: version} }
+	stored := func(version uint64) Write { return Write{Operation: Put, Version: version} }
+	for name, test := range map[string]struct {
+		backupVersion uint64
+		writes        []Write
+		expectedIndex int
+	}{
+		"last put":                      {5, []Write{put, remove, put}, 2},
+		"existing key":                  {5, []Write{putIfAbsent}, none},
+		"first of two creations":        {0, []Write{putIfAbsent, putIfAbsent}, 0},
+		"creation after a delete":       {5, []Write{remove, putIfAbsent}, 1},
+		"first of two replacements":     {5, []Write{putIfVersion(5), putIfVersion(5)}, 0},
+		"outdated version":              {5, []Write{putIfVersion(4)}, none},
+		"version of a logged put":       {5, []Write{put, putIfVersion(9)}, undecided},
+		"put after an unknown version":  {5, []Write{putIfVersion(9), put}, 1},
+		"version of a stored object":    {5, []Write{stored(9), putIfVersion(9)}, 1},
+		"stored objects by version":     {0, []Write{stored(9), stored(7)}, 0},
+		"deletion of unknown order":     {0, []Write{stored(9), unordered}, undecided},
+		"deletion of an absent key":     {0, []Write{unordered}, none},
+		"record of another keyspace":    {5, []Write{put, {Operation: Other}}, 0},
+		"condition after an undecided":  {0, []Write{putIfVersion(9), putIfAbsent}, undecided},
+		"version after a logged delete": {5, []Write{remove, putIfVersion(5)}, 0},
+	} {
+		line := &Line{BackupVersion: test.backupVersion, Writes: test.writes}
+		last, isDecided := line.FindLastEffective()
+		switch test.expectedIndex {
+		case undecided:
+			require.False(t, isDecided, name)
+		case none:
+			require.True(t, isDecided && last == nil, name)
+		default:
+			require.True(t, isDecided && last == &line.Writes[test.expectedIndex], name)
+		}
+	}
+}
+
+func TestLinesSurviveAnEditor(t *testing.T) {
+	line := &Line{Bucket: "clips", Key: "a\x00\n\"ü", BackupVersion: 1<<63 + 1, Writes: []Write{
+		{Operation: Put, Time: time.Unix(1, 2).UTC(), IfVersion: 1<<63 + 1, Size: 3, Checksum: Bytes{0xff}, Location: Bytes("disk7/0042"), UserMetadata: map[string]string{"a": "b"}},
+	}}
+	var encoded bytes.Buffer
+	require.NoError(t, WriteLine(&encoded, line))
+	text := strings.TrimSpace(encoded.String())
+	var lines []*Line
+	require.NoError(t, VisitLines(strings.NewReader("\ufeff"+text+"\r\n\r\n"+text), func(line *Line) error {
+		lines = append(lines, line)
+		return nil
+	}))
+	require.Equal(t, []*Line{line, line}, lines)
+}
+
+func TestInvalidLineIsNamed(t *testing.T) {
+	for write, expected := range map[string]string{
+		`{"operation":"put","if_absnt":true}`:   "if_absnt",
+		`{"operation":"get"}`:                   `operation is "get"`,
+		`{"operation":"put","location":"QR=="}`: "location",
+		`{"operation":"put"`:                    "invalid character",
+	} {
+		err := VisitLines(strings.NewReader("\n"+`{"bucket":"clips","key":"a","writes":[`+write+"]}"), func(*Line) error { return nil })
+		require.ErrorContains(t, err, "line 2: ")
+		require.ErrorContains(t, err, expected)
+	}
+}
