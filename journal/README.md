@@ -83,6 +83,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 
 - [Import](import.md)
 - [Backup, restore and salvage](backup.md)
+- [An exact salvage](exact-salvage.md)
 - [Status without a controller, drain orders, and the removal of a cell](operations-in-outages.md)
 - [An operator's PKI, probes and DNS names](own-pki-and-kubernetes.md)
 
@@ -300,8 +301,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage dropped intact writes, and did not list the loss](bugs/salvage-drops-intact-writes.md)
 - [Salvage dropped objects that the second release had restored](bugs/salvage-drops-objects-restored-by-second-release.md)
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bugs/salvage-keeps-one-copy.md)
-- [Salvage would have labelled quarantined data with a later cluster (partly open)](bugs/salvage-labels-quarantined-data.md)
-- [The salvage of two disks without range records regressed keys (partly open)](bugs/salvage-of-two-disks-without-range-records.md)
+- [Salvage would have labelled quarantined data with a later cluster](bugs/salvage-labels-quarantined-data.md)
+- [The salvage of two disks without range records regressed keys](bugs/salvage-of-two-disks-without-range-records.md)
 - [The old deletes of a damaged disk removed another disk's imported objects](bugs/salvage-orders-imports-by-time.md)
 - [A salvage queued the location of a live object](bugs/salvage-queues-live-location.md)
 - [A refused delete hid the one that had applied in a salvage](bugs/salvage-refused-delete-hides-applied-one.md)

@@ -1,5 +1,7 @@
 # Backup, restore and salvage
 
+*Its salvage is superseded by [an exact salvage](exact-salvage.md).*
+
 There was no backup, and with two disks of three lost nothing could be read from the third: `recover` needs the controller, whose range is on the same disks.
 
 ## What a backup copies

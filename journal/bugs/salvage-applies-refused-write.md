@@ -1,5 +1,7 @@
 # Salvage applied a write that the range had refused
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 An independent model-run test of the backup fixes found it. With a flipped bit in the log frame that created a key, the restored cluster served a later `if_absent` put that had returned `failed_precondition`.
 
 The cause came with the replay of entries after a lost one, which evaluated conditions against a state that lacks writes.

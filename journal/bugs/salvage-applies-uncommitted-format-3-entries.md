@@ -1,5 +1,7 @@
 # Uncommitted entries of an earlier release replaced acknowledged objects in a salvage
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** two independent model-run tests of the salvage fixes.
 
 **Symptom.** A leader of the third release was cut off, appended writes that never committed, and lost its descriptors. Its salvage removed up to 20 of 20 objects of an intact, current disk whose range had since split. Together with a second disk without descriptors, its puts replaced 4 and 5 of 10 objects that were imported later.

@@ -1,5 +1,7 @@
 # Salvage dropped writes whose outcome the log shows
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** an independent model-run test of the backup fixes, and by reading.
 
 **Symptoms.** One conditional write to a key of a damaged table file cost all later conditional writes of its range. After a split or a merge it cost all later writes, and those of an absorbed range were not listed. Other writes applied although the range had refused them: a condition on a key of a missed import, and an import record or a rejected entry after a lost entry.

@@ -1,5 +1,7 @@
 # Salvage dropped intact writes, and did not list the loss
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** the project's own records and three independent model-run tests.
 
 **Symptoms and causes.**

@@ -1,5 +1,7 @@
 # Salvage dropped objects that the second release had restored
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** an independent model-run test of the salvage fixes.
 
 **Symptom.** An intact disk from before the restore and a later one without descriptors gave 40 of the 100 restored objects.

@@ -1,5 +1,7 @@
 # A lagging disk replaced the later writes of a damaged one, and cleared their listed loss
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** an independent model-run test of the backup fixes. That two copies were never combined was a known issue.
 
 **Symptom.** After a damaged, current disk and then an intact, lagging one, `restore` needed no flag and lacked a put that was intact in the first disk's log.

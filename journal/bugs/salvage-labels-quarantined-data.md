@@ -1,5 +1,7 @@
 # Salvage would have labelled quarantined data with a later cluster (partly open)
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** reading the code, once a store kept the quarantined data of one cluster after joining another.
 
 **Symptom.** The backup from that data would have had the ID of the later cluster.

@@ -1,5 +1,7 @@
 # The salvage of two disks without range records regressed keys (partly open)
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 The order that this entry describes has since been [replaced](salvage-undoes-deletes-of-intact-disk.md). The sections from "What stays unknown" on still apply.
 
 **Found by** reading the code during the fix in [bug-salvage-keeps-one-copy.md](salvage-keeps-one-copy.md).

@@ -1,5 +1,7 @@
 # The old deletes of a damaged disk removed another disk's imported objects
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 The order that this entry describes has since been [replaced](salvage-undoes-deletes-of-intact-disk.md).
 
 **Found by** an independent model-run test of the salvage fixes, and by a model-written fuzzer.

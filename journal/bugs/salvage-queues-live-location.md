@@ -1,5 +1,7 @@
 # A salvage queued the location of a live object
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** an independent model-run test of the fixes to salvage.
 
 **How it showed.** A deposed leader's log had deletes with `enqueue_previous` that never committed. The next leader updated the objects and kept their locations. A salvage of the first disk and a damaged one of the second leader had all 20 objects, and all 20 locations in the garbage queue. A collector would have deleted their bytes.

@@ -1,5 +1,7 @@
 # A refused delete hid the one that had applied in a salvage
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** an independent model-run test of the salvage fixes.
 
 **Symptom.** After a backup, 100 objects were deleted with `if_version`, and then again with an outdated version. The salvage of a disk without descriptors onto that backup had all 100.

@@ -1,5 +1,7 @@
 # Salvage replaced an intact object with an older one across a split or a merge
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** an independent model-run test of the salvage fixes. It came with [the fix for repeated writes](salvage-keeps-one-copy.md).
 
 **Symptom.** A key was put, its range split or merged, the key was put again, and the store flushed. With a damaged file of range records, the restored cluster had the first value. A delete before an import, and a put before a snapshot, were also replayed over later objects.

@@ -1,5 +1,7 @@
 # Salvage skipped nearly all conditional writes of a disk without any range record
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** a throwaway, model-written fuzzer of [an earlier fix](salvage-skips-writes-without-range-records.md).
 
 **Symptom.** Without descriptors, positions and tombstones, a logged put was skipped although the state had the version that it named.

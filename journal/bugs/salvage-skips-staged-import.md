@@ -1,5 +1,7 @@
 # Salvage ignored staged import files if range records were damaged
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** reading the code during [an earlier fix](salvage-skips-writes-without-range-records.md).
 
 **Symptom.** A store had staged the files of an import and logged its entry, but not applied it. With damaged descriptors or positions, the salvage lacked those objects and the conditional writes to them. The span was listed.

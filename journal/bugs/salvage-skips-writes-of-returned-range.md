@@ -1,5 +1,7 @@
 # Salvage skipped the imports and conditional writes of a range that had returned to its store
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** a model-written fuzzer of disk images from real clusters.
 
 **Symptom.** A drain was cancelled, and a bucket was imported later. The salvage of that store's disk, without descriptors and positions, had none of the 14 objects in its log. The third release kept 13.

@@ -1,5 +1,7 @@
 # Salvage skipped conditional writes and imports if range records were damaged
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** an independent model-run test of the salvage fixes.
 
 **Symptom.** With one flipped bit in the descriptors or the applied positions, and an intact log, the result lacked every conditional write and imported object since the last flush. The span was listed.

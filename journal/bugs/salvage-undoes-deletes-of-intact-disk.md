@@ -1,5 +1,7 @@
 # An old damaged disk undid the deletes of an intact one
 
+*Superseded by [an exact salvage](../exact-salvage.md), which has replaced this code and its tests.*
+
 **Found by** an independent model-run test of the salvage fixes. The third release did not have it.
 
 **Symptom.** 100 objects were put and deleted, and their range was merged away. The salvage of an intact disk lacked them. Adding a disk from before the deletes, without descriptors and positions, brought all of them back.
