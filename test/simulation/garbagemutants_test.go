@@ -12,7 +12,7 @@ var garbageMutants = []mutant{
 	{"garbage-needs-another-reason-to-read", simulationPackage, replace("store/writeop", "write.IfAbsent || copiesPrevious", "write.IfAbsent || write.ReturnPrevious")},
 	{"garbage-key-has-no-version", simulationPackage, replace("base/keys", "AppendUint64(buffer, version)", "AppendUint64(buffer, 0*version)")},
 	{"garbage-is-not-in-snapshots", simulationPackage, replace("store/apply", "remainingSpans: GetSpans(state.Range)", "remainingSpans: GetSpans(state.Range)[:1]")},
-	{"garbage-page-ignores-range-end", simulationPackage, replace("store/apply", "Garbage.GetBound(rangeEnd)", "Garbage.GetBound([]byte(keys.UserEnd))")},
+	{"garbage-page-ignores-range-end", simulationPackage, replace("store/apply", ".GetBound(rangeEnd)", ".GetBound([]byte(keys.UserEnd))")},
 	{"garbage-flag-is-not-forwarded", simulationPackage, replace("store/writeop", ", EnqueuePrevious: p.EnqueuePrevious,", ",")},
 	{"garbage-acknowledgement-is-a-delete", simulationPackage, replace("store/writeop",
 		"e.listMutation(Mutation{Keyspace: keys.Garbage, Suffix: e.suffix, IsDelete: true})",

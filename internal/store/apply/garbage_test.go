@@ -34,7 +34,7 @@ func newGarbageScan() *wire.Scan {
 
 // listGarbage returns KEY@VERSION=LOCATION for each entry of the first page.
 func (s *testStore) listGarbage() (entries []string) {
-	page, err := s.scanGarbage(newGarbageScan(), []byte(keys.UserEnd), nil)
+	page, err := s.Scan(newGarbageScan(), []byte(keys.UserEnd), nil, nil)
 	require.NoError(s.t, err)
 	var response zephyrv1.ListGarbageResponse
 	require.NoError(s.t, response.UnmarshalVT(page.Items))
@@ -136,7 +136,7 @@ func TestGarbagePageBoundsItsWork(t *testing.T) {
 	s, scan := newStore(t), newGarbageScan()
 	s.enqueueSequence(maxPageSteps + 1)
 	scan.Garbage.MaxReplacedUnixNanoseconds = testTime.UnixNano() - 1
-	page, err := s.scanGarbage(scan, []byte(keys.UserEnd), nil)
+	page, err := s.Scan(scan, []byte(keys.UserEnd), nil, nil)
 	require.NoError(t, err)
 	require.Zero(t, page.ItemCount)
 	require.Equal(t, formatKey(maxPageSteps), keys.GetOwnerKey(page.ResumeKey))

@@ -71,8 +71,8 @@ var scanners = sync.Pool{New: func() any { return new(scanner) }}
 // is exhausted. It is at or above rangeEnd if the listing continues in another range.
 // The items overwrite buffer, which may be nil, if they fit. cache may be nil.
 func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
-	if scan.Garbage != nil {
-		return m.scanGarbage(scan, rangeEnd, buffer)
+	if records := findRecordScan(scan); records != nil {
+		return m.scanRecords(records, getMaxItems(scan), rangeEnd, buffer)
 	}
 	return m.scanObjects(scanProgress{scan: scan}, rangeEnd, buffer, cache)
 }
@@ -80,7 +80,7 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 // TryScan is like Scan, for an event loop. It fails with storage.ErrWouldBlock where Scan would wait for the
 // disk or for a commit, or take long. buffer may then have been overwritten.
 func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
-	if scan.Garbage != nil {
+	if findRecordScan(scan) != nil {
 		return nil, storage.ErrWouldBlock
 	}
 	return m.scanObjects(scanProgress{scan: scan, isNonBlocking: true}, rangeEnd, buffer, cache)

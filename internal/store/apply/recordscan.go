@@ -1,0 +1,64 @@
+package apply
+
+import (
+	"bytes"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// recordScan is a listing that turns each record of a span into at most one item. scanRecords does the paging.
+type recordScan struct {
+	// span is in one keyspace, and may end beyond the range.
+	span storage.Span
+	// The page ends with the item at which the results of appendItem reach maxDecodedBytes.
+	maxDecodedBytes int
+	// appendItem appends the item of a record to items. It returns items unchanged to leave the record out.
+	appendItem func(items, key, value []byte) (_ []byte, decodedBytes int)
+}
+
+// findRecordScan returns nil for a listing of objects, which has a faster path of its own.
+func findRecordScan(scan *wire.Scan) *recordScan {
+	if scan.Garbage != nil {
+		return describeGarbageScan(scan.Garbage)
+	}
+	return nil
+}
+
+// scanRecords returns a page of up to maxItems from the range that ends at rangeEnd. Its resume key is in the keyspace
+// of the scan, and never empty.
+func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buffer []byte) (*wire.ScanPage, error) {
+	span := scan.span
+	span.End = storage.GetMinKey(span.End, keys.FindKeyspace(span.Start).GetBound(rangeEnd))
+	view, err := m.engine.NewView(span)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	items := buffer[:0]
+	var itemCount, omittedCount, decodedBytes, readBytes int
+	isFull := func() bool {
+		return itemCount >= maxItems || len(items) >= maxPageBytes || decodedBytes >= scan.maxDecodedBytes ||
+			omittedCount >= maxPageSteps || readBytes >= maxPageReadBytes
+	}
+	records := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps})
+	key, value := records.Seek(span.Start)
+	for ; value != nil && !isFull(); key, value = records.Next() {
+		extended, itemBytes := scan.appendItem(items, key, value)
+		if len(extended) > len(items) {
+			itemCount++
+		} else {
+			omittedCount++
+		}
+		items, decodedBytes, readBytes = extended, decodedBytes+itemBytes, readBytes+len(value)
+	}
+	if key == nil {
+		key = span.End
+	}
+	page := &wire.ScanPage{
+		Items: items, ItemCount: uint32(itemCount), DecodedBytes: uint32(decodedBytes), ResumeKey: bytes.Clone(key),
+		Cost: uint32(scanBaseCost + max(itemCount/encodedObjectsPerCost+omittedCount/skippedKeysPerCost, readBytes/readBytesPerCost)),
+	}
+	return page, records.Close()
+}
