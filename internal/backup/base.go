@@ -29,7 +29,7 @@ func (w *baseWriter) addSpan(view storage.View, span storage.Span, maxBytes int)
 	iterator, maxSize := view.NewIterator(span, storage.IteratorOptions{}), w.getSize()+maxBytes
 	for key, value := iterator.Seek(span.Start); key != nil; {
 		if w.getSize() > maxSize {
-			endBound = EncodeRecordBound(key, value)
+			endBound = EncodeRecordBound(key)
 			break
 		}
 		recordCount := w.tryPassPage(iterator)

@@ -30,7 +30,7 @@ func EncodeBound(storageKey []byte) []byte {
 }
 
 // EncodeRecordBound returns the highest bound below the record with the given key in the storage engine.
-func EncodeRecordBound(key, _ []byte) []byte {
+func EncodeRecordBound(key []byte) []byte {
 	keyspace := keys.FindKeyspace(key)
 	owner, suffix := keyspace.DecodeKey(key)
 	switch index := keyspace.GetIndex(); index {
@@ -61,11 +61,6 @@ func GetEngineSpan(part *zephyrv1.BackupPart, keyspace *keys.Keyspace) storage.S
 		return storage.Span{}
 	}
 	return storage.Span{Start: getEngineKey(part.StartBound, keyspace), End: getEngineKey(part.EndBound, keyspace)}
-}
-
-// GetEngineSpans returns the results of GetEngineSpan for two keyspaces.
-func GetEngineSpans(part *zephyrv1.BackupPart) (objects, garbage storage.Span) {
-	return GetEngineSpan(part, keys.Objects), GetEngineSpan(part, keys.Garbage)
 }
 
 func getEngineKey(bound []byte, keyspace *keys.Keyspace) []byte {

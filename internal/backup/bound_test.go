@@ -41,7 +41,7 @@ func TestBoundsDivideTheRecordsOfAllKeyspaces(t *testing.T) {
 		if keys.FindKeyspace(end) == keys.Objects {
 			continue // No bound separates an object from the last of its dependent records.
 		}
-		part := &zephyrv1.BackupPart{StartBound: allBounds.Start, EndBound: EncodeRecordBound(end, nil)}
+		part := &zephyrv1.BackupPart{StartBound: allBounds.Start, EndBound: EncodeRecordBound(end)}
 		require.Negative(t, bytes.Compare(previousBound, part.EndBound))
 		previousBound = part.EndBound
 		for index, record := range records {

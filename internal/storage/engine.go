@@ -24,6 +24,8 @@ type Options struct {
 	MemoryBytes int64
 	// MemTableBytes is the size at which a memtable is flushed.
 	MemTableBytes int64
+	// Zones decides where files end, and how they are cached and merged. It may differ at each opening.
+	Zones Zones
 	// IsDeterministic makes the files and all results a function of the sequence of calls. No work
 	// then proceeds between two calls.
 	IsDeterministic bool

@@ -11,10 +11,11 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/layout"
 )
 
 func TestCompactionFreesAcknowledgedGarbage(t *testing.T) {
-	engine, err := lsm.Open(storage.Options{FS: vfs.NewMem(), Directory: "state", IsDeterministic: true})
+	engine, err := lsm.Open(storage.Options{Zones: layout.Zones, FS: vfs.NewMem(), Directory: "state", IsDeterministic: true})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	machine, err := apply.New(engine)

@@ -14,6 +14,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/layout"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -212,7 +213,7 @@ func TestStoreBootsWithAReplicaThatHasAppliedItsRemoval(t *testing.T) {
 	image := removed.SaveDisk()
 	state := s.readState(image, moved.RangeId)
 	state.Range = moved
-	engine, err := lsm.Open(storage.Options{FS: image, Directory: s.getDirectory(image, "state"), MemoryBytes: 1 << 20, IsDeterministic: true})
+	engine, err := lsm.Open(storage.Options{Zones: layout.Zones, FS: image, Directory: s.getDirectory(image, "state"), MemoryBytes: 1 << 20, IsDeterministic: true})
 	require.NoError(t, err)
 	machine, err := apply.New(engine)
 	require.NoError(t, err)

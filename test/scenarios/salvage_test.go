@@ -215,7 +215,7 @@ func TestDamagedFileWithoutObjectsCostsSalvageNoObject(t *testing.T) {
 			survivor.DamageFile(filePath, simulation.RollBackFile(intact))
 		}
 	}
-	require.Subset(t, damagedPrefixes, []string{"\x00a", "\x00q", keys.GarbageStart})
+	require.Subset(t, damagedPrefixes, []string{"\x00a", "\x00q", keys.Garbage.Start})
 }
 
 func TestSalvageListsAReplicaThatHasLeftItsStore(t *testing.T) {

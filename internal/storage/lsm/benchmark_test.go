@@ -46,7 +46,7 @@ type harness struct {
 func newHarness(b *testing.B, isDeterministic bool) *harness {
 	h := &harness{workload: newWorkload(*keyCountFlag), b: b}
 	h.options = storage.Options{Directory: b.TempDir(), MemoryBytes: *memoryBytesFlag, MemTableBytes: *memTableBytesFlag}
-	h.limits, h.options.IsDeterministic = computeLimits(h.options), isDeterministic
+	h.limits, h.options.IsDeterministic = computeTestLimits(h.options), isDeterministic
 	if *debtShareFlag > 0 {
 		h.limits.minDebtShare, h.limits.maxDebtShare = *debtShareFlag, *debtShareFlag
 	}
@@ -234,7 +234,7 @@ func BenchmarkCopy(b *testing.B) {
 func BenchmarkManifest(b *testing.B) {
 	const fileCount = 50_000
 	options := storage.Options{Directory: b.TempDir(), IsDeterministic: true}
-	e, err := openEngine(options, computeLimits(storage.Options{}))
+	e, err := openEngine(options, computeTestLimits(storage.Options{}))
 	require.NoError(b, err)
 	newFileAt := func(index int) *file {
 		id, key := e.treeWriter.allocateFileID(), fmt.Appendf(nil, "bucket\x00%064d", index)
@@ -256,7 +256,7 @@ func BenchmarkManifest(b *testing.B) {
 	require.NoError(b, e.Close())
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
-			engine, err := Open(options)
+			engine, err := openWithZones(options)
 			require.NoError(b, err)
 			require.NoError(b, engine.Close())
 		}

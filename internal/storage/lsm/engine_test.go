@@ -26,7 +26,7 @@ const (
 
 var userKeys = newSpan("key", "kez")
 
-func TestConformance(t *testing.T) { storagetest.Run(t, Open) }
+func TestConformance(t *testing.T) { storagetest.Run(t, openWithZones) }
 
 // testEngine is a deterministic engine whose helpers fail a test.
 type testEngine struct {
@@ -40,12 +40,12 @@ func newTestOptions(fs vfs.FS) storage.Options {
 }
 
 func mustOpen(t *testing.T, fs vfs.FS) *testEngine {
-	return mustOpenWithLimits(t, fs, computeLimits(newTestOptions(fs)))
+	return mustOpenWithLimits(t, fs, computeTestLimits(newTestOptions(fs)))
 }
 
 // mustOpenLarge returns an engine whose files are large enough that their indexes add little.
 func mustOpenLarge(t *testing.T, fs vfs.FS) *testEngine {
-	return mustOpenWithLimits(t, fs, computeLimits(storage.Options{MemTableBytes: 512 << 10}))
+	return mustOpenWithLimits(t, fs, computeTestLimits(storage.Options{MemTableBytes: 512 << 10}))
 }
 
 func mustOpenWithLimits(t *testing.T, fs vfs.FS, l limits) *testEngine {
@@ -244,7 +244,7 @@ func TestSparseRemainderOfADeltaFileRewritesNoBaseFile(t *testing.T) {
 func TestRepeatedSparseMergesKeepPagesFull(t *testing.T) {
 	const keyCount = 20_000
 	fs := vfs.NewMem()
-	e := mustOpenWithLimits(t, fs, computeLimits(storage.Options{}))
+	e := mustOpenWithLimits(t, fs, computeTestLimits(storage.Options{}))
 	e.putKeys(listIndexes(0, keyCount))
 	require.NoError(t, e.Compact(userKeys))
 	packedBytes := measureDirectory(fs)
@@ -259,7 +259,7 @@ func TestRepeatedSparseMergesKeepPagesFull(t *testing.T) {
 
 func TestExportPassesStoredPagesOn(t *testing.T) {
 	fs := vfs.NewMem()
-	e := mustOpenWithLimits(t, fs, computeLimits(storage.Options{}))
+	e := mustOpenWithLimits(t, fs, computeTestLimits(storage.Options{}))
 	e.putKeys(listIndexes(0, 5000))
 	require.NoError(t, e.Compact(userKeys))
 	stored := readFiles(t, fs)[table.FormatName(e.treeWriter.getTree()[0].extents[0].file.Number)]
@@ -352,7 +352,7 @@ func TestEveryDamageToTheManifestIsCorruption(t *testing.T) {
 	e.mustClose()
 	content := readFiles(t, fs)[name]
 	requireCorruption := func(description string) {
-		_, err := Open(newTestOptions(fs))
+		_, err := openWithZones(newTestOptions(fs))
 		require.ErrorIs(t, err, storage.ErrCorrupt, description)
 	}
 	for offset := range content {
@@ -417,7 +417,7 @@ func TestLostDirectoryIsCorruption(t *testing.T) {
 
 func TestMemTablesTakeTheirMemoryFromTheCache(t *testing.T) {
 	const memoryBytes = 4 << 20
-	e := mustOpenWithLimits(t, vfs.NewMem(), computeLimits(storage.Options{MemoryBytes: memoryBytes, IsDeterministic: true}))
+	e := mustOpenWithLimits(t, vfs.NewMem(), computeTestLimits(storage.Options{MemoryBytes: memoryBytes, IsDeterministic: true}))
 	e.putKeys(listIndexes(0, 50_000))
 	for range 25 {
 		defer e.openView(userKeys).Close()

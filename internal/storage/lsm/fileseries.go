@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage/table"
 )
 
@@ -52,9 +51,8 @@ func (s *fileSeries) prepareWriter(key []byte) (err error) {
 		return err
 	}
 	options := s.options
-	if s.zoneEnd = getZone(key).End; isBelowUserKeys(key) || keys.IsGarbage(key) {
-		options.IsHot = false
-	}
+	zone, zoneSpan := s.engine.limits.zones.Find(key)
+	s.zoneEnd, options.IsHot = zoneSpan.End, options.IsHot && !zone.IsCold
 	s.writer, err = s.engine.files.NewWriter(s.engine.treeWriter.allocateFileID(), options)
 	return s.engine.damage.convertWriteError(err)
 }

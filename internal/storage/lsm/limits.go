@@ -23,8 +23,9 @@ const (
 	maxDelayPerByte = 1000
 )
 
-// limits is the sizes that follow from the options.
+// limits is the sizes and bounds that follow from the options.
 type limits struct {
+	zones storage.Zones
 	// sharedBytes is the memory for the memtables and the cache together.
 	sharedBytes   int64
 	memTableBytes int64
@@ -39,6 +40,7 @@ type limits struct {
 func computeLimits(options storage.Options) limits {
 	memoryBytes := cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	l := limits{
+		zones:         options.Zones,
 		sharedBytes:   memoryBytes - min(memoryBytes/16, maxBufferBytes),
 		memTableBytes: min(cmp.Or(options.MemTableBytes, defaultMemTableBytes), memoryBytes/6),
 		minRunCount:   6, minDebtShare: 1.0 / 8, maxDebtShare: 1.0 / 3, manifestSlackBytes: 1 << 20,

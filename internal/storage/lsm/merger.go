@@ -198,7 +198,7 @@ func (m *merger) compactRegions(span storage.Span, mergesDelta bool) error {
 	err := m.runLocked(func() error {
 		v := m.engine.versions.pin()
 		defer m.engine.versions.unpin(v)
-		regions = selectCompacted(listRegions(v.tree, fileBytes, m.engine.getExtentSize), span, mergesDelta)
+		regions = selectCompacted(listRegions(v.tree, m.engine.limits.zones, fileBytes, m.engine.getExtentSize), span, mergesDelta)
 		return nil
 	})
 	for _, r := range regions {

@@ -11,7 +11,7 @@ import (
 
 func TestTryNewViewDoesNotWaitForACommit(t *testing.T) {
 	options := storage.Options{FS: vfs.NewMem(), Directory: "state", IsDeterministic: true}
-	e, err := openEngine(options, computeLimits(options))
+	e, err := openEngine(options, computeTestLimits(options))
 	require.NoError(t, err)
 	e.commitMutex.Lock()
 	_, err = e.TryNewView(storage.AllKeys)

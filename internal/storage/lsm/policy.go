@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -68,9 +67,9 @@ func chooseFileBytes(totalBytes, minFileBytes int64) int64 {
 }
 
 // listRegionStarts returns ascending keys. Base extents share a region until it has half a file.
-func listRegionStarts(t tree, fileBytes int64, getSize sizeFunc) (starts [][]byte) {
+func listRegionStarts(t tree, zones storage.Zones, fileBytes int64, getSize sizeFunc) (starts [][]byte) {
 	for key := storage.AllKeys.Start; ; {
-		zone := findNextZone(t, key)
+		zone := findNextZone(t, zones, key)
 		if zone.IsEmpty() {
 			return starts
 		}
@@ -86,7 +85,7 @@ func listRegionStarts(t tree, fileBytes int64, getSize sizeFunc) (starts [][]byt
 }
 
 // findNextZone returns the first zone from key on that an extent overlaps, or an empty span.
-func findNextZone(t tree, key []byte) storage.Span {
+func findNextZone(t tree, zones storage.Zones, key []byte) storage.Span {
 	first := storage.AllKeys.End
 	for _, r := range t {
 		if index := r.search(key); index < len(r.extents) {
@@ -96,7 +95,7 @@ func findNextZone(t tree, key []byte) storage.Span {
 	if bytes.Equal(first, storage.AllKeys.End) {
 		return storage.Span{}
 	}
-	return getZone(first)
+	return zones.GetSpan(first)
 }
 
 // cutFile is a file that has lost some of its keys.
@@ -114,12 +113,12 @@ func (f *cutFile) isMostlyDead() bool {
 	return float64(f.liveBytes) < minLiveShare*float64(f.GetDataSize())
 }
 
-// listCutFiles omits files of local records, whose rest is about to expire too.
-func listCutFiles(t tree, getSize sizeFunc) (files []*cutFile, byFile map[*file]*cutFile) {
+// listCutFiles omits the files of transient zones, whose rest is about to expire too.
+func listCutFiles(t tree, zones storage.Zones, getSize sizeFunc) (files []*cutFile, byFile map[*file]*cutFile) {
 	byFile = map[*file]*cutFile{}
 	var previous *cutFile
 	for id, e := range t.selectExtents(storage.AllKeys) {
-		if e.isWhole || e.Start[0] == keys.LocalPrefix {
+		if e.isWhole || zones.GetZone(e.Start).IsTransient {
 			previous = nil
 			continue
 		}
@@ -139,12 +138,12 @@ func listCutFiles(t tree, getSize sizeFunc) (files []*cutFile, byFile map[*file]
 }
 
 // listRegions returns the regions that tile t, and then the mostly dead files.
-func listRegions(t tree, fileBytes int64, getSize sizeFunc) []region {
-	cutFiles, cutFilesByFile := listCutFiles(t, getSize)
-	starts := listRegionStarts(t, fileBytes, getSize)
+func listRegions(t tree, zones storage.Zones, fileBytes int64, getSize sizeFunc) []region {
+	cutFiles, cutFilesByFile := listCutFiles(t, zones, getSize)
+	starts := listRegionStarts(t, zones, fileBytes, getSize)
 	regions := make([]region, 0, len(starts))
 	for index, start := range starts {
-		span := storage.Span{Start: start, End: getZone(start).End}
+		span := storage.Span{Start: start, End: zones.GetSpan(start).End}
 		if index+1 < len(starts) {
 			span.End = storage.GetMinKey(span.End, starts[index+1])
 		}
@@ -273,8 +272,8 @@ func selectCompacted(regions []region, span storage.Span, mergesDelta bool) []re
 	})
 }
 
-// canSkipDelta reports whether a new file goes straight to the base of t. That holds for appended local
+// canSkipDelta reports whether a new file goes straight to the base of t. That holds for appended
 // records, which then expire without ever being rewritten.
-func canSkipDelta(t tree, f *file, minFileBytes int64) bool {
-	return isBelowUserKeys(f.span.Start) && f.DeletionCount == 0 && f.GetSize() >= minFileBytes/64 && !t.overlaps(f.span)
+func canSkipDelta(t tree, f *file, l limits) bool {
+	return l.zones.GetZone(f.span.Start).IsAppended && f.DeletionCount == 0 && f.GetSize() >= l.minFileBytes/64 && !t.overlaps(f.span)
 }

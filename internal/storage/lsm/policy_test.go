@@ -11,6 +11,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/table"
+	"github.com/zephyrline/zephyr/internal/store/layout"
 )
 
 func newSpan(start, end string) storage.Span {
@@ -44,7 +45,7 @@ func TestMergeResultOmitsSpansReplacedDuringTheStep(t *testing.T) {
 
 func TestCutFileMayStartWithLocalRecords(t *testing.T) {
 	cut := tree{}.addExtents(baseID, newWholeExtent(newTestFile(1, "\x00a", "z"))).cutSpan(newSpan("\x00b", "k"), allRuns)
-	files, _ := listCutFiles(cut, func(*extent, storage.Span) int64 { return 1 })
+	files, _ := listCutFiles(cut, layout.Zones, func(*extent, storage.Span) int64 { return 1 })
 	require.Len(t, files, 1)
 	require.Equal(t, []storage.Span{newSpan("k", "z")}, files[0].spans)
 }
@@ -85,7 +86,7 @@ func TestMergesWithinALargeDeltaHaveBoundedAmplification(t *testing.T) {
 }
 
 func TestBothKindsOfMergesTakeTurns(t *testing.T) {
-	s := scheduler{limits: computeLimits(storage.Options{}), getSize: func(*extent, storage.Span) int64 { return 8 << 20 }}
+	s := scheduler{limits: computeTestLimits(storage.Options{}), getSize: func(*extent, storage.Span) int64 { return 8 << 20 }}
 	var flooded tree
 	for id := range runID(20) {
 		flooded = flooded.addExtents(id, newWholeExtent(newTestFile(uint64(id), "a", "z")))
@@ -101,20 +102,9 @@ func TestBothKindsOfMergesTakeTurns(t *testing.T) {
 }
 
 func TestCommitDelayStartsAtTwiceTheUsualRunsAndGrows(t *testing.T) {
-	l := computeLimits(storage.Options{})
+	l := computeTestLimits(storage.Options{})
 	require.Zero(t, l.getCommitDelay(12, 1000))
 	require.Equal(t, 2*time.Microsecond, l.getCommitDelay(14, 1000))
 	require.Equal(t, 16*time.Microsecond, l.getCommitDelay(20, 1000))
 	require.Equal(t, time.Millisecond, l.getCommitDelay(1000, 1000))
-}
-
-func TestZonesTileTheKeys(t *testing.T) {
-	zoneCount := 0
-	for key := storage.AllKeys.Start; storage.AllKeys.Contains(key); zoneCount++ {
-		zone := getZone(key)
-		require.Equal(t, key, zone.Start)
-		require.Equal(t, zone, getZone(slices.Concat(key, []byte("suffix"))[:max(len(key), 1+min(zoneCount, 1))]))
-		key = zone.End
-	}
-	require.Equal(t, 1+256+3, zoneCount)
 }

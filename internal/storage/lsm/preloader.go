@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/table"
 )
@@ -36,8 +35,7 @@ func (p *preloader) preloadTree() {
 	for stage := range preloadStages {
 		// A merge may replace a file before its turn. The writer then caches the new one.
 		for _, e := range p.engine.treeWriter.getTree().selectExtents(storage.AllKeys) {
-			// The state machine reads its local records once, at boot.
-			if e.file.preloadedStageCount != stage || e.Start[0] == keys.LocalPrefix {
+			if e.file.preloadedStageCount != stage || p.engine.limits.zones.GetZone(e.Start).IsTransient {
 				continue
 			}
 			// Requests and merges report any other failure to read a file.

@@ -32,14 +32,14 @@ func countCachedKeys(e storage.Engine) (cachedCount int) {
 }
 
 func TestBootFillsTheCacheWithoutRequests(t *testing.T) {
-	e, err := Open(storage.Options{FS: createCompactedFiles(t), Directory: testDirectory})
+	e, err := openWithZones(storage.Options{FS: createCompactedFiles(t), Directory: testDirectory})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, e.Close()) }()
 	require.Eventually(t, func() bool { return countCachedKeys(e) == preloadedKeyCount }, time.Minute, 10*time.Millisecond)
 }
 
 func TestPreloadOfASmallCacheHasAllIndexesAndDisplacesNothing(t *testing.T) {
-	e := mustOpenWithLimits(t, createCompactedFiles(t), computeLimits(storage.Options{MemoryBytes: 2 << 20, MemTableBytes: 64 << 10}))
+	e := mustOpenWithLimits(t, createCompactedFiles(t), computeTestLimits(storage.Options{MemoryBytes: 2 << 20, MemTableBytes: 64 << 10}))
 	countReads := func(index int) int64 {
 		readCount := e.files.GetStatistics().ReadCount
 		_, err := e.Get([]storage.Lookup{{Key: formatKey(index)}}, nil)
@@ -58,7 +58,7 @@ func TestPreloadOfASmallCacheHasAllIndexesAndDisplacesNothing(t *testing.T) {
 }
 
 func TestLentMemoryLeavesTheCacheAndReturns(t *testing.T) {
-	e := mustOpenWithLimits(t, createCompactedFiles(t), computeLimits(storage.Options{MemoryBytes: 2 << 20, MemTableBytes: 64 << 10}))
+	e := mustOpenWithLimits(t, createCompactedFiles(t), computeTestLimits(storage.Options{MemoryBytes: 2 << 20, MemTableBytes: 64 << 10}))
 	measureCache := func(lentBytes int64) int64 {
 		e.SetLentMemory(lentBytes)
 		e.preloader.preloadTree()

@@ -17,7 +17,7 @@ const queuedKeyCount = 30_000
 // openWithReadQueue returns an engine on a real disk, whose cache has few of its pages.
 func openWithReadQueue(t *testing.T) (*testEngine, storage.ReadQueue) {
 	options := storage.Options{Directory: t.TempDir(), IsDeterministic: true, MemoryBytes: 512 << 10}
-	e := mustOpenWithOptions(t, options, computeLimits(options))
+	e := mustOpenWithOptions(t, options, computeTestLimits(options))
 	e.putKeys(shuffleIndexes(queuedKeyCount))
 	e.deleteKeys(shuffleIndexes(queuedKeyCount)[:100])
 	queue, err := e.NewReadQueue()

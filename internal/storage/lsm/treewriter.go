@@ -55,7 +55,7 @@ func (w *treeWriter) commitChange(change treeChange) error {
 		base = append(base, newWholeExtent(f))
 	}
 	for _, f := range change.deltaFiles {
-		if canSkipDelta(t, f, w.engine.limits.minFileBytes) {
+		if canSkipDelta(t, f, w.engine.limits) {
 			base, replacedSpans = append(base, newWholeExtent(f)), append(replacedSpans, f.span)
 		} else {
 			delta = append(delta, newWholeExtent(f))

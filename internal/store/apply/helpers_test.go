@@ -8,6 +8,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
+	"github.com/zephyrline/zephyr/internal/store/layout"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,7 @@ type testStore struct {
 }
 
 func openStore(t require.TestingT, options storage.Options) *testStore {
+	options.Zones = layout.Zones
 	engine, err := lsm.Open(options)
 	require.NoError(t, err)
 	machine, err := New(engine)

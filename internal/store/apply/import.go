@@ -33,8 +33,8 @@ func VisitImportedRecords(records []byte, visit func(key, value []byte)) error {
 	return nil
 }
 
-// RefusesRecords reports whether history keeps the run of load from creating any of its records.
-func RefusesRecords(history *wire.ImportHistory, load *wire.Import) (isRefused bool) {
+// refusesRecords reports whether history keeps the run of load from creating any of its records.
+func refusesRecords(history *wire.ImportHistory, load *wire.Import) (isRefused bool) {
 	if blocked := importhistory.ListBlocked(load.Run, history); len(blocked) > 0 {
 		loaded := importhistory.ListLoaded(load.Run, history)
 		// The leader has validated the records.
@@ -46,18 +46,18 @@ func RefusesRecords(history *wire.ImportHistory, load *wire.Import) (isRefused b
 // applyImportedRecords creates the keys of load unless it is refused. It must be the only entry of its
 // range in the batch.
 func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) (isRefused bool, err error) {
-	if RefusesRecords(state.ImportHistory, load) {
+	if refusesRecords(state.ImportHistory, load) {
 		return true, nil
 	}
 	if err := b.createImportedKeys(state, load); err != nil || load.Run == nil {
 		return false, err
 	}
-	RecordImport(state, load)
+	recordImport(state, load)
 	return false, b.putRange(state)
 }
 
-// RecordImport adds load, which the range has not refused, to state.ImportHistory.
-func RecordImport(state *wire.RangeState, load *wire.Import) {
+// recordImport adds load, which the range has not refused, to state.ImportHistory.
+func recordImport(state *wire.RangeState, load *wire.Import) {
 	var span storage.Span
 	if marked := load.MarkedSpan; marked != nil {
 		span = GetSpan(state.Range).Intersect(storage.Span{Start: marked.StartKey, End: marked.EndKey})
@@ -138,7 +138,7 @@ func (b *Batch) applyImportedFiles(state *wire.RangeState, command *wire.Command
 	isNew = isNew && !importhistory.ListBlocked(load.Run, state.ImportHistory).Overlaps(span)
 	// A refusal needs no files. A replay may repeat it after they have been deleted.
 	if isRefused = !isNew || !hasNewVersions || !bytes.Equal(gapEnd, span.End); !isRefused {
-		RecordImport(state, load)
+		recordImport(state, load)
 		err = b.machine.installUpload(load.Files.UploadId, state)
 	}
 	return isRefused, errors.Join(err, b.putRange(state))

@@ -18,6 +18,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/layout"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/store/upgrade"
@@ -88,7 +89,7 @@ func openIncarnation(config Config, wallTime time.Time) (_ *Data, err error) {
 		return nil, err
 	}
 	stateOptions := config.EngineOptions
-	stateOptions.FS, stateOptions.Logger = config.FS, config.Logger
+	stateOptions.FS, stateOptions.Logger, stateOptions.Zones = config.FS, config.Logger, layout.Zones
 	stateOptions.Directory = config.FS.PathJoin(directory, upgrade.StateDirectoryName)
 	if err := upgrade.Convert(config.OpenEngine, stateOptions); err != nil {
 		return nil, err

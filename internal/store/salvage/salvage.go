@@ -23,6 +23,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/layout"
 )
 
 // Config configures [Open].
@@ -112,6 +113,7 @@ func (s *Salvage) Close() (err error) {
 // getEngineOptions returns the options of an engine in a subdirectory of TemporaryDirectory.
 func (c Config) getEngineOptions(directory string) storage.Options {
 	return storage.Options{
-		FS: &zeroFillingFS{FS: c.FS}, Directory: directory, MemoryBytes: c.EngineMemoryBytes, DisableMerges: true, FailsOnExhaustion: true, Logger: c.Logger,
+		Zones: layout.Zones,
+		FS:    &zeroFillingFS{FS: c.FS}, Directory: directory, MemoryBytes: c.EngineMemoryBytes, DisableMerges: true, FailsOnExhaustion: true, Logger: c.Logger,
 	}
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/layout"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
@@ -37,7 +38,7 @@ const keyCount, memoryBytes = 40_000, 4 << 20
 
 // writeState creates a state with one range in several table files.
 func writeState(t *testing.T, directory string) {
-	engine, err := lsm.Open(storage.Options{Directory: directory, MemoryBytes: memoryBytes})
+	engine, err := lsm.Open(storage.Options{Zones: layout.Zones, Directory: directory, MemoryBytes: memoryBytes})
 	require.NoError(t, err)
 	machine, err := apply.New(engine)
 	require.NoError(t, err)

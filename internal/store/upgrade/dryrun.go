@@ -10,6 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/storage/table"
+	"github.com/zephyrline/zephyr/internal/store/layout"
 )
 
 const dryRunMemoryBytes = 32 << 20
@@ -18,7 +19,7 @@ const dryRunMemoryBytes = 32 << 20
 // before an error.
 func measureConversion(fs vfs.FS, directory string) (byteCount uint64, err error) {
 	target := &countingFS{FS: vfs.NewMem()}
-	options := storage.Options{FS: fs, Directory: directory, MemoryBytes: dryRunMemoryBytes, DisableMerges: true, Logger: slog.New(slog.DiscardHandler)}
+	options := storage.Options{FS: fs, Zones: layout.Zones, Directory: directory, MemoryBytes: dryRunMemoryBytes, DisableMerges: true, Logger: slog.New(slog.DiscardHandler)}
 	err = copyDatabase(lsm.Open, options, target, StateDirectoryName)
 	manifestBytes, manifestErr := measureFiles(target, StateDirectoryName)
 	return target.byteCount.Load() + manifestBytes, errors.Join(err, manifestErr)
