@@ -18,6 +18,8 @@ func TestDataOfSecondReleaseOpensWhole(t *testing.T) { testReleasedData(t, "07d7
 // This release added the generation record and its marker.
 func TestDataOfFourthReleaseOpensWhole(t *testing.T) { testReleasedData(t, "3fe7b7f") }
 
+func TestDataOfLatestReleaseOpensWhole(t *testing.T) { testReleasedData(t, "4aa021f") }
+
 // originalMetadata makes a restored cluster pass for the one that wrote its backup, as after an upgrade in place.
 type originalMetadata struct {
 	*client.Client
