@@ -4,18 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
-	"unicode"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/base/bytesize"
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -27,22 +26,10 @@ import (
 // byteSize is a flag value such as 4096, 512MiB or 1.5GB.
 type byteSize int64
 
-var byteUnits = map[string]float64{
-	"": 1, "b": 1,
-	"k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40,
-	"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40,
-	"kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12,
-}
-
 func (s *byteSize) Set(text string) error {
-	digits := strings.TrimRightFunc(text, unicode.IsLetter)
-	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
-	unit, isKnown := byteUnits[strings.ToLower(text[len(digits):])]
-	if err != nil || !isKnown || number < 0 || number*unit >= math.MaxInt64 {
-		return errors.New("expected a size such as 4096, 512MiB or 1.5GB")
-	}
-	*s = byteSize(number * unit)
-	return nil
+	byteCount, err := bytesize.Parse(text)
+	*s = byteSize(byteCount)
+	return err
 }
 
 func (s *byteSize) String() string { return strconv.FormatInt(int64(*s), 10) }
@@ -152,6 +139,8 @@ func callEndpoint[Request, Response any](ctx context.Context, f *endpointFlags,
 		return response.Msg, nil
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return nil, fmt.Errorf("connection to %s refused; start a cluster with `zephyr dev`, or set --endpoint", f.endpoint)
+	case connect.CodeOf(err) == connect.CodeUnimplemented && !connect.IsWireError(err):
+		return nil, fmt.Errorf("%s does not have this call; check that --endpoint is the HTTP port of a cache that runs this release: %s", f.endpoint, err.Error())
 	case connect.IsWireError(err) || ctx.Err() != nil:
 		return nil, err
 	default:
@@ -169,4 +158,18 @@ func parseObjectName(name string) (bucket, key string, err error) {
 		return "", "", usageError{err}
 	}
 	return bucket, key, nil
+}
+
+// newCommandGroup returns a command that only has subcommands.
+func newCommandGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}
+	var names []string
+	for _, subcommand := range subcommands {
+		group.AddCommand(subcommand)
+		names = append(names, subcommand.Name())
+	}
+	group.RunE = func(*cobra.Command, []string) error {
+		return newUsageError("expected the subcommand %s", strings.Join(names, " or "))
+	}
+	return group
 }

@@ -16,16 +16,10 @@ import (
 )
 
 func newGarbageCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "garbage",
-		Short: "List or acknowledge replaced objects",
-		Long: `List or acknowledge the objects that writes with --enqueue-previous have replaced.
+	command := newCommandGroup("garbage", "List or acknowledge replaced objects", newListGarbageCommand(), newAckGarbageCommand())
+	command.Long = `List or acknowledge the objects that writes with --enqueue-previous have replaced.
 
-A collector lists them, deletes their data, and then acknowledges them.`,
-		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return newUsageError("expected the subcommand list or ack") },
-	}
-	command.AddCommand(newListGarbageCommand(), newAckGarbageCommand())
+A collector lists them, deletes their data, and then acknowledges them.`
 	return command
 }
 

@@ -108,7 +108,7 @@ func printRangeCounts(writer io.Writer, cell *zephyrv1.CellStatus) {
 
 func printNodes(writer io.Writer, cell *zephyrv1.CellStatus) error {
 	rows := newTable(writer)
-	rows.addRow("NAME", "ROLE", "STATE", "ADDRESS", "ZONE", "RANGES", "LEADERS", "STORED", "READS/S", "WRITES/S", "SHED/S", "HIT RATE")
+	rows.addRow("NAME", "ROLE", "STATE", "ADDRESS", "ZONE", "RANGES", "LEADERS", "STORED", "READS/S", "WRITES/S", "SHED/S", "HIT RATE", "RELEASE")
 	lacksLoad, lacksRanges := cell.Error != "", cell.MayLackRanges && cell.RangeCount+cell.SystemRangeCount == 0
 	for _, node := range cell.Nodes {
 		var hitRate any = "-"
@@ -118,7 +118,7 @@ func printNodes(writer io.Writer, cell *zephyrv1.CellStatus) error {
 		rows.addRow(node.Name, node.Role, node.State, node.Address, cmp.Or(node.Zone, "-"),
 			maskIf(lacksRanges, node.RangeCount), maskIf(lacksRanges, node.LeaderCount), maskIf(lacksLoad, formatByteCount(node.StoredBytes)),
 			maskIf(lacksLoad, roundRate(node.ReadsPerSecond)), maskIf(lacksLoad, roundRate(node.WritesPerSecond)),
-			maskIf(lacksLoad, roundRate(node.ShedPerSecond)), hitRate)
+			maskIf(lacksLoad, roundRate(node.ShedPerSecond)), hitRate, formatVersion(node.Release.GetSupportedVersion()))
 	}
 	return rows.Flush()
 }

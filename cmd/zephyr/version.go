@@ -3,23 +3,22 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 )
 
 type version struct {
 	// Version is the module version. Built from a checkout, it names the commit.
 	Version   string `json:"version"`
 	GoVersion string `json:"go_version"`
+	// SupportedVersion is the highest cluster version of this release.
+	SupportedVersion clusterversion.Version `json:"supported_version"`
 }
 
 func getVersion() version {
-	current := version{Version: "(unknown)", GoVersion: runtime.Version()}
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
-		current.Version = info.Main.Version
-	}
-	return current
+	return version{Version: clusterversion.GetBuild(), GoVersion: runtime.Version(), SupportedVersion: clusterversion.Latest}
 }
 
 func newVersionCommand() *cobra.Command {
@@ -30,7 +29,7 @@ func newVersionCommand() *cobra.Command {
 		if *isJSON {
 			return printJSON(command.OutOrStdout(), current)
 		}
-		_, err := fmt.Fprintf(command.OutOrStdout(), "zephyr %s (%s)\n", current.Version, current.GoVersion)
+		_, err := fmt.Fprintf(command.OutOrStdout(), "zephyr %s (%s), up to cluster version %d\n", current.Version, current.GoVersion, current.SupportedVersion)
 		return err
 	}
 	return command

@@ -157,7 +157,7 @@ func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	}
 	if decision.EndsHalving {
 		m.finishHalving(l, decision.SplitKeys)
-	} else if len(decision.SplitKeys) > 0 && !m.config.DisableLoadSplits {
+	} else if len(decision.SplitKeys) > 0 && !m.config.areLoadSplitsDisabled() {
 		m.splitForLoad(l, decision.SplitKeys)
 	}
 }
@@ -208,7 +208,7 @@ func (m *loadMonitor) setSize(l *leadership, sizeBytes uint64) {
 		l.load.sizeBytes, l.load.hasSize = sizeBytes, true
 		m.reporter.markLoadChanged(d.RangeId)
 	}
-	if sizeBytes > m.config.MaxRangeBytes && !routing.IsSystem(d) && l.CanPropose() {
+	if sizeBytes > m.config.getMaxRangeBytes() && !routing.IsSystem(d) && l.CanPropose() {
 		l.execute(l.Split(call{}, nil))
 	}
 }

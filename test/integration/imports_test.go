@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/witness", "internal/control/placement", "internal/store/apply", "internal/store/upgrade", "internal/net/transport", "internal/testutil"},
 	{"internal/storage/lsm", "internal/storage/storagetest"},
 	{"internal/storage/table", "internal/net/listing", "internal/backup"},
-	{"internal/storage/page"},
+	{"internal/storage/page", "internal/control/settings"},
 	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/store/importhistory", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
 	{"internal/store/raft", "internal/store/layout", "internal/storage/blockio"},
 	{
@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"internal/net/method"},
 	{"internal/base/admission"},
 	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/strictbase64", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror", "internal/storage"},
-	{"internal/base/clusterversion"},
+	{"internal/base/clusterversion", "internal/base/bytesize"},
 	{"gen"},
 	{"internal/base/knownfields"},
 }

@@ -141,6 +141,8 @@ type CellStatus struct {
 	// or a store with damaged data that has failed within the last ten dead timeouts, "drained" for a draining node that no range
 	// needs, and otherwise "removed".
 	DepartedNodes []*NodeStatus `protobuf:"bytes,40,rep,name=departed_nodes,json=departedNodes,proto3" json:"departed_nodes,omitempty"`
+	// Ranges whose state machine has a lower version than the cluster.
+	OutdatedRangeCount uint32 `protobuf:"varint,90,opt,name=outdated_range_count,json=outdatedRangeCount,proto3" json:"outdated_range_count,omitempty"`
 	// Ranges that the loss of one machine or zone would stop, because it has too many of their working
 	// voters or witnesses. The cell's only machine and its only zone do not count.
 	AtRiskRangeCount uint32            `protobuf:"varint,80,opt,name=at_risk_range_count,json=atRiskRangeCount,proto3" json:"at_risk_range_count,omitempty"`
@@ -310,6 +312,13 @@ func (x *CellStatus) GetDepartedNodes() []*NodeStatus {
 		return x.DepartedNodes
 	}
 	return nil
+}
+
+func (x *CellStatus) GetOutdatedRangeCount() uint32 {
+	if x != nil {
+		return x.OutdatedRangeCount
+	}
+	return 0
 }
 
 func (x *CellStatus) GetAtRiskRangeCount() uint32 {
@@ -526,8 +535,10 @@ type NodeStatus struct {
 	// The point reads on which cache_hit_rate is based.
 	LookupsPerSecond float64 `protobuf:"fixed64,18,opt,name=lookups_per_second,json=lookupsPerSecond,proto3" json:"lookups_per_second,omitempty"`
 	// The 10 busiest of each, estimated from a sample.
-	Accounts      []*NamedLoad `protobuf:"bytes,19,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Buckets       []*NamedLoad `protobuf:"bytes,20,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Accounts []*NamedLoad `protobuf:"bytes,19,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Buckets  []*NamedLoad `protobuf:"bytes,20,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// From the node's last heartbeat. Unset if that is unknown, or if the controller has version 4.
+	Release       *Release `protobuf:"bytes,90,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +709,13 @@ func (x *NodeStatus) GetAccounts() []*NamedLoad {
 func (x *NodeStatus) GetBuckets() []*NamedLoad {
 	if x != nil {
 		return x.Buckets
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetRelease() *Release {
+	if x != nil {
+		return x.Release
 	}
 	return nil
 }
@@ -2016,10 +2034,10 @@ var File_zephyr_v1_admin_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\"\x12\n" +
+	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xe0\a\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\x92\b\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -2045,7 +2063,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"isDraining\x12/\n" +
 	"\x13blocked_revocations\x18\x1e \x03(\tR\x12blockedRevocations\x12!\n" +
 	"\fstore_faults\x18F \x03(\tR\vstoreFaults\x12<\n" +
-	"\x0edeparted_nodes\x18( \x03(\v2\x15.zephyr.v1.NodeStatusR\rdepartedNodes\x12-\n" +
+	"\x0edeparted_nodes\x18( \x03(\v2\x15.zephyr.v1.NodeStatusR\rdepartedNodes\x120\n" +
+	"\x14outdated_range_count\x18Z \x01(\rR\x12outdatedRangeCount\x12-\n" +
 	"\x13at_risk_range_count\x18P \x01(\rR\x10atRiskRangeCount\x12D\n" +
 	"\x10critical_domains\x18Q \x03(\v2\x19.zephyr.v1.CriticalDomainR\x0fcriticalDomains\"^\n" +
 	"\x0eCriticalDomain\x12\x17\n" +
@@ -2062,7 +2081,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"rangeCount\x12\x12\n" +
 	"\x04veto\x18\x06 \x01(\tR\x04veto\x126\n" +
 	"\x17skipped_in_milliseconds\x18\a \x01(\rR\x15skippedInMilliseconds\x12\x16\n" +
-	"\x06advice\x18\b \x01(\tR\x06advice\"\xa1\x05\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\"\xcf\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2086,7 +2105,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x11errors_per_second\x18\x11 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
 	"\x12lookups_per_second\x18\x12 \x01(\x01R\x10lookupsPerSecond\x120\n" +
 	"\baccounts\x18\x13 \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
-	"\abuckets\x18\x14 \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\"u\n" +
+	"\abuckets\x18\x14 \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x12,\n" +
+	"\arelease\x18Z \x01(\v2\x12.zephyr.v1.ReleaseR\arelease\"u\n" +
 	"\tNamedLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -2189,7 +2209,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x1b\n" +
 	"\tleader_id\x18\x03 \x01(\rR\bleaderId\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress2\xec\x04\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress2\xc8\a\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.zephyr.v1.GetStatusRequest\x1a\x1c.zephyr.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -2201,7 +2221,11 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"ExportPart\x12\x1c.zephyr.v1.ExportPartRequest\x1a\x1d.zephyr.v1.ExportPartResponse\x12@\n" +
 	"\aRecover\x12\x19.zephyr.v1.RecoverRequest\x1a\x1a.zephyr.v1.RecoverResponse\x12F\n" +
-	"\tLocateKey\x12\x1b.zephyr.v1.LocateKeyRequest\x1a\x1c.zephyr.v1.LocateKeyResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
+	"\tLocateKey\x12\x1b.zephyr.v1.LocateKeyRequest\x1a\x1c.zephyr.v1.LocateKeyResponse\x12[\n" +
+	"\x10GetUpgradeStatus\x12\".zephyr.v1.GetUpgradeStatusRequest\x1a#.zephyr.v1.GetUpgradeStatusResponse\x12X\n" +
+	"\x0fFinalizeUpgrade\x12!.zephyr.v1.FinalizeUpgradeRequest\x1a\".zephyr.v1.FinalizeUpgradeResponse\x12O\n" +
+	"\fListSettings\x12\x1e.zephyr.v1.ListSettingsRequest\x1a\x1f.zephyr.v1.ListSettingsResponse\x12R\n" +
+	"\rChangeSetting\x12\x1f.zephyr.v1.ChangeSettingRequest\x1a .zephyr.v1.ChangeSettingResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
 var (
 	file_zephyr_v1_admin_proto_rawDescOnce sync.Once
@@ -2217,33 +2241,42 @@ func file_zephyr_v1_admin_proto_rawDescGZIP() []byte {
 
 var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_zephyr_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),   // 0: zephyr.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),  // 1: zephyr.v1.GetStatusResponse
-	(*CellStatus)(nil),         // 2: zephyr.v1.CellStatus
-	(*CriticalDomain)(nil),     // 3: zephyr.v1.CriticalDomain
-	(*AwaitedStore)(nil),       // 4: zephyr.v1.AwaitedStore
-	(*NodeStatus)(nil),         // 5: zephyr.v1.NodeStatus
-	(*NamedLoad)(nil),          // 6: zephyr.v1.NamedLoad
-	(*CellEvent)(nil),          // 7: zephyr.v1.CellEvent
-	(*ListRangesRequest)(nil),  // 8: zephyr.v1.ListRangesRequest
-	(*ListRangesResponse)(nil), // 9: zephyr.v1.ListRangesResponse
-	(*IncompleteCell)(nil),     // 10: zephyr.v1.IncompleteCell
-	(*RangeStatus)(nil),        // 11: zephyr.v1.RangeStatus
-	(*SplitRequest)(nil),       // 12: zephyr.v1.SplitRequest
-	(*SplitResponse)(nil),      // 13: zephyr.v1.SplitResponse
-	(*DrainRequest)(nil),       // 14: zephyr.v1.DrainRequest
-	(*DrainResponse)(nil),      // 15: zephyr.v1.DrainResponse
-	(*RemoveRequest)(nil),      // 16: zephyr.v1.RemoveRequest
-	(*RemoveResponse)(nil),     // 17: zephyr.v1.RemoveResponse
-	(*VerifyRequest)(nil),      // 18: zephyr.v1.VerifyRequest
-	(*VerifyResponse)(nil),     // 19: zephyr.v1.VerifyResponse
-	(*ReplicaChecksum)(nil),    // 20: zephyr.v1.ReplicaChecksum
-	(*RecoverRequest)(nil),     // 21: zephyr.v1.RecoverRequest
-	(*RecoverResponse)(nil),    // 22: zephyr.v1.RecoverResponse
-	(*LocateKeyRequest)(nil),   // 23: zephyr.v1.LocateKeyRequest
-	(*LocateKeyResponse)(nil),  // 24: zephyr.v1.LocateKeyResponse
-	(*ExportPartRequest)(nil),  // 25: zephyr.v1.ExportPartRequest
-	(*ExportPartResponse)(nil), // 26: zephyr.v1.ExportPartResponse
+	(*GetStatusRequest)(nil),         // 0: zephyr.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 1: zephyr.v1.GetStatusResponse
+	(*CellStatus)(nil),               // 2: zephyr.v1.CellStatus
+	(*CriticalDomain)(nil),           // 3: zephyr.v1.CriticalDomain
+	(*AwaitedStore)(nil),             // 4: zephyr.v1.AwaitedStore
+	(*NodeStatus)(nil),               // 5: zephyr.v1.NodeStatus
+	(*NamedLoad)(nil),                // 6: zephyr.v1.NamedLoad
+	(*CellEvent)(nil),                // 7: zephyr.v1.CellEvent
+	(*ListRangesRequest)(nil),        // 8: zephyr.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),       // 9: zephyr.v1.ListRangesResponse
+	(*IncompleteCell)(nil),           // 10: zephyr.v1.IncompleteCell
+	(*RangeStatus)(nil),              // 11: zephyr.v1.RangeStatus
+	(*SplitRequest)(nil),             // 12: zephyr.v1.SplitRequest
+	(*SplitResponse)(nil),            // 13: zephyr.v1.SplitResponse
+	(*DrainRequest)(nil),             // 14: zephyr.v1.DrainRequest
+	(*DrainResponse)(nil),            // 15: zephyr.v1.DrainResponse
+	(*RemoveRequest)(nil),            // 16: zephyr.v1.RemoveRequest
+	(*RemoveResponse)(nil),           // 17: zephyr.v1.RemoveResponse
+	(*VerifyRequest)(nil),            // 18: zephyr.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 19: zephyr.v1.VerifyResponse
+	(*ReplicaChecksum)(nil),          // 20: zephyr.v1.ReplicaChecksum
+	(*RecoverRequest)(nil),           // 21: zephyr.v1.RecoverRequest
+	(*RecoverResponse)(nil),          // 22: zephyr.v1.RecoverResponse
+	(*LocateKeyRequest)(nil),         // 23: zephyr.v1.LocateKeyRequest
+	(*LocateKeyResponse)(nil),        // 24: zephyr.v1.LocateKeyResponse
+	(*Release)(nil),                  // 25: zephyr.v1.Release
+	(*ExportPartRequest)(nil),        // 26: zephyr.v1.ExportPartRequest
+	(*GetUpgradeStatusRequest)(nil),  // 27: zephyr.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),   // 28: zephyr.v1.FinalizeUpgradeRequest
+	(*ListSettingsRequest)(nil),      // 29: zephyr.v1.ListSettingsRequest
+	(*ChangeSettingRequest)(nil),     // 30: zephyr.v1.ChangeSettingRequest
+	(*ExportPartResponse)(nil),       // 31: zephyr.v1.ExportPartResponse
+	(*GetUpgradeStatusResponse)(nil), // 32: zephyr.v1.GetUpgradeStatusResponse
+	(*FinalizeUpgradeResponse)(nil),  // 33: zephyr.v1.FinalizeUpgradeResponse
+	(*ListSettingsResponse)(nil),     // 34: zephyr.v1.ListSettingsResponse
+	(*ChangeSettingResponse)(nil),    // 35: zephyr.v1.ChangeSettingResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
@@ -2254,33 +2287,42 @@ var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	3,  // 5: zephyr.v1.CellStatus.critical_domains:type_name -> zephyr.v1.CriticalDomain
 	6,  // 6: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
 	6,  // 7: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
-	11, // 8: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	10, // 9: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
-	11, // 10: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
-	20, // 11: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	0,  // 12: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	8,  // 13: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	12, // 14: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	14, // 15: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	16, // 16: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	18, // 17: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	25, // 18: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
-	21, // 19: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	23, // 20: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
-	1,  // 21: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	9,  // 22: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	13, // 23: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	15, // 24: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	17, // 25: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	19, // 26: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	26, // 27: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	22, // 28: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	24, // 29: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	25, // 8: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
+	11, // 9: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	10, // 10: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
+	11, // 11: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
+	20, // 12: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	0,  // 13: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	8,  // 14: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	12, // 15: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	14, // 16: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	16, // 17: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	18, // 18: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	26, // 19: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	21, // 20: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	23, // 21: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
+	27, // 22: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
+	28, // 23: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
+	29, // 24: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
+	30, // 25: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
+	1,  // 26: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	9,  // 27: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	13, // 28: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	15, // 29: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	17, // 30: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	19, // 31: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	31, // 32: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	22, // 33: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	24, // 34: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	32, // 35: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
+	33, // 36: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
+	34, // 37: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
+	35, // 38: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
+	26, // [26:39] is the sub-list for method output_type
+	13, // [13:26] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }
@@ -2289,6 +2331,8 @@ func file_zephyr_v1_admin_proto_init() {
 		return
 	}
 	file_zephyr_v1_backup_proto_init()
+	file_zephyr_v1_settings_proto_init()
+	file_zephyr_v1_upgrade_proto_init()
 	file_zephyr_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

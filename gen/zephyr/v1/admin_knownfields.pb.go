@@ -121,6 +121,9 @@ func (m *NodeStatus) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetRelease().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 

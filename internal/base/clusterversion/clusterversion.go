@@ -12,6 +12,8 @@ package clusterversion
 
 import (
 	"fmt"
+	"runtime/debug"
+	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
@@ -68,3 +70,11 @@ func RequireOfRange(d *wire.Descriptor, required Version, feature string) *wire.
 	}
 	return nil
 }
+
+// GetBuild returns the module version of the binary. Built from a checkout, it names the commit.
+var GetBuild = sync.OnceValue(func() string {
+	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(unknown)"
+})

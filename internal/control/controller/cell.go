@@ -7,6 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/control/settings"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -171,6 +172,7 @@ func (c *cellController) redirectRequest(r request, cell uint32) {
 }
 
 func (c *cellController) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
+	r.settingsRevision = heartbeat.GetSettingsRevision()
 	clusterID, node := c.term.Bootstrap.ClusterId, heartbeat.GetNode()
 	switch {
 	case node.GetAddress() == "" || node.Cell != c.term.Cell || heartbeat.Incarnation == 0:
@@ -199,7 +201,7 @@ func (c *cellController) getIdleInterval() (milliseconds uint32) {
 // replyToHeartbeat completes response and sends it once all that it may reveal is committed.
 func (c *cellController) replyToHeartbeat(r request, response *wire.HeartbeatResponse) {
 	response.ClusterId, response.ControllerAddresses = c.term.Bootstrap.ClusterId, c.getAddresses()
-	response.ClusterVersion = c.getClusterVersion().Encode()
+	response.ClusterVersion, response.Settings = c.getClusterVersion().Encode(), settings.GetIfNewer(c.settings, r.settingsRevision)
 	c.storage.runAfterCommits(func() {
 		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Heartbeat{Heartbeat: response}})
 	})

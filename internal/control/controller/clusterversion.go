@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 )
@@ -37,4 +38,22 @@ func (c *rootController) handleFinalizeUpgrade(r request, finalize *wire.Finaliz
 		c.storage.commit(newRecord(directoryKey, c.directory.header))
 	}
 	c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
+}
+
+// countOutdatedRanges returns the number of the cell's ranges that have yet to reach the cluster version.
+func (c *cellController) countOutdatedRanges() (rangeCount uint32) {
+	for _, record := range c.ranges.records {
+		if record.route != nil && clusterversion.GetRangeVersion(record.route.Range) < c.getClusterVersion() {
+			rangeCount++
+		}
+	}
+	return rangeCount
+}
+
+// getRelease returns nil for a node that has sent no heartbeat, of which only the address is known.
+func getRelease(n *wire.Node) *zephyrv1.Release {
+	if n.Release == nil && n.Name != "" {
+		return &zephyrv1.Release{SupportedVersion: uint32(clusterversion.V4), ClusterVersion: uint32(clusterversion.V4)}
+	}
+	return n.Release
 }

@@ -18,23 +18,22 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/control/settings"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
 
-// MinDeadTimeout is the lowest Config.DeadTimeout. A witness is revoked after half of it, which
-// must span several of the controller's ticks and a node's search for a new controller. Otherwise
-// healthy witnesses are revoked, and so are their replacements.
-const MinDeadTimeout = 2 * time.Second
+// MinDeadTimeout is the lowest Config.DeadTimeout.
+const MinDeadTimeout = settings.MinDeadTimeout
 
 // DefaultLeaseDuration is the default of Config.LeaseDuration.
 const DefaultLeaseDuration = 10 * time.Second
 
-const defaultMergeMaxRate = 20
-
 // Config configures the controllers that one store may run. A zero field means the default.
+// A cluster-wide setting overrides its field.
 type Config struct {
 	// SuspectTimeout is the silence after which a node receives no new work. Default: 3 s.
 	SuspectTimeout time.Duration
@@ -67,16 +66,17 @@ func NewStarter(loop event.Loop, config Config) systemrange.StartFunc {
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, member.DefaultDeadTimeout)
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, DefaultLeaseDuration)
 	config.MigrationCooldown = cmp.Or(config.MigrationCooldown, 10*time.Second)
-	config.SplitPinDuration = cmp.Or(config.SplitPinDuration, time.Hour)
-	config.MergeMaxRate = cmp.Or(config.MergeMaxRate, defaultMergeMaxRate)
-	config.VerifyInterval = cmp.Or(config.VerifyInterval, 24*time.Hour)
+	config.SplitPinDuration = cmp.Or(config.SplitPinDuration, settings.SplitPinDuration.Default)
+	config.MergeMaxRate = cmp.Or(config.MergeMaxRate, settings.MergeMaxRate.Default)
+	config.Policy.MergeDelay = cmp.Or(config.Policy.MergeDelay, settings.MergeDelay.Default)
+	config.VerifyInterval = cmp.Or(config.VerifyInterval, settings.VerifyInterval.Default)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	metrics := newMetrics(config.Metrics)
 	return func(term systemrange.Term) systemrange.Controller {
 		records := term.Records
 		term.Records = nil
 		env := &environment{
-			loop: &termLoop{Loop: loop}, term: term, config: config, metrics: metrics,
+			loop: &termLoop{Loop: loop}, term: term, hostConfig: config, config: config, metrics: metrics,
 			logger: config.Logger.With("controller", term.Cell, "term", term.Number), storage: &storage{target: term.Range},
 		}
 		return startHost(env, records)
@@ -85,12 +85,14 @@ func NewStarter(loop event.Loop, config Config) systemrange.StartFunc {
 
 // environment is what all parts of one controller share.
 type environment struct {
-	loop    *termLoop
-	term    systemrange.Term
-	config  Config
-	logger  *slog.Logger
-	metrics *metrics
-	storage *storage
+	loop *termLoop
+	term systemrange.Term
+	// config is hostConfig with the overrides in settings. Both change during the term, and settings may be nil.
+	hostConfig, config Config
+	settings           *wire.Settings
+	logger             *slog.Logger
+	metrics            *metrics
+	storage            *storage
 }
 
 // getAddresses returns the stores of the controller's own system range, its host first.

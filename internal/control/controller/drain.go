@@ -141,7 +141,7 @@ func (t memberTarget) checkChange(isDraining bool) error {
 	stores, nodes := c.members.summarizeWithDeparted()
 	requiredCount, otherCount := routing.WitnessCount, 0
 	if n.isStore() {
-		nodes, requiredCount = stores, len(c.term.Bootstrap.Stores)
+		nodes, requiredCount = stores, c.getReplicaCount()
 	}
 	for index, other := range nodes {
 		remains := other.IsDeparted || other.ID != n.Id && !c.members.find(other.ID).IsDraining

@@ -33,13 +33,15 @@ func startHost(env *environment, records []systemrange.Record) *host {
 	var state *persistentState
 	var err error
 	env.loop.Go(func() { state, err = decodeRecords(records) }, func() {
-		switch {
-		case err != nil:
+		if err != nil {
 			h.loadError = err
 			env.logger.Error("the controller cannot start", "error", err)
-		case env.term.Cell == rootCell:
+			return
+		}
+		env.applySettings(state.settings)
+		if env.term.Cell == rootCell {
 			h.service = newRootController(env, state)
-		default:
+		} else {
 			h.service = newCellController(env, state)
 		}
 	})
@@ -111,6 +113,8 @@ type request struct {
 	conn     event.Conn
 	callID   uint64
 	deadline time.Duration
+	// settingsRevision is that of a heartbeat.
+	settingsRevision uint64
 }
 
 func (r request) send(reply *wire.Message) { rpc.Reply(r.conn, &wire.Message{CallId: r.callID}, reply) }

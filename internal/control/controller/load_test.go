@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/control/settings"
 )
 
 func TestChangeOfLeaderDoesNotLowerTheLoad(t *testing.T) {
@@ -37,9 +38,9 @@ func TestHotRangeIsLeftAloneOnlyForTheGracePeriod(t *testing.T) {
 	var estimate loadEstimate
 	var summary placement.Range
 	estimate.addReport(1, placement.Load{Writes: 200_000})
-	estimate.fillSummary(&summary, time.Hour, defaultMergeMaxRate, nil)
+	estimate.fillSummary(&summary, time.Hour, settings.MergeMaxRate.Default, nil)
 	require.True(t, summary.IsAboutToSplit)
-	estimate.fillSummary(&summary, time.Hour+splitGracePeriod, defaultMergeMaxRate, nil)
+	estimate.fillSummary(&summary, time.Hour+splitGracePeriod, settings.MergeMaxRate.Default, nil)
 	require.False(t, summary.IsAboutToSplit)
 	require.False(t, summary.IsCold)
 }
@@ -52,7 +53,7 @@ func TestLoadFluctuatesUntilItHasBeenSteadyForAPeriod(t *testing.T) {
 		isFluctuating bool
 	}{{1000, true}, {1200, true}, {900, false}, {2000, true}} {
 		estimate.addReport(1, placement.Load{Writes: step.writes})
-		estimate.fillSummary(&summary, time.Hour+time.Duration(index)*minSteadyPeriod/2, defaultMergeMaxRate, nil)
+		estimate.fillSummary(&summary, time.Hour+time.Duration(index)*minSteadyPeriod/2, settings.MergeMaxRate.Default, nil)
 		require.Equal(t, step.isFluctuating, summary.IsFluctuating, "step %d", index)
 	}
 }

@@ -86,7 +86,7 @@ func planRecovery(c *cellController, r request, d *wire.Descriptor, destroyed []
 		return n != nil && n.replicas[d.RangeId].isStopped
 	})
 	findBestSurvivor(c, r, d, ignoresMajority, func(survivor *wire.Member, position routing.Position, damage string) {
-		replicationFactor := len(c.term.Bootstrap.Stores)
+		replicationFactor := c.getReplicaCount()
 		neighbour := findNewerSuffix(c, d)
 		recovered := routing.TruncateAt(d, neighbour)
 		request := &wire.Recover{
@@ -302,7 +302,7 @@ func pickRecoveryMembers(c *cellController, survivor *wire.Member) (stores, witn
 	for id, usage := range c.scheduler.assessment.Nodes {
 		rangeCounts[id] = float64(usage.RangeCount)
 	}
-	voterCount := len(c.term.Bootstrap.Stores)
+	voterCount := c.getReplicaCount()
 	if ids := placement.PickNodes(storeNodes, voterCount, []uint32{survivor.Id}, rangeCounts); len(ids) == voterCount {
 		stores = append([]*wire.Member{survivor}, c.operator.resolveMembers(nil, ids[1:])...)
 	}

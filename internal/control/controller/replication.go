@@ -114,7 +114,7 @@ func (m *membership) isStoreInAppliedConfiguration(storeID uint32) bool {
 // areAllReplicated examines every range, because the last assessment may predate a failure.
 func (t *rangeTable) areAllReplicated() bool {
 	return !slices.ContainsFunc(t.summaries, func(summary *placement.Range) bool {
-		return len(summary.Stores) > 0 && placement.AssessRange(summary, len(t.cell.term.Bootstrap.Stores), func(id uint32) bool {
+		return len(summary.Stores) > 0 && placement.AssessRange(summary, t.cell.getReplicaCount(), func(id uint32) bool {
 			n := t.cell.members.find(id)
 			return n != nil && n.hasCurrentReport()
 		}).IsUnderReplicated

@@ -9,6 +9,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/control/settings"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
 
@@ -85,6 +86,10 @@ func (c *rootController) handleRequest(r request, control *wire.Control) {
 		c.handleCellReport(r, body.CellReport)
 	case *wire.Control_FinalizeUpgrade:
 		c.handleFinalizeUpgrade(r, body.FinalizeUpgrade)
+	case *wire.Control_GetSettings:
+		c.replyWithSettings(r)
+	case *wire.Control_ChangeSetting:
+		c.handleChangeSetting(r, body.ChangeSetting)
 	case *wire.Control_ListCells:
 		c.directory.handleListCells(r, body.ListCells)
 	default:
@@ -128,7 +133,9 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	c.migrationGate.recordMigratedLoad(cell, report.MigratedLoad)
 	c.pairCells()
 
+	c.outrankRevision(report.SettingsRevision)
 	response := c.getMissingChanges(report)
+	response.Settings = settings.GetIfNewer(c.settings, report.SettingsRevision)
 	response.RootAddresses, response.Total, response.MigrationTargets = c.getAddresses(), c.total, c.migrationTargets[cell]
 	response.RootRange, response.ClusterVersion = c.term.Range.GetDescriptor(), c.getClusterVersion().Encode()
 	if report.Cell.State == wire.CellState_CELL_STATE_DRAINING {

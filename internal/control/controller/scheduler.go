@@ -124,7 +124,7 @@ func (s *scheduler) handleOffer(r request, offer *wire.OfferRange) {
 func (s *scheduler) startPlan() {
 	c := s.cell
 	summary := &placement.Summary{
-		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: len(c.term.Bootstrap.Stores),
+		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: c.getReplicaCount(),
 		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, MigrationTargets: c.uplink.migrationTargets,
 		MigrationBaseline: c.uplink.migrationBaseline,
 		IsSettled:         c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod, IsDraining: !c.isInService(),

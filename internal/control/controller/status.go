@@ -20,6 +20,7 @@ func handleGetStatus(c *cellController, r request) {
 	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
 	status.IsDraining, status.DepartedNodes = !c.isInService(), c.members.listDepartedNodes(status.Nodes)
 	status.BlockedRevocations = append(c.members.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
+	status.OutdatedRangeCount = c.countOutdatedRanges()
 	status.StoreFaults = c.members.describeStoreFaults()
 	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete()
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
@@ -106,7 +107,7 @@ func newMemberStatus(n *node, usage placement.NodeUsage, isDrained bool) *zephyr
 func newNodeStatus(n *wire.Node, state placement.State, isDrained bool) *zephyrv1.NodeStatus {
 	status := &zephyrv1.NodeStatus{
 		Name: getNodeName(n), Role: member.FormatRole(n.Role), Address: n.Address, HttpAddress: n.HttpAddress,
-		Zone: n.Zone, Machine: n.Machine, State: state.String(), IsUp: state >= placement.Draining,
+		Zone: n.Zone, Machine: n.Machine, State: state.String(), IsUp: state >= placement.Draining, Release: getRelease(n),
 	}
 	if isDrained {
 		status.State = "drained"
@@ -124,7 +125,7 @@ func handleListRanges(c *cellController, r request, query *wire.ListRanges) {
 	for _, route := range routes {
 		// The table also has other cells' ranges, and for a moment what a split has left over.
 		if record := c.ranges.find(route.Range.RangeId); record != nil && record.route == route {
-			status := newRangeStatus(route, c.ranges.getSummary(record), len(c.term.Bootstrap.Stores), topology, c.members.find)
+			status := newRangeStatus(route, c.ranges.getSummary(record), c.getReplicaCount(), topology, c.members.find)
 			status.Cell = c.term.Cell
 			response.Ranges = append(response.Ranges, status)
 		}

@@ -17,6 +17,7 @@ import (
 const (
 	// Both levels.
 	directoryKey = "directory" // wire.DirectoryRecord
+	settingsKey  = "settings"  // wire.Settings, from cluster version 5 on
 	cellPrefix   = "cell/"     // + cell: wire.Cell
 	spanPrefix   = "span/"     // + start key: wire.Span
 
@@ -83,6 +84,7 @@ func newRecord(key string, message proto.Message) systemrange.Record {
 // persistentState is what earlier controllers of the range have committed.
 type persistentState struct {
 	directory *directory
+	settings  *wire.Settings
 
 	// membership is nil for a cell's first controller.
 	membership           *wire.MembershipRecord
@@ -123,6 +125,9 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 	switch kind {
 	case directoryKey:
 		err = proto.Unmarshal(record.Value, s.directory.header)
+	case settingsKey:
+		s.settings = &wire.Settings{}
+		err = s.settings.UnmarshalVT(record.Value)
 	case cellPrefix:
 		cell := &wire.Cell{}
 		err = cell.UnmarshalVT(record.Value)

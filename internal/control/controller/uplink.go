@@ -115,7 +115,7 @@ func (u *uplink) sendReport() {
 	report := &wire.CellReport{
 		ClusterId: c.term.Bootstrap.ClusterId, FounderIncarnation: c.term.Bootstrap.Incarnations[0], Cell: c.caches.published,
 		Spans:            slices.Clone(u.unconfirmedSpans[:min(len(u.unconfirmedSpans), routing.SpansPerUpdate)]),
-		DirectoryVersion: c.directory.header.Version,
+		DirectoryVersion: c.directory.header.Version, SettingsRevision: c.settings.GetRevision(),
 	}
 	if c.scheduler.assessment != nil {
 		report.Usage = c.scheduler.assessment.Usage
@@ -164,6 +164,7 @@ func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 	c := u.cell
 	u.lastFailure, u.announcedRootAddresses = "", nil
 	u.clusterVersion = max(u.clusterVersion, clusterversion.Decode(response.ClusterVersion))
+	c.adoptSettings(response.Settings)
 	header := &wire.DirectoryRecord{Version: response.DirectoryVersion, RootAddresses: response.RootAddresses}
 	if u.listingVersion, u.listingKey = response.DirectoryVersion, response.ListingKey; len(u.listingKey) > 0 {
 		header.Version = c.directory.header.Version

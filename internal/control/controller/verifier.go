@@ -22,6 +22,9 @@ type verifier struct {
 	lastVerifiedAt time.Duration
 }
 
+// maxVerifyPollInterval bounds the time until a change of Config.VerifyInterval takes effect.
+const maxVerifyPollInterval = 10 * time.Second
+
 func newVerifier(c *cellController) *verifier {
 	v := &verifier{cell: c, lastVerifiedAt: c.loop.Now()}
 	if c.config.VerifyInterval > 0 {
@@ -36,7 +39,7 @@ func (v *verifier) awaitTurn() {
 	interval := c.config.VerifyInterval
 	remaining := v.lastVerifiedAt + interval/time.Duration(max(1, len(c.ranges.summaries))) - c.loop.Now()
 	if remaining > 0 || !c.hasAllReports {
-		c.loop.After(max(min(remaining, interval/verifyPollDivisor), tickInterval), v.awaitTurn)
+		c.loop.After(max(min(remaining, interval/verifyPollDivisor, maxVerifyPollInterval), tickInterval), v.awaitTurn)
 		return
 	}
 	v.lastVerifiedAt = c.loop.Now()

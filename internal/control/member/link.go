@@ -125,6 +125,10 @@ func (l *Link) GetControllerAddresses() []string {
 	return l.getIdentity().ControllerAddresses
 }
 
+// GetSettings returns the newest cluster-wide settings that the node has received, or nil. A change precedes
+// LinkConfig.OnResponse, whose response then has them too. The caller must not modify them.
+func (l *Link) GetSettings() *wire.Settings { return l.getIdentity().Settings }
+
 // Close stops the heartbeats and the callbacks of the configuration.
 func (l *Link) Close() {
 	l.isClosed = true
@@ -205,7 +209,8 @@ func (l *Link) sendHeartbeat() {
 		return
 	}
 	l.bindLoop() // The identity may have been reset.
-	heartbeat := &wire.Heartbeat{Node: l.config.Node, Incarnation: identity.Incarnation, ClusterId: clusterID, NodeId: identity.NodeId}
+	heartbeat := &wire.Heartbeat{Node: DescribeNode(l.loop, l.config.Node), Incarnation: identity.Incarnation, ClusterId: clusterID, NodeId: identity.NodeId}
+	heartbeat.SettingsRevision = identity.Settings.GetRevision()
 	if l.config.FillHeartbeat != nil {
 		l.config.FillHeartbeat(heartbeat, l.reportedIncarnation != identity.Incarnation)
 	}
@@ -284,6 +289,9 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	formatVersion := uint32(clusterversion.Decode(response.ClusterVersion))
 	modify := func(identity *wire.Identity) *wire.Identity {
 		identity.FormatVersion = max(identity.FormatVersion, formatVersion)
+		if response.Settings.GetRevision() > identity.Settings.GetRevision() {
+			identity.Settings = response.Settings
+		}
 		if identity.Incarnation == incarnation {
 			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
 			identity.WitnessAddresses, identity.DrainRosterVersion = witnessAddresses, drainRosterVersion
@@ -299,7 +307,7 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	identity := l.getIdentity()
 	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) &&
 		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil && identity.DrainRosterVersion == drainRosterVersion &&
-		identity.FormatVersion >= formatVersion {
+		identity.FormatVersion >= formatVersion && identity.Settings.GetRevision() >= response.Settings.GetRevision() {
 		done()
 		return
 	}

@@ -51,6 +51,18 @@ const (
 	AdminServiceRecoverProcedure = "/zephyr.v1.AdminService/Recover"
 	// AdminServiceLocateKeyProcedure is the fully-qualified name of the AdminService's LocateKey RPC.
 	AdminServiceLocateKeyProcedure = "/zephyr.v1.AdminService/LocateKey"
+	// AdminServiceGetUpgradeStatusProcedure is the fully-qualified name of the AdminService's
+	// GetUpgradeStatus RPC.
+	AdminServiceGetUpgradeStatusProcedure = "/zephyr.v1.AdminService/GetUpgradeStatus"
+	// AdminServiceFinalizeUpgradeProcedure is the fully-qualified name of the AdminService's
+	// FinalizeUpgrade RPC.
+	AdminServiceFinalizeUpgradeProcedure = "/zephyr.v1.AdminService/FinalizeUpgrade"
+	// AdminServiceListSettingsProcedure is the fully-qualified name of the AdminService's ListSettings
+	// RPC.
+	AdminServiceListSettingsProcedure = "/zephyr.v1.AdminService/ListSettings"
+	// AdminServiceChangeSettingProcedure is the fully-qualified name of the AdminService's
+	// ChangeSetting RPC.
+	AdminServiceChangeSettingProcedure = "/zephyr.v1.AdminService/ChangeSetting"
 )
 
 // AdminServiceClient is a client for the zephyr.v1.AdminService service.
@@ -72,6 +84,13 @@ type AdminServiceClient interface {
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
 	// LocateKey names the store to which an importer sends the records from a key on.
 	LocateKey(context.Context, *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error)
+	// GetUpgradeStatus connects to every node to learn its release.
+	GetUpgradeStatus(context.Context, *connect.Request[v1.GetUpgradeStatusRequest]) (*connect.Response[v1.GetUpgradeStatusResponse], error)
+	// FinalizeUpgrade commits the cluster version of this release if every node supports it. It is idempotent.
+	FinalizeUpgrade(context.Context, *connect.Request[v1.FinalizeUpgradeRequest]) (*connect.Response[v1.FinalizeUpgradeResponse], error)
+	ListSettings(context.Context, *connect.Request[v1.ListSettingsRequest]) (*connect.Response[v1.ListSettingsResponse], error)
+	// ChangeSetting returns once the change is committed. Nodes learn it within seconds.
+	ChangeSetting(context.Context, *connect.Request[v1.ChangeSettingRequest]) (*connect.Response[v1.ChangeSettingResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the zephyr.v1.AdminService service. By default, it
@@ -139,20 +158,48 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("LocateKey")),
 			connect.WithClientOptions(opts...),
 		),
+		getUpgradeStatus: connect.NewClient[v1.GetUpgradeStatusRequest, v1.GetUpgradeStatusResponse](
+			httpClient,
+			baseURL+AdminServiceGetUpgradeStatusProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetUpgradeStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		finalizeUpgrade: connect.NewClient[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse](
+			httpClient,
+			baseURL+AdminServiceFinalizeUpgradeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
+		listSettings: connect.NewClient[v1.ListSettingsRequest, v1.ListSettingsResponse](
+			httpClient,
+			baseURL+AdminServiceListSettingsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListSettings")),
+			connect.WithClientOptions(opts...),
+		),
+		changeSetting: connect.NewClient[v1.ChangeSettingRequest, v1.ChangeSettingResponse](
+			httpClient,
+			baseURL+AdminServiceChangeSettingProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ChangeSetting")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	getStatus  *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	listRanges *connect.Client[v1.ListRangesRequest, v1.ListRangesResponse]
-	split      *connect.Client[v1.SplitRequest, v1.SplitResponse]
-	drain      *connect.Client[v1.DrainRequest, v1.DrainResponse]
-	remove     *connect.Client[v1.RemoveRequest, v1.RemoveResponse]
-	verify     *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
-	exportPart *connect.Client[v1.ExportPartRequest, v1.ExportPartResponse]
-	recover    *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
-	locateKey  *connect.Client[v1.LocateKeyRequest, v1.LocateKeyResponse]
+	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	listRanges       *connect.Client[v1.ListRangesRequest, v1.ListRangesResponse]
+	split            *connect.Client[v1.SplitRequest, v1.SplitResponse]
+	drain            *connect.Client[v1.DrainRequest, v1.DrainResponse]
+	remove           *connect.Client[v1.RemoveRequest, v1.RemoveResponse]
+	verify           *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
+	exportPart       *connect.Client[v1.ExportPartRequest, v1.ExportPartResponse]
+	recover          *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
+	locateKey        *connect.Client[v1.LocateKeyRequest, v1.LocateKeyResponse]
+	getUpgradeStatus *connect.Client[v1.GetUpgradeStatusRequest, v1.GetUpgradeStatusResponse]
+	finalizeUpgrade  *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
+	listSettings     *connect.Client[v1.ListSettingsRequest, v1.ListSettingsResponse]
+	changeSetting    *connect.Client[v1.ChangeSettingRequest, v1.ChangeSettingResponse]
 }
 
 // GetStatus calls zephyr.v1.AdminService.GetStatus.
@@ -200,6 +247,26 @@ func (c *adminServiceClient) LocateKey(ctx context.Context, req *connect.Request
 	return c.locateKey.CallUnary(ctx, req)
 }
 
+// GetUpgradeStatus calls zephyr.v1.AdminService.GetUpgradeStatus.
+func (c *adminServiceClient) GetUpgradeStatus(ctx context.Context, req *connect.Request[v1.GetUpgradeStatusRequest]) (*connect.Response[v1.GetUpgradeStatusResponse], error) {
+	return c.getUpgradeStatus.CallUnary(ctx, req)
+}
+
+// FinalizeUpgrade calls zephyr.v1.AdminService.FinalizeUpgrade.
+func (c *adminServiceClient) FinalizeUpgrade(ctx context.Context, req *connect.Request[v1.FinalizeUpgradeRequest]) (*connect.Response[v1.FinalizeUpgradeResponse], error) {
+	return c.finalizeUpgrade.CallUnary(ctx, req)
+}
+
+// ListSettings calls zephyr.v1.AdminService.ListSettings.
+func (c *adminServiceClient) ListSettings(ctx context.Context, req *connect.Request[v1.ListSettingsRequest]) (*connect.Response[v1.ListSettingsResponse], error) {
+	return c.listSettings.CallUnary(ctx, req)
+}
+
+// ChangeSetting calls zephyr.v1.AdminService.ChangeSetting.
+func (c *adminServiceClient) ChangeSetting(ctx context.Context, req *connect.Request[v1.ChangeSettingRequest]) (*connect.Response[v1.ChangeSettingResponse], error) {
+	return c.changeSetting.CallUnary(ctx, req)
+}
+
 // AdminServiceHandler is an implementation of the zephyr.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
@@ -219,6 +286,13 @@ type AdminServiceHandler interface {
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
 	// LocateKey names the store to which an importer sends the records from a key on.
 	LocateKey(context.Context, *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error)
+	// GetUpgradeStatus connects to every node to learn its release.
+	GetUpgradeStatus(context.Context, *connect.Request[v1.GetUpgradeStatusRequest]) (*connect.Response[v1.GetUpgradeStatusResponse], error)
+	// FinalizeUpgrade commits the cluster version of this release if every node supports it. It is idempotent.
+	FinalizeUpgrade(context.Context, *connect.Request[v1.FinalizeUpgradeRequest]) (*connect.Response[v1.FinalizeUpgradeResponse], error)
+	ListSettings(context.Context, *connect.Request[v1.ListSettingsRequest]) (*connect.Response[v1.ListSettingsResponse], error)
+	// ChangeSetting returns once the change is committed. Nodes learn it within seconds.
+	ChangeSetting(context.Context, *connect.Request[v1.ChangeSettingRequest]) (*connect.Response[v1.ChangeSettingResponse], error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -282,6 +356,30 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("LocateKey")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceGetUpgradeStatusHandler := connect.NewUnaryHandler(
+		AdminServiceGetUpgradeStatusProcedure,
+		svc.GetUpgradeStatus,
+		connect.WithSchema(adminServiceMethods.ByName("GetUpgradeStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceFinalizeUpgradeHandler := connect.NewUnaryHandler(
+		AdminServiceFinalizeUpgradeProcedure,
+		svc.FinalizeUpgrade,
+		connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListSettingsHandler := connect.NewUnaryHandler(
+		AdminServiceListSettingsProcedure,
+		svc.ListSettings,
+		connect.WithSchema(adminServiceMethods.ByName("ListSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceChangeSettingHandler := connect.NewUnaryHandler(
+		AdminServiceChangeSettingProcedure,
+		svc.ChangeSetting,
+		connect.WithSchema(adminServiceMethods.ByName("ChangeSetting")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/zephyr.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
@@ -302,6 +400,14 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRecoverHandler.ServeHTTP(w, r)
 		case AdminServiceLocateKeyProcedure:
 			adminServiceLocateKeyHandler.ServeHTTP(w, r)
+		case AdminServiceGetUpgradeStatusProcedure:
+			adminServiceGetUpgradeStatusHandler.ServeHTTP(w, r)
+		case AdminServiceFinalizeUpgradeProcedure:
+			adminServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
+		case AdminServiceListSettingsProcedure:
+			adminServiceListSettingsHandler.ServeHTTP(w, r)
+		case AdminServiceChangeSettingProcedure:
+			adminServiceChangeSettingHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -345,4 +451,20 @@ func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Reques
 
 func (UnimplementedAdminServiceHandler) LocateKey(context.Context, *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.LocateKey is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetUpgradeStatus(context.Context, *connect.Request[v1.GetUpgradeStatusRequest]) (*connect.Response[v1.GetUpgradeStatusResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.GetUpgradeStatus is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) FinalizeUpgrade(context.Context, *connect.Request[v1.FinalizeUpgradeRequest]) (*connect.Response[v1.FinalizeUpgradeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.FinalizeUpgrade is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListSettings(context.Context, *connect.Request[v1.ListSettingsRequest]) (*connect.Response[v1.ListSettingsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.ListSettings is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ChangeSetting(context.Context, *connect.Request[v1.ChangeSettingRequest]) (*connect.Response[v1.ChangeSettingResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.ChangeSetting is not implemented"))
 }

@@ -102,6 +102,8 @@ type Control struct {
 	//	*Control_RaiseRestoreVersion
 	//	*Control_ConfirmMigration
 	//	*Control_FinalizeUpgrade
+	//	*Control_GetSettings
+	//	*Control_ChangeSetting
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -331,6 +333,24 @@ func (x *Control) GetFinalizeUpgrade() *FinalizeUpgrade {
 	return nil
 }
 
+func (x *Control) GetGetSettings() *GetSettings {
+	if x != nil {
+		if x, ok := x.Body.(*Control_GetSettings); ok {
+			return x.GetSettings
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetChangeSetting() *v1.ChangeSettingRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ChangeSetting); ok {
+			return x.ChangeSetting
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -424,6 +444,15 @@ type Control_FinalizeUpgrade struct {
 	FinalizeUpgrade *FinalizeUpgrade `protobuf:"bytes,90,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
 }
 
+type Control_GetSettings struct {
+	// Both are answered with the root controller's settings.
+	GetSettings *GetSettings `protobuf:"bytes,91,opt,name=get_settings,json=getSettings,proto3,oneof"`
+}
+
+type Control_ChangeSetting struct {
+	ChangeSetting *v1.ChangeSettingRequest `protobuf:"bytes,92,opt,name=change_setting,json=changeSetting,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -463,6 +492,10 @@ func (*Control_RaiseRestoreVersion) isControl_Body() {}
 func (*Control_ConfirmMigration) isControl_Body() {}
 
 func (*Control_FinalizeUpgrade) isControl_Body() {}
+
+func (*Control_GetSettings) isControl_Body() {}
+
+func (*Control_ChangeSetting) isControl_Body() {}
 
 // FinalizeUpgrade makes the root controller raise the cluster version. It is idempotent.
 type FinalizeUpgrade struct {
@@ -581,6 +614,7 @@ type ControlResponse struct {
 	//	*ControlResponse_RosterChange
 	//	*ControlResponse_LookupSpans
 	//	*ControlResponse_ListRecoveries
+	//	*ControlResponse_Settings
 	Body          isControlResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -749,6 +783,15 @@ func (x *ControlResponse) GetListRecoveries() *RecoveryList {
 	return nil
 }
 
+func (x *ControlResponse) GetSettings() *Settings {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_Settings); ok {
+			return x.Settings
+		}
+	}
+	return nil
+}
+
 type isControlResponse_Body interface {
 	isControlResponse_Body()
 }
@@ -810,6 +853,10 @@ type ControlResponse_ListRecoveries struct {
 	ListRecoveries *RecoveryList `protobuf:"bytes,16,opt,name=list_recoveries,json=listRecoveries,proto3,oneof"`
 }
 
+type ControlResponse_Settings struct {
+	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3,oneof"`
+}
+
 func (*ControlResponse_Heartbeat) isControlResponse_Body() {}
 
 func (*ControlResponse_GetStatus) isControlResponse_Body() {}
@@ -838,16 +885,20 @@ func (*ControlResponse_LookupSpans) isControlResponse_Body() {}
 
 func (*ControlResponse_ListRecoveries) isControlResponse_Body() {}
 
+func (*ControlResponse_Settings) isControlResponse_Body() {}
+
 // Node is what an operator configures about a node.
 type Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Role          NodeRole               `protobuf:"varint,1,opt,name=role,proto3,enum=zephyr.wire.v1.NodeRole" json:"role,omitempty"`
-	Cell          uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	HttpAddress   string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	Zone          string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
-	Machine       string                 `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Role        NodeRole               `protobuf:"varint,1,opt,name=role,proto3,enum=zephyr.wire.v1.NodeRole" json:"role,omitempty"`
+	Cell        uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Name        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Address     string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	HttpAddress string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	Zone        string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	Machine     string                 `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
+	// Set in heartbeats, from version 5 on.
+	Release       *v1.Release `protobuf:"bytes,90,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +982,13 @@ func (x *Node) GetMachine() string {
 	return ""
 }
 
+func (x *Node) GetRelease() *v1.Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
 // Identity is what a store or witness keeps in its data directory about itself.
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -958,8 +1016,10 @@ type Identity struct {
 	RecoveryFence *RecoveryFence `protobuf:"bytes,40,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// On a store: the newest version of the roster that it has received while it is draining, or else 0.
 	DrainRosterVersion uint64 `protobuf:"varint,41,opt,name=drain_roster_version,json=drainRosterVersion,proto3" json:"drain_roster_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The newest that the node has received.
+	Settings      *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -1090,6 +1150,13 @@ func (x *Identity) GetDrainRosterVersion() uint64 {
 	return 0
 }
 
+func (x *Identity) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // Heartbeat registers a node, keeps it alive and, for a witness or cache, renews its lease.
 type Heartbeat struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1109,6 +1176,7 @@ type Heartbeat struct {
 	ReleasedWitnessId uint32 `protobuf:"varint,20,opt,name=released_witness_id,json=releasedWitnessId,proto3" json:"released_witness_id,omitempty"`
 	// For a witness: the version of the RecoveryFence that it has saved and enforces.
 	RecoveryFenceVersion uint64 `protobuf:"varint,40,opt,name=recovery_fence_version,json=recoveryFenceVersion,proto3" json:"recovery_fence_version,omitempty"`
+	SettingsRevision     uint64 `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1213,6 +1281,13 @@ func (x *Heartbeat) GetRecoveryFenceVersion() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
 // RosterChange is sent without a call. It asks a store or cache for its next heartbeat at once.
 type RosterChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1294,8 +1369,10 @@ type HeartbeatResponse struct {
 	// For a cache of the cell: the stores to ping for CacheReport.reachable_store_ids.
 	ProbedStores   []*Member `protobuf:"bytes,80,rep,name=probed_stores,json=probedStores,proto3" json:"probed_stores,omitempty"`
 	ClusterVersion uint32    `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if Heartbeat.settings_revision is older.
+	Settings      *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1487,6 +1564,13 @@ func (x *HeartbeatResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 // ListRecoveries is sent by a store that has booted. Only a member of the cell gets an answer.
@@ -2545,9 +2629,10 @@ type CellReport struct {
 	// Continues a full listing. directory_version is then the version at which the listing began.
 	ListingKey []byte `protobuf:"bytes,7,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
 	// By how much migrations have changed usage since the previous report.
-	MigratedLoad  *LoadChange `protobuf:"bytes,20,opt,name=migrated_load,json=migratedLoad,proto3" json:"migrated_load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MigratedLoad     *LoadChange `protobuf:"bytes,20,opt,name=migrated_load,json=migratedLoad,proto3" json:"migrated_load,omitempty"`
+	SettingsRevision uint64      `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -2636,6 +2721,13 @@ func (x *CellReport) GetMigratedLoad() *LoadChange {
 	return nil
 }
 
+func (x *CellReport) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
 type LoadChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ReadsPerSecond  float64                `protobuf:"fixed64,1,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
@@ -2712,8 +2804,10 @@ type CellReportResponse struct {
 	// Set together with migration_targets, unless the cell is draining.
 	MigrationBaseline *MigrationBaseline `protobuf:"bytes,8,opt,name=migration_baseline,json=migrationBaseline,proto3" json:"migration_baseline,omitempty"`
 	ClusterVersion    uint32             `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if CellReport.settings_revision is older.
+	Settings      *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReportResponse) Reset() {
@@ -2807,6 +2901,13 @@ func (x *CellReportResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *CellReportResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 // MigrationBaseline replaces the current usages when a cell chooses ranges for its migration targets.
@@ -3699,8 +3800,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\x8a\n" +
-	"\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\x96\v\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -3729,13 +3829,15 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fadd_recovery\x18\x12 \x01(\v2\x14.zephyr.wire.v1.SpanH\x00R\vaddRecovery\x124\n" +
 	"\x15raise_restore_version\x18F \x01(\x04H\x00R\x13raiseRestoreVersion\x12C\n" +
 	"\x11confirm_migration\x18G \x01(\v2\x14.zephyr.wire.v1.SpanH\x00R\x10confirmMigration\x12L\n" +
-	"\x10finalize_upgrade\x18Z \x01(\v2\x1f.zephyr.wire.v1.FinalizeUpgradeH\x00R\x0ffinalizeUpgradeB\x06\n" +
+	"\x10finalize_upgrade\x18Z \x01(\v2\x1f.zephyr.wire.v1.FinalizeUpgradeH\x00R\x0ffinalizeUpgrade\x12@\n" +
+	"\fget_settings\x18[ \x01(\v2\x1b.zephyr.wire.v1.GetSettingsH\x00R\vgetSettings\x12H\n" +
+	"\x0echange_setting\x18\\ \x01(\v2\x1f.zephyr.v1.ChangeSettingRequestH\x00R\rchangeSettingB\x06\n" +
 	"\x04body\"P\n" +
 	"\x0fFinalizeUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rchecked_cells\x18\x02 \x03(\rR\fcheckedCells\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x8c\a\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xc4\a\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -3756,8 +3858,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\flookup_range\x18\v \x01(\v2\x15.zephyr.wire.v1.RouteH\x00R\vlookupRange\x12C\n" +
 	"\rroster_change\x18\x14 \x01(\v2\x1c.zephyr.wire.v1.RosterChangeH\x00R\frosterChange\x12B\n" +
 	"\flookup_spans\x18\x0e \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateH\x00R\vlookupSpans\x12G\n" +
-	"\x0flist_recoveries\x18\x10 \x01(\v2\x1c.zephyr.wire.v1.RecoveryListH\x00R\x0elistRecoveriesB\x06\n" +
-	"\x04body\"\xc7\x01\n" +
+	"\x0flist_recoveries\x18\x10 \x01(\v2\x1c.zephyr.wire.v1.RecoveryListH\x00R\x0elistRecoveries\x126\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsH\x00R\bsettingsB\x06\n" +
+	"\x04body\"\xf5\x01\n" +
 	"\x04Node\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -3765,7 +3868,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x18\n" +
-	"\amachine\x18\a \x01(\tR\amachine\"\xfc\x04\n" +
+	"\amachine\x18\a \x01(\tR\amachine\x12,\n" +
+	"\arelease\x18Z \x01(\v2\x12.zephyr.v1.ReleaseR\arelease\"\xb2\x05\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -3782,7 +3886,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0elost_store_ids\x18\v \x03(\rR\flostStoreIds\x12\\\n" +
 	"\x17store_durable_positions\x18\f \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x15storeDurablePositions\x12D\n" +
 	"\x0erecovery_fence\x18( \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x120\n" +
-	"\x14drain_roster_version\x18) \x01(\x04R\x12drainRosterVersion\"\xca\x03\n" +
+	"\x14drain_roster_version\x18) \x01(\x04R\x12drainRosterVersion\x124\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"\xf7\x03\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -3794,8 +3899,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x18confirmed_roster_version\x18\a \x01(\x04R\x16confirmedRosterVersion\x123\n" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
-	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\"\x0e\n" +
-	"\fRosterChange\"\xd3\b\n" +
+	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\x12+\n" +
+	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
+	"\fRosterChange\"\x89\t\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3823,7 +3929,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0frestore_version\x18F \x01(\x04R\x0erestoreVersion\x12,\n" +
 	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\x12;\n" +
 	"\rprobed_stores\x18P \x03(\v2\x16.zephyr.wire.v1.MemberR\fprobedStores\x12'\n" +
-	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"+\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"+\n" +
 	"\x0eListRecoveries\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\":\n" +
 	"\fRecoveryList\x12*\n" +
@@ -3910,7 +4017,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0fmigrating_range\x18F \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0emigratingRange\x12'\n" +
 	"\x0frestore_version\x18G \x01(\x04R\x0erestoreVersion\"!\n" +
 	"\vLookupSpans\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xf2\x02\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\x9f\x03\n" +
 	"\n" +
 	"CellReport\x12\x1d\n" +
 	"\n" +
@@ -3922,13 +4029,14 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
 	"\vlisting_key\x18\a \x01(\fR\n" +
 	"listingKey\x12?\n" +
-	"\rmigrated_load\x18\x14 \x01(\v2\x1a.zephyr.wire.v1.LoadChangeR\fmigratedLoad\"\x81\x01\n" +
+	"\rmigrated_load\x18\x14 \x01(\v2\x1a.zephyr.wire.v1.LoadChangeR\fmigratedLoad\x12+\n" +
+	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x81\x01\n" +
 	"\n" +
 	"LoadChange\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x12R\tsizeBytes\"\xef\x03\n" +
+	"size_bytes\x18\x03 \x01(\x12R\tsizeBytes\"\xa5\x04\n" +
 	"\x12CellReportResponse\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
@@ -3940,7 +4048,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12P\n" +
 	"\x12migration_baseline\x18\b \x01(\v2!.zephyr.wire.v1.MigrationBaselineR\x11migrationBaseline\x12'\n" +
-	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"w\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"w\n" +
 	"\x11MigrationBaseline\x121\n" +
 	"\x06source\x18\x01 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
 	"\x05total\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\"\xa5\x02\n" +
@@ -4046,67 +4155,71 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
-	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
-	(*Control)(nil),              // 1: zephyr.wire.v1.Control
-	(*FinalizeUpgrade)(nil),      // 2: zephyr.wire.v1.FinalizeUpgrade
-	(*AnnounceRoot)(nil),         // 3: zephyr.wire.v1.AnnounceRoot
-	(*ControlResponse)(nil),      // 4: zephyr.wire.v1.ControlResponse
-	(*Node)(nil),                 // 5: zephyr.wire.v1.Node
-	(*Identity)(nil),             // 6: zephyr.wire.v1.Identity
-	(*Heartbeat)(nil),            // 7: zephyr.wire.v1.Heartbeat
-	(*RosterChange)(nil),         // 8: zephyr.wire.v1.RosterChange
-	(*HeartbeatResponse)(nil),    // 9: zephyr.wire.v1.HeartbeatResponse
-	(*ListRecoveries)(nil),       // 10: zephyr.wire.v1.ListRecoveries
-	(*RecoveryList)(nil),         // 11: zephyr.wire.v1.RecoveryList
-	(*RegistrationList)(nil),     // 12: zephyr.wire.v1.RegistrationList
-	(*StoreReport)(nil),          // 13: zephyr.wire.v1.StoreReport
-	(*RangeLoad)(nil),            // 14: zephyr.wire.v1.RangeLoad
-	(*CacheReport)(nil),          // 15: zephyr.wire.v1.CacheReport
-	(*ListCells)(nil),            // 16: zephyr.wire.v1.ListCells
-	(*ListCellsResponse)(nil),    // 17: zephyr.wire.v1.ListCellsResponse
-	(*ListRanges)(nil),           // 18: zephyr.wire.v1.ListRanges
-	(*ListRangesResponse)(nil),   // 19: zephyr.wire.v1.ListRangesResponse
-	(*RetireNode)(nil),           // 20: zephyr.wire.v1.RetireNode
-	(*DeclareCellLost)(nil),      // 21: zephyr.wire.v1.DeclareCellLost
-	(*LookupRange)(nil),          // 22: zephyr.wire.v1.LookupRange
-	(*LookupSpans)(nil),          // 23: zephyr.wire.v1.LookupSpans
-	(*CellReport)(nil),           // 24: zephyr.wire.v1.CellReport
-	(*LoadChange)(nil),           // 25: zephyr.wire.v1.LoadChange
-	(*CellReportResponse)(nil),   // 26: zephyr.wire.v1.CellReportResponse
-	(*MigrationBaseline)(nil),    // 27: zephyr.wire.v1.MigrationBaseline
-	(*CellUsage)(nil),            // 28: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),           // 29: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),     // 30: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),        // 31: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),       // 32: zephyr.wire.v1.RecoveryRecord
-	(*DrainOrder)(nil),           // 33: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),   // 34: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 35: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 36: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 37: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 38: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 39: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 40: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 41: zephyr.v1.RecoverRequest
-	(*Span)(nil),                 // 42: zephyr.wire.v1.Span
-	(*v1.GetStatusResponse)(nil), // 43: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 44: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 45: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 46: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 47: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 48: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 49: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),        // 50: zephyr.wire.v1.RoutingUpdate
-	(*Bootstrap)(nil),            // 51: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil), // 52: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),               // 53: zephyr.wire.v1.Roster
-	(*Member)(nil),               // 54: zephyr.wire.v1.Member
-	(*v1.NamedLoad)(nil),         // 55: zephyr.v1.NamedLoad
-	(*Cell)(nil),                 // 56: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 57: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),           // 58: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 59: zephyr.wire.v1.CellState
-	(*Recover)(nil),              // 60: zephyr.wire.v1.Recover
+	(NodeRole)(0),                   // 0: zephyr.wire.v1.NodeRole
+	(*Control)(nil),                 // 1: zephyr.wire.v1.Control
+	(*FinalizeUpgrade)(nil),         // 2: zephyr.wire.v1.FinalizeUpgrade
+	(*AnnounceRoot)(nil),            // 3: zephyr.wire.v1.AnnounceRoot
+	(*ControlResponse)(nil),         // 4: zephyr.wire.v1.ControlResponse
+	(*Node)(nil),                    // 5: zephyr.wire.v1.Node
+	(*Identity)(nil),                // 6: zephyr.wire.v1.Identity
+	(*Heartbeat)(nil),               // 7: zephyr.wire.v1.Heartbeat
+	(*RosterChange)(nil),            // 8: zephyr.wire.v1.RosterChange
+	(*HeartbeatResponse)(nil),       // 9: zephyr.wire.v1.HeartbeatResponse
+	(*ListRecoveries)(nil),          // 10: zephyr.wire.v1.ListRecoveries
+	(*RecoveryList)(nil),            // 11: zephyr.wire.v1.RecoveryList
+	(*RegistrationList)(nil),        // 12: zephyr.wire.v1.RegistrationList
+	(*StoreReport)(nil),             // 13: zephyr.wire.v1.StoreReport
+	(*RangeLoad)(nil),               // 14: zephyr.wire.v1.RangeLoad
+	(*CacheReport)(nil),             // 15: zephyr.wire.v1.CacheReport
+	(*ListCells)(nil),               // 16: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),       // 17: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),              // 18: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),      // 19: zephyr.wire.v1.ListRangesResponse
+	(*RetireNode)(nil),              // 20: zephyr.wire.v1.RetireNode
+	(*DeclareCellLost)(nil),         // 21: zephyr.wire.v1.DeclareCellLost
+	(*LookupRange)(nil),             // 22: zephyr.wire.v1.LookupRange
+	(*LookupSpans)(nil),             // 23: zephyr.wire.v1.LookupSpans
+	(*CellReport)(nil),              // 24: zephyr.wire.v1.CellReport
+	(*LoadChange)(nil),              // 25: zephyr.wire.v1.LoadChange
+	(*CellReportResponse)(nil),      // 26: zephyr.wire.v1.CellReportResponse
+	(*MigrationBaseline)(nil),       // 27: zephyr.wire.v1.MigrationBaseline
+	(*CellUsage)(nil),               // 28: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),              // 29: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),        // 30: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),           // 31: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),          // 32: zephyr.wire.v1.RecoveryRecord
+	(*DrainOrder)(nil),              // 33: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),      // 34: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),            // 35: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),         // 36: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),     // 37: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),         // 38: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),         // 39: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),        // 40: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),       // 41: zephyr.v1.RecoverRequest
+	(*Span)(nil),                    // 42: zephyr.wire.v1.Span
+	(*GetSettings)(nil),             // 43: zephyr.wire.v1.GetSettings
+	(*v1.ChangeSettingRequest)(nil), // 44: zephyr.v1.ChangeSettingRequest
+	(*v1.GetStatusResponse)(nil),    // 45: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 46: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 47: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 48: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 49: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 50: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 51: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 52: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 53: zephyr.wire.v1.Settings
+	(*v1.Release)(nil),              // 54: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 55: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 56: zephyr.wire.v1.StoreDurablePosition
+	(*Roster)(nil),                  // 57: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 58: zephyr.wire.v1.Member
+	(*v1.NamedLoad)(nil),            // 59: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 60: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 61: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),              // 62: zephyr.wire.v1.Descriptor
+	(CellState)(0),                  // 63: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 64: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	7,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
@@ -4128,75 +4241,82 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	42, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
 	42, // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
 	2,  // 18: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
-	9,  // 19: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	43, // 20: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	17, // 21: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	19, // 22: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	44, // 23: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	45, // 24: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	46, // 25: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	47, // 26: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	26, // 27: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	48, // 28: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	49, // 29: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	8,  // 30: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	50, // 31: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	11, // 32: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	0,  // 33: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 34: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	51, // 35: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	52, // 36: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	31, // 37: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	5,  // 38: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	13, // 39: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	15, // 40: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	53, // 41: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	28, // 42: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	12, // 43: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	5,  // 44: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	31, // 45: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	54, // 46: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	54, // 47: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	42, // 48: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	49, // 49: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	14, // 50: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	55, // 51: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	55, // 52: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	56, // 53: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	57, // 54: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	58, // 55: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	56, // 56: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	28, // 57: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	42, // 58: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	25, // 59: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	50, // 60: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	28, // 61: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	28, // 62: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	58, // 63: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	27, // 64: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	28, // 65: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	28, // 66: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	14, // 67: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	28, // 68: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	28, // 69: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	35, // 70: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	34, // 71: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	33, // 72: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	59, // 73: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	31, // 74: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	35, // 75: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	42, // 76: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	58, // 77: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	60, // 78: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	47, // 79: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	58, // 80: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	54, // 81: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	5,  // 82: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	43, // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
+	44, // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
+	9,  // 21: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	45, // 22: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	17, // 23: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	19, // 24: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	46, // 25: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	47, // 26: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	48, // 27: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	49, // 28: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	26, // 29: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	50, // 30: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	51, // 31: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	8,  // 32: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	52, // 33: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	11, // 34: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	53, // 35: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	0,  // 36: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	54, // 37: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	0,  // 38: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	55, // 39: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	56, // 40: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	31, // 41: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	53, // 42: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	5,  // 43: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	13, // 44: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	15, // 45: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	57, // 46: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	28, // 47: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	12, // 48: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	5,  // 49: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	31, // 50: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	58, // 51: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	58, // 52: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
+	53, // 53: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	42, // 54: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	51, // 55: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	14, // 56: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	59, // 57: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	59, // 58: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	60, // 59: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	61, // 60: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	62, // 61: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	60, // 62: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	28, // 63: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	42, // 64: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	25, // 65: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	52, // 66: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	28, // 67: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	28, // 68: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	62, // 69: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	27, // 70: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	53, // 71: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	28, // 72: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	28, // 73: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	14, // 74: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	28, // 75: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	28, // 76: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	35, // 77: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	34, // 78: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	33, // 79: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	63, // 80: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	31, // 81: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	35, // 82: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	42, // 83: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	62, // 84: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	64, // 85: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	49, // 86: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	62, // 87: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	58, // 88: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	5,  // 89: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -4206,6 +4326,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 	}
 	file_zephyr_wire_v1_descriptor_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
+	file_zephyr_wire_v1_settings_proto_init()
 	file_zephyr_wire_v1_store_proto_init()
 	file_zephyr_wire_v1_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*Control_Heartbeat)(nil),
@@ -4228,6 +4349,8 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_RaiseRestoreVersion)(nil),
 		(*Control_ConfirmMigration)(nil),
 		(*Control_FinalizeUpgrade)(nil),
+		(*Control_GetSettings)(nil),
+		(*Control_ChangeSetting)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[3].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
@@ -4244,6 +4367,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_RosterChange)(nil),
 		(*ControlResponse_LookupSpans)(nil),
 		(*ControlResponse_ListRecoveries)(nil),
+		(*ControlResponse_Settings)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -111,6 +111,16 @@ func (m *Control) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Control_GetSettings); isSet {
+		if err := choice.GetSettings.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*Control_ChangeSetting); isSet {
+		if err := choice.ChangeSetting.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -220,6 +230,11 @@ func (m *ControlResponse) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*ControlResponse_Settings); isSet {
+		if err := choice.Settings.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -237,6 +252,9 @@ func (m *Node) CheckKnownFields() error {
 	case 0, 1, 2, 3:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.Node.role", int32(value))
+	}
+	if err := m.GetRelease().CheckKnownFields(); err != nil {
+		return err
 	}
 	return nil
 }
@@ -265,6 +283,9 @@ func (m *Identity) CheckKnownFields() error {
 		}
 	}
 	if err := m.GetRecoveryFence().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetSettings().CheckKnownFields(); err != nil {
 		return err
 	}
 	return nil
@@ -341,6 +362,9 @@ func (m *HeartbeatResponse) CheckKnownFields() error {
 		if err := element.CheckKnownFields(); err != nil {
 			return err
 		}
+	}
+	if err := m.GetSettings().CheckKnownFields(); err != nil {
+		return err
 	}
 	return nil
 }
@@ -630,6 +654,9 @@ func (m *CellReportResponse) CheckKnownFields() error {
 		return err
 	}
 	if err := m.GetMigrationBaseline().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetSettings().CheckKnownFields(); err != nil {
 		return err
 	}
 	return nil

@@ -1,0 +1,82 @@
+package controller
+
+import (
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/control/settings"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// applySettings derives config from the host's own and current, which may be nil.
+func (e *environment) applySettings(current *wire.Settings) {
+	config := e.hostConfig
+	config.DeadTimeout = settings.DeadTimeout.Get(current, config.DeadTimeout)
+	config.VerifyInterval = settings.VerifyInterval.Get(current, config.VerifyInterval)
+	config.SplitPinDuration = settings.SplitPinDuration.Get(current, config.SplitPinDuration)
+	config.MergeMaxRate = settings.MergeMaxRate.Get(current, config.MergeMaxRate)
+	config.Policy.MergeDelay = settings.MergeDelay.Get(current, config.Policy.MergeDelay)
+	config.Policy.MaxRangeBytes = settings.MaxRangeBytes.Get(current, config.Policy.MaxRangeBytes)
+	config.Policy.DisableLoadSplits = settings.DisableLoadSplits.Get(current, config.Policy.DisableLoadSplits)
+	e.settings, e.config = current, config
+}
+
+// commitSettings takes effect at once, like every change of a controller's memory.
+func (e *environment) commitSettings(next *wire.Settings) {
+	e.logger.Info("the settings have changed", "revision", next.Revision)
+	e.applySettings(next)
+	e.storage.commit(newRecord(settingsKey, next))
+}
+
+// getReplicaCount returns the number of voters that each range of the cell should have.
+func (c *cellController) getReplicaCount() int {
+	return settings.ReplicaCount.Get(c.settings, len(c.term.Bootstrap.Stores))
+}
+
+// adoptSettings takes what the root has sent, which may be nil.
+func (c *cellController) adoptSettings(received *wire.Settings) {
+	if received.GetRevision() > c.settings.GetRevision() {
+		c.commitSettings(received.CloneVT())
+		c.scheduler.requestPlan()
+	}
+}
+
+// outrankRevision makes the root's settings replace those of a cell with reportedRevision. That is ahead only if
+// a recovery of the root range has lost writes.
+func (c *rootController) outrankRevision(reportedRevision uint64) {
+	if reportedRevision > c.settings.GetRevision() {
+		c.commitSettings(&wire.Settings{Revision: reportedRevision + 1, Values: c.settings.GetValues()})
+	}
+}
+
+func (c *rootController) handleChangeSetting(r request, change *zephyrv1.ChangeSettingRequest) {
+	// An earlier release does not start a controller whose range has an unknown record.
+	if refusal := clusterversion.Require(c.getClusterVersion(), clusterversion.V5, `"zephyr settings"`); refusal != nil {
+		r.send(rpc.WrapError(refusal))
+		return
+	}
+	definition, err := settings.Validate(change)
+	switch {
+	case err != nil:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		return
+	case definition.GetText(c.settings) == change.GetValue(): // also the repetition of an applied change
+	case change.GetIfRevision() != c.settings.GetRevision():
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "the settings have revision %d, expected %d: another change came first",
+			c.settings.GetRevision(), change.GetIfRevision())
+		return
+	default:
+		c.commitSettings(settings.Apply(c.settings, change))
+	}
+	c.replyWithSettings(r)
+}
+
+func (c *rootController) replyWithSettings(r request) {
+	current := c.settings
+	if current == nil {
+		current = &wire.Settings{}
+	}
+	c.term.Range.ConfirmLeadership(func() {
+		c.storage.runAfterCommits(func() { r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Settings{Settings: current}}) })
+	})
+}
