@@ -2,6 +2,7 @@ TOOLS := $(CURDIR)/bin/tools
 GENERATORS := $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-gen-connect-go protoc-gen-knownfields)
 # Every module that holds code. The tools module has only what builds and tests use.
 MODULES := . $(patsubst %/go.mod,%,$(wildcard benchmarks/*/go.mod examples/*/go.mod))
+PREVIOUS_RELEASE := $(shell sed -n 's/^const PreviousCommit = "\(.*\)"/\1/p' test/release/release.go)
 SEEDS ?= 100000
 # The race detector skips these packages, whose tests are slow and run on one goroutine.
 SEQUENTIAL_PACKAGES := /(control/placement|control/splitpolicy|storage/page|test/fleet|test/simulation|test/scenarios)$$
@@ -9,7 +10,7 @@ SEQUENTIAL_PACKAGES := /(control/placement|control/splitpolicy|storage/page|test
 # $(call run_in_modules,COMMAND) runs COMMAND in each module and stops at the first failure.
 run_in_modules = set -e; for module in $(MODULES); do (cd $$module && $(1)); done
 
-.PHONY: build test race lint generate simulate tools clean
+.PHONY: build test race lint breaking generate simulate tools clean
 
 build:
 	go build -o bin/zephyr ./cmd/zephyr
@@ -28,6 +29,12 @@ lint: $(TOOLS)/golangci-lint
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "gofmt would change: $$files"; exit 1; }
 	$(call run_in_modules,go vet ./...)
 	$(call run_in_modules,$(TOOLS)/golangci-lint run --config $(CURDIR)/.golangci.yml ./...)
+
+# The previous release must decode what this one sends and stores, and the public API must also keep its JSON names.
+breaking: $(TOOLS)/buf
+	git archive --output bin/previous-schemas.tar $(PREVIOUS_RELEASE) buf.yaml proto
+	$(TOOLS)/buf breaking --against bin/previous-schemas.tar
+	$(TOOLS)/buf breaking --against bin/previous-schemas.tar --path proto/zephyr/v1 --config '{"version":"v2","modules":[{"path":"proto"}],"breaking":{"use":["WIRE_JSON"]}}'
 
 generate: $(GENERATORS)
 	find gen \( -name '*.pb.go' -o -name '*.connect.go' \) -delete

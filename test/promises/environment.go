@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,9 +57,9 @@ type environment struct {
 
 // startEnvironment starts cells that have spare stores and a spare witness, for repairs and drains.
 // Without TLS the native clients would send no datagrams.
-func startEnvironment(ctx context.Context, binaryPath string, runReport *report) (*environment, error) {
+func startEnvironment(ctx context.Context, config runConfig, runReport *report) (*environment, error) {
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		Binary: binaryPath, Directory: filepath.Join(runReport.directory, "cluster"),
+		Binary: cmp.Or(config.previousBinaryPath, config.binaryPath), Directory: filepath.Join(runReport.directory, "cluster"),
 		Cells: cellCount, Stores: 5, Witnesses: 4, Caches: 2, TLS: true, EnableFaults: true, ExtraArguments: nodeArguments,
 		OnExit: runReport.addCrash,
 	})
@@ -69,7 +70,7 @@ func startEnvironment(ctx context.Context, binaryPath string, runReport *report)
 	if err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	}
-	e := &environment{binaryPath: binaryPath, timeline: newTimeline(), cluster: cluster, report: runReport, httpClient: &http.Client{
+	e := &environment{binaryPath: config.binaryPath, timeline: newTimeline(), cluster: cluster, report: runReport, httpClient: &http.Client{
 		Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig(), MaxIdleConnsPerHost: 256},
 	}}
 	for _, node := range cluster.Nodes() {

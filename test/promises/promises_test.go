@@ -49,7 +49,7 @@ func buildBinary(t *testing.T, mutations ...mutation.Mutation) string {
 	return path
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func newConfigFromFlags(t *testing.T) runConfig {
 	config := runConfig{
 		binaryPath: *binaryFlag, seed: *seedFlag, faults: faults, duration: *durationFlag, maxHoldTime: 1500 * time.Millisecond,
 		loadUnits: *loadFlag, preloadCount: *preloadFlag,
@@ -64,7 +64,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		config.maxHoldTime = 6 * time.Second // longer than --dead-timeout
 	}
 	t.Logf("seed %d", config.seed)
-	runReport := runWithReport(t, config)
+	return config
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	runReport := runWithReport(t, newConfigFromFlags(t))
 	require.Zero(t, len(runReport.getFindings()), "number of findings")
 	for _, kind := range requiredEvents {
 		assert.Positive(t, runReport.getCount(groupEvents, kind), "events of kind %q", kind)

@@ -30,7 +30,9 @@ var requiredEvents = []string{"split", "merge", "move"}
 // runConfig configures a run.
 type runConfig struct {
 	binaryPath string
-	seed       uint64
+	// previousBinaryPath, unless it is empty, is the release from which the run upgrades to binaryPath.
+	previousBinaryPath string
+	seed               uint64
 	// Faults go on until each of faults has run once and duration has passed.
 	faults      []fault
 	duration    time.Duration
@@ -42,7 +44,7 @@ type runConfig struct {
 
 // runCheck runs a cluster under load and faults, and adds what it finds to runReport.
 func runCheck(ctx context.Context, config runConfig, runReport *report) error {
-	e, err := startEnvironment(ctx, config.binaryPath, runReport)
+	e, err := startEnvironment(ctx, config, runReport)
 	if err != nil {
 		return err
 	}
@@ -54,7 +56,11 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 	}
 	faultInjector := &injector{environment: e, random: forkRandom(random), maxHoldTime: config.maxHoldTime}
 	stopLoad := e.startLoad(ctx, random, config.loadUnits)
-	err = faultInjector.runFaults(config)
+	if config.previousBinaryPath == "" {
+		err = faultInjector.runFaults(config)
+	} else {
+		err = faultInjector.runUpgrade(config)
+	}
 	faultInjector.logAction("stop the load")
 	stopLoad()
 	if err == nil {

@@ -1,0 +1,174 @@
+package integration
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/test/release"
+)
+
+// releasedClient is a running testdata/releasedclient.
+type releasedClient struct {
+	t          *testing.T
+	roundCount atomic.Int64
+	hasExited  atomic.Bool
+}
+
+func startReleasedClient(c *testCluster, path string) *releasedClient {
+	command := exec.Command(path, append([]string{c.CertificateDirectory()}, c.Endpoints()...)...)
+	var stderr strings.Builder
+	command.Stderr = &stderr
+	stdin, stdinErr := command.StdinPipe()
+	stdout, stdoutErr := command.StdoutPipe()
+	require.NoError(c.t, errors.Join(stdinErr, stdoutErr, command.Start()))
+	released, exitErrors := &releasedClient{t: c.t}, make(chan error, 1)
+	go func() {
+		for lines := bufio.NewScanner(stdout); lines.Scan(); {
+			released.roundCount.Add(1)
+		}
+		released.hasExited.Store(true)
+		exitErrors <- command.Wait()
+	}()
+	c.t.Cleanup(func() {
+		_ = stdin.Close()
+		require.NoError(c.t, <-exitErrors, &stderr)
+		c.t.Logf("the released client has finished %d rounds", released.roundCount.Load())
+	})
+	return released
+}
+
+func (r *releasedClient) waitForProgress() {
+	target := r.roundCount.Load() + 3
+	waitUntil(r.t, "the released client makes progress", func() error {
+		require.False(r.t, r.hasExited.Load(), "the released client has failed")
+		if roundCount := r.roundCount.Load(); roundCount < target {
+			return fmt.Errorf("it has finished %d of %d rounds", roundCount, target)
+		}
+		return nil
+	})
+}
+
+// groupIntoMachines puts the first store, witness and cache of each cell on one machine, and so on.
+func (c *testCluster) groupIntoMachines() (machines [][]string) {
+	const machinesPerCell = 3
+	counts := map[string]int{}
+	for _, node := range c.Nodes() {
+		group := fmt.Sprint(node.Cell, node.Role)
+		index := (node.Cell-1)*machinesPerCell + counts[group]
+		counts[group]++
+		for len(machines) <= index {
+			machines = append(machines, nil)
+		}
+		machines[index] = append(machines[index], node.Name)
+	}
+	return machines
+}
+
+// installBinary follows the runbook for one machine.
+func (c *testCluster) installBinary(machine []string, path string) {
+	c.t.Helper()
+	for _, name := range machine {
+		require.NoError(c.t, errors.Join(c.Terminate(name), c.SetBinary(name, path)))
+	}
+	for _, name := range machine {
+		c.restartNode(name)
+	}
+	waitUntil(c.t, "every node is live and no range is degraded", func() error {
+		response, err := c.admin.GetStatus(newContext(c.t), connect.NewRequest(&zephyrv1.GetStatusRequest{}))
+		if err != nil {
+			return err
+		}
+		for _, cell := range response.Msg.Cells {
+			isHealthy := cell.Error == "" && cell.UnderReplicatedRangeCount+cell.UnderWitnessedRangeCount+cell.LeaderlessRangeCount == 0
+			for _, node := range cell.Nodes {
+				isHealthy = isHealthy && node.State == "live"
+			}
+			if !isHealthy {
+				return fmt.Errorf("the status is %v", cell)
+			}
+		}
+		return nil
+	})
+}
+
+func TestRollingUpgradeWithRollbacksFailsNoCall(t *testing.T) {
+	t.Parallel()
+	releaseDirectory := t.TempDir()
+	previousPath, err := release.Build(t.Context(), releaseDirectory)
+	require.NoError(t, err)
+	clientSource, err := filepath.Abs("testdata/releasedclient/main.go")
+	require.NoError(t, err)
+	clientPath, err := release.BuildProgram(t.Context(), releaseDirectory, clientSource)
+	require.NoError(t, err)
+
+	c := startCluster(t, localcluster.Options{Binary: previousPath, Cells: 2, Caches: 3, TLS: true})
+	c.runClientCommand("split", loadBucket+"/"+formatLoadKey(loadKeyCount/2), "--cell", "2").requireSuccess(t)
+	released := startReleasedClient(c, clientPath)
+	l := startLoad(t, []executor{newClientExecutor(c.dialClient()), newClientExecutor(c.dialClient()), newHTTPExecutor(c, 0), newHTTPExecutor(c, 1)})
+	installBinary := func(machine []string, path string) {
+		c.installBinary(machine, path)
+		l.waitForProgress()
+		released.waitForProgress()
+	}
+	machines := c.groupIntoMachines()
+	c.runClientCommand("upgrade", "status").requireFailure(t, 1, "a cache that runs this release")
+
+	installBinary(machines[0], binaryPath)
+	status := c.runClientCommand("upgrade", "status").requireSuccess(t)
+	require.Contains(t, status, "cluster version 4, not ready for version 5")
+	require.Regexp(t, machines[0][0]+` +store +\S+ +5 `, status)
+	require.Regexp(t, machines[1][0]+` +store +\S+ +4 +4 `, status)
+	c.runClientCommand("upgrade", "finalize").requireFailure(t, 4, machines[1][0]+" runs a release of version 4")
+	c.runClientCommand("settings", "set", "dead-timeout", "1m").requireFailure(t, 2, `run "zephyr upgrade finalize"`)
+
+	// Every machine of cell 1 has run the new release, and written with it, when the whole cell rolls back.
+	installBinary(machines[1], binaryPath)
+	installBinary(machines[2], binaryPath)
+	c.splitRange(loadBucket, formatLoadKey(1))
+	for _, machine := range machines[:3] {
+		installBinary(machine, previousPath)
+	}
+	c.waitUntilVerified()
+	for _, machine := range machines {
+		installBinary(machine, binaryPath)
+	}
+	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), "cluster version 4, ready for version 5")
+	require.Regexp(t, `(?m)^`+machines[0][0]+` .* 5$`, c.runClientCommand("status").requireSuccess(t))
+
+	c.runClientCommand("upgrade", "finalize").requireSuccess(t)
+	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), "cluster version 5, finalized")
+	c.runClientCommand("settings", "set", "dead-timeout", "1m").requireSuccess(t)
+	requireNoRollback(c, machines[1], previousPath)
+	for _, machine := range machines[1:3] { // The released client has to connect anew.
+		installBinary(machine, binaryPath)
+	}
+	l.stopAndRequireLinearizable()
+	require.NoError(t, l.getFirstError())
+	c.waitUntilVerified()
+}
+
+func requireNoRollback(c *testCluster, machine []string, previousPath string) {
+	for _, name := range machine {
+		node := c.getNode(name)
+		require.NoError(c.t, c.Terminate(name))
+		if node.Role == localcluster.RoleCache {
+			require.NoError(c.t, errors.Join(c.SetBinary(name, previousPath), c.Restart(newContext(c.t), name)))
+			waitUntilLogged(c.t, c.GetLogPath(name), "the peer uses wire format version 5, expected 4")
+			continue
+		}
+		output, err := exec.CommandContext(newContext(c.t), previousPath, node.Command[1:]...).CombinedOutput()
+		require.Error(c.t, err)
+		require.Contains(c.t, string(output), "unknown format version 5")
+	}
+}
