@@ -167,7 +167,11 @@ func TestStoreDrainWaitsForAVoterOfAnotherCellInTheJointConfiguration(t *testing
 	f.RunFor(5 * time.Second)
 	d := f.findRoute(rightKey).Range
 	oldVoter := f.FindNode(d.Replicas[0].Store.Id)
-	other := stores[slices.IndexFunc(stores, func(n *simulation.Node) bool { return routing.FindReplicaOnStore(d, n.GetID()) == nil })]
+	// A new controller would not know the voters at the start of the migration, and hold back every drain.
+	controllerName := f.getStatus(1).Controller
+	other := stores[slices.IndexFunc(stores, func(n *simulation.Node) bool {
+		return routing.FindReplicaOnStore(d, n.GetID()) == nil && n.Name != controllerName
+	})]
 	f.holdVoterInJointConfiguration(d.RangeId)
 	f.startMigration(2)
 	f.RunFor(5 * time.Second)
