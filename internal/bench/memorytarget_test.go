@@ -3,6 +3,7 @@ package bench_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -11,7 +12,9 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/target"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
@@ -199,8 +202,27 @@ func (t *memoryTarget) list(request *zephyrv1.ListRequest) (*wire.ListReply, *wi
 		return true
 	})
 	t.damagePage(request, page, reply)
-	reply.Items, _ = page.MarshalVT()
+	if reply.Items, _ = page.MarshalVT(); rand.IntN(4) > 0 {
+		reply.Items = encodeInChunks(bucket, page)
+	}
 	return reply, nil
+}
+
+// encodeInChunks encodes page as a store does, with a chunk for every three objects.
+func encodeInChunks(bucket string, page *zephyrv1.ListResponse) []byte {
+	items, _ := (&zephyrv1.ListResponse{CommonPrefixes: page.CommonPrefixes}).MarshalVT()
+	var writer listing.Writer
+	for objects := range slices.Chunk(page.Objects, 3) {
+		writer.Reset(nil, nil)
+		for _, object := range objects {
+			stored := object.CloneVT()
+			stored.Key = ""
+			value, _ := stored.MarshalVT()
+			writer.AddObject(keys.Encode(bucket, object.Key), value)
+		}
+		items = append(items, writer.Finish()...)
+	}
+	return items
 }
 
 func (t *memoryTarget) damagePage(request *zephyrv1.ListRequest, page *zephyrv1.ListResponse, reply *wire.ListReply) {

@@ -63,8 +63,9 @@ type Config struct {
 type Checker struct {
 	config Config
 	// runID marks the values that this process writes. It is not 0.
-	runID uint32
-	table table
+	runID  uint32
+	table  table
+	chunks chunkCache
 
 	mutex    sync.Mutex // Guards the fields below.
 	counts   map[string]uint64

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 // script drives a checker through one interleaving on one preloaded key.
@@ -150,13 +152,68 @@ func (s script) listPreloaded(depth, maxKeys int) func() {
 	var numbers []uint32
 	directory.Visit(1<<32, func(number uint32) { numbers = append(numbers, number) })
 	slices.SortFunc(numbers, directory.Compare)
-	page := &zephyrv1.ListResponse{}
+	var objects []*zephyrv1.Object
 	for _, number := range numbers[:maxKeys] {
-		page.Objects = append(page.Objects, newObject(s.key.GetKey(number).GetPreloadWrite(), 1))
+		objects = append(objects, newObject(s.key.GetKey(number).GetPreloadWrite(), 1))
 	}
-	encoded, _ := page.MarshalVT()
+	encoded := encodeChunks(objects...)
 	request := &zephyrv1.ListRequest{Prefix: directory.Prefix, Delimiter: "/", MaxKeys: int32(maxKeys)}
 	return func() { s.EndPage(s.BeginList(directory, request), encoded, len(numbers) == maxKeys) }
+}
+
+func encodeChunks(objects ...*zephyrv1.Object) []byte {
+	var writer listing.Writer
+	writer.Reset(nil, nil)
+	for _, object := range objects {
+		stored := object.CloneVT()
+		stored.Key = ""
+		value, _ := stored.MarshalVT()
+		writer.AddObject(keys.Encode("bucket", object.Key), value)
+	}
+	return writer.Finish()
+}
+
+func TestRememberedChunkIsCheckedAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected Kind
+		change   func(s script, request *zephyrv1.ListRequest, page *[]byte)
+	}{
+		"no change":    {noViolation, func(script, *zephyrv1.ListRequest, *[]byte) {}},
+		"an overwrite": {KindStaleValue, func(s script, _ *zephyrv1.ListRequest, _ *[]byte) { s.put(OutcomeApplied, 5) }},
+		"a delete":     {KindResurrectedKey, func(s script, _ *zephyrv1.ListRequest, _ *[]byte) { s.delete(OutcomeApplied) }},
+		"a new key": {KindMissingKey, func(s script, _ *zephyrv1.ListRequest, _ *[]byte) {
+			script{s.Checker, s.key.AllocateKey()}.put(OutcomeApplied, 5)
+		}},
+		"a repetition":   {KindListShape, func(_ script, _ *zephyrv1.ListRequest, page *[]byte) { *page = slices.Concat(*page, *page) }},
+		"a flipped bit":  {KindCorruptValue, func(_ script, _ *zephyrv1.ListRequest, page *[]byte) { (*page)[len(*page)-12] ^= 1 }},
+		"max_keys":       {KindListShape, func(_ script, request *zephyrv1.ListRequest, _ *[]byte) { request.MaxKeys = 2 }},
+		"start_after":    {KindListShape, func(s script, request *zephyrv1.ListRequest, _ *[]byte) { request.StartAfter = s.key.GetText() }},
+		"a delimiter":    {KindListShape, func(_ script, request *zephyrv1.ListRequest, _ *[]byte) { request.Delimiter = "2" }},
+		"another prefix": {KindListShape, func(_ script, request *zephyrv1.ListRequest, _ *[]byte) { request.Prefix = "state/0" }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, "state/{seq:1}.json", 3)
+			var objects []*zephyrv1.Object
+			for number := range uint32(3) {
+				objects = append(objects, newObject(s.key.GetKey(number).GetPreloadWrite(), 1))
+			}
+			page, request := encodeChunks(objects...), &zephyrv1.ListRequest{Prefix: "state/", MaxKeys: 10}
+			s.EndPage(s.BeginList(s.key.GetDirectory(1), request), page, true)
+			_, examples := s.GetViolations()
+			require.Empty(t, examples)
+
+			test.change(s, request, &page)
+			for expectedCount := range uint64(2) { // A wrong chunk is reported every time.
+				s.EndPage(s.BeginList(s.key.GetDirectory(1), request), page, true)
+				counts, examples := s.GetViolations()
+				if test.expected == noViolation {
+					require.Empty(t, examples)
+				} else {
+					require.Greater(t, counts[string(test.expected)], expectedCount, examples)
+				}
+			}
+		})
+	}
 }
 
 func TestOmittedPrefixIsFoundAmongWrites(t *testing.T) {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ type Listing struct {
 	directory         keyspace.Directory
 	prefix, delimiter []byte
 	maxItemCount      int
+	// chunkSeed identifies the account, the prefix and the delimiter.
+	chunkSeed uint64
 	// anchorBefore is the state of the directory's anchor before the first page.
 	anchorBefore keyState
 	// startedAt and pageStartedAt are values of table.clock for the first and the current page.
@@ -42,6 +45,7 @@ func (c *Checker) BeginList(directory keyspace.Directory, request *zephyrv1.List
 	return &Listing{
 		directory: directory, prefix: []byte(request.Prefix), delimiter: []byte(request.Delimiter),
 		maxItemCount: int(request.MaxKeys), last: item{text: []byte(request.StartAfter)},
+		chunkSeed:    computeChunkSeed(directory.Anchor.Account, request),
 		anchorBefore: c.table.get(directory.Anchor.GetID()), startedAt: now, pageStartedAt: now,
 	}
 }
@@ -62,12 +66,14 @@ type pageChecker struct {
 	checker *Checker
 	listing *Listing
 	keyText []byte
-	// response is the page as an encoded zephyr.v1.ListResponse.
-	response []byte
+	history history
 	// numbers are those of the identified objects.
-	numbers        map[uint32]struct{}
-	objectCount    int
-	lastObject     item
+	numbers     numberSet
+	objectCount int
+	// lastObject owns its text.
+	lastObject item
+	// chunkObjects has the identified objects of the current chunk.
+	chunkObjects   []listedObject
 	commonPrefixes [][]byte
 	// isPrefixBacked has one entry for each common prefix: a key under it may exist.
 	isPrefixBacked []bool
@@ -75,16 +81,17 @@ type pageChecker struct {
 	settledGroups [1024]uint64
 }
 
-var pageCheckers = sync.Pool{New: func() any { return &pageChecker{numbers: make(map[uint32]struct{})} }}
+var pageCheckers = sync.Pool{New: func() any { return new(pageChecker) }}
 
 // EndPage checks one page, the items of a wire.ListReply, and returns its number of items.
 // It must be called before the next page is requested.
 func (c *Checker) EndPage(listing *Listing, page []byte, isLastPage bool) (itemCount int) {
 	p := pageCheckers.Get().(*pageChecker)
 	defer pageCheckers.Put(p)
-	clear(p.numbers)
+	p.numbers.reset(listing.maxItemCount)
 	p.checker, p.listing = c, listing
-	p.objectCount, p.lastObject, p.commonPrefixes = 0, listing.last, p.commonPrefixes[:0]
+	p.objectCount, p.commonPrefixes = 0, p.commonPrefixes[:0]
+	p.lastObject = item{text: append(p.lastObject.text[:0], listing.last.text...), number: listing.last.number, hasNumber: listing.last.hasNumber}
 	if err := p.checkItems(page); err != nil {
 		p.reportShape(err)
 		return p.objectCount + len(p.commonPrefixes)
@@ -111,32 +118,31 @@ func (p *pageChecker) reportShape(err error) {
 
 // checkItems checks the items that the page contains. It returns an error if their shape is wrong.
 func (p *pageChecker) checkItems(items []byte) (err error) {
-	if p.response, err = listing.AppendResponse(p.response[:0], items); err != nil {
-		return err
-	}
-	lastPrefix := p.listing.last.text
-	reader := keys.FieldReader{Rest: p.response}
-	for reader.ReadNext() {
+	lastPrefix, reader := p.listing.last.text, keys.FieldReader{Rest: items}
+	for err == nil && reader.ReadNext() {
 		switch reader.Number {
+		case listing.PagesField:
+			err = p.checkChunk(reader.Data)
 		case keys.ObjectsField:
-			if err := p.checkObject(reader.Data); err != nil {
-				return err
-			}
+			text, seen := decodeObject(p.listing.directory.Anchor.Account, reader.Data)
+			err = p.checkObject(text, &seen)
 		case keys.CommonPrefixesField:
-			if err := p.checkItemText(reader.Data, lastPrefix, true); err != nil {
-				return err
-			}
-			lastPrefix = reader.Data
-			p.commonPrefixes = append(p.commonPrefixes, reader.Data)
+			err = p.checkItemText(reader.Data, lastPrefix, true)
+			lastPrefix, p.commonPrefixes = reader.Data, append(p.commonPrefixes, reader.Data)
 		default:
-			return fmt.Errorf("page has the unexpected field %d", reader.Number)
+			err = fmt.Errorf("page has the unexpected field %d", reader.Number)
 		}
 	}
 	if reader.IsMalformed {
-		return fmt.Errorf("page is malformed at byte %d", len(p.response)-len(reader.Rest))
+		return fmt.Errorf("page is malformed at byte %d", len(items)-len(reader.Rest))
 	}
-	if count := p.objectCount + len(p.commonPrefixes); count > p.listing.maxItemCount {
-		return fmt.Errorf("page has %d items, but max_keys is %d", count, p.listing.maxItemCount)
+	return cmp.Or(err, p.checkSpace(0))
+}
+
+// checkSpace returns an error unless max_keys allows addedCount more items.
+func (p *pageChecker) checkSpace(addedCount int) error {
+	if count := p.objectCount + len(p.commonPrefixes) + addedCount; count > p.listing.maxItemCount {
+		return fmt.Errorf("page has at least %d items, but max_keys is %d", count, p.listing.maxItemCount)
 	}
 	return nil
 }
@@ -154,9 +160,9 @@ func (p *pageChecker) checkItemText(text, previous []byte, isCommonPrefix bool) 
 	return nil
 }
 
-func (p *pageChecker) checkObject(encoded []byte) error {
-	text, seen := decodeObject(p.listing.directory.Anchor.Account, encoded)
-	if err := p.checkItemText(text, p.lastObject.text, false); err != nil {
+// checkObject checks an object with the key text. It clears seen.isIdentified if the fields are another key's.
+func (p *pageChecker) checkObject(text []byte, seen *observation) error {
+	if err := cmp.Or(p.checkItemText(text, p.lastObject.text, false), p.checkSpace(1)); err != nil {
 		return err
 	}
 	key := seen.write.Key
@@ -165,11 +171,9 @@ func (p *pageChecker) checkObject(encoded []byte) error {
 		seen.isIdentified = bytes.Equal(p.keyText, text)
 	}
 	p.objectCount++
-	p.lastObject = item{text: text, number: key.Number, hasNumber: seen.isIdentified}
+	p.lastObject = item{text: append(p.lastObject.text[:0], text...), number: key.Number, hasNumber: seen.isIdentified}
 	if seen.isIdentified {
-		p.numbers[key.Number] = struct{}{}
-		h := p.getHistory(key, p.listing.pageStartedAt)
-		p.checker.checkValue("List", &h, &seen)
+		p.checkFreshness(seen)
 	} else if !p.checker.config.HasResidualKeys {
 		p.checker.report(KindCorruptValue, "List returned an object for %s/%s that no put to that key produces",
 			p.listing.directory.Anchor.GetBucket(), text)
@@ -177,9 +181,17 @@ func (p *pageChecker) checkObject(encoded []byte) error {
 	return nil
 }
 
-// getHistory returns the history of key since table.clock reached startedAt.
-func (p *pageChecker) getHistory(key keyspace.Key, startedAt uint32) history {
-	h := history{key: key, after: p.checker.table.get(key.GetID())}
+// checkFreshness checks an identified object against the writes of its key.
+func (p *pageChecker) checkFreshness(seen *observation) {
+	p.numbers.add(seen.write.Key.Number)
+	h := p.getHistory(seen.write.Key, p.listing.pageStartedAt)
+	p.checker.checkValue("List", h, seen)
+}
+
+// getHistory returns the history of key since table.clock reached startedAt. It is valid until the next call.
+func (p *pageChecker) getHistory(key keyspace.Key, startedAt uint32) *history {
+	h := &p.history
+	h.key, h.after = key, p.checker.table.get(key.GetID())
 	switch {
 	case h.after.changedAt < startedAt:
 		h.before = h.after
@@ -200,6 +212,10 @@ func (p *pageChecker) checkCompleteness(last *item) {
 	if isGrouped {
 		clear(p.settledGroups[:])
 	}
+	lowerBound, upperBound, hasUpperBound := directory.NewBound(first.number), keyspace.Bound{}, last != nil && last.hasNumber
+	if hasUpperBound {
+		upperBound = directory.NewBound(last.number)
+	}
 	isComplete := directory.Visit(maxCandidateCount, func(number uint32) {
 		if isGrouped {
 			id := grouping.GetGroupID(number)
@@ -209,13 +225,13 @@ func (p *pageChecker) checkCompleteness(last *item) {
 			}
 			return
 		}
-		// Most keys of a large directory are outside the page, which their numbers show cheaply.
-		if last != nil && last.hasNumber && directory.Compare(number, last.number) > 0 ||
-			first.hasNumber && directory.Compare(number, first.number) <= 0 {
+		// Most keys are listed, outside the page or deleted, which shows without their text.
+		if hasUpperBound && upperBound.IsBelow(number) || first.hasNumber && !lowerBound.IsBelow(number) || p.numbers.contains(number) {
 			return
 		}
-		if _, isListed := p.numbers[number]; !isListed {
-			p.checkUnlistedKey(directory.Anchor.GetKey(number), last)
+		key := directory.Anchor.GetKey(number)
+		if len(p.commonPrefixes) > 0 || !p.checker.mayBeAbsent(p.getHistory(key, p.listing.startedAt)) {
+			p.checkUnlistedKey(key, last)
 		}
 	})
 	config := &p.checker.config
@@ -235,12 +251,11 @@ func (p *pageChecker) checkUnlistedKey(key keyspace.Key, last *item) (isSettled 
 	// An earlier page may have passed the key's position, so the history starts with the listing.
 	if index, isListed := slices.BinarySearchFunc(p.commonPrefixes, text, bytes.Compare); isListed {
 		if !p.isPrefixBacked[index] {
-			h := p.getHistory(key, p.listing.startedAt)
-			p.isPrefixBacked[index] = p.checker.mayExist(&h)
+			p.isPrefixBacked[index] = p.checker.mayExist(p.getHistory(key, p.listing.startedAt))
 		}
 		return p.isPrefixBacked[index]
 	}
-	if h := p.getHistory(key, p.listing.startedAt); !p.checker.mayBeAbsent(&h) {
+	if h := p.getHistory(key, p.listing.startedAt); !p.checker.mayBeAbsent(h) {
 		p.checker.report(KindMissingKey, "List of prefix %q with delimiter %q after %q omitted %s; state before %+v, after %+v",
 			p.listing.prefix, p.listing.delimiter, p.listing.last.text, key, h.before, h.after)
 	}

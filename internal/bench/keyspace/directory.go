@@ -59,6 +59,34 @@ func (d *Directory) Compare(left, right uint32) int {
 	return bytes.Compare(d.Anchor.GetKey(left).AppendText(nil), d.Anchor.GetKey(right).AppendText(nil))
 }
 
+// Bound is a key of a directory that many others are compared with.
+type Bound struct {
+	directory *Directory
+	number    uint32
+	// value is that of the directory's first free placeholder, which decides most comparisons.
+	value uint64
+}
+
+// NewBound returns the bound at the key with number.
+func (d *Directory) NewBound(number uint32) Bound {
+	bound := Bound{directory: d, number: number}
+	if len(d.free) > 0 {
+		bound.value = d.free[0].getValue(d.seed, number)
+	}
+	return bound
+}
+
+// IsBelow reports whether the bound sorts before the key with number.
+func (b *Bound) IsBelow(number uint32) bool {
+	d := b.directory
+	if len(d.free) > 0 {
+		if value := d.free[0].getValue(d.seed, number); value != b.value && max(value, b.value) < d.free[0].overflow {
+			return b.value < value
+		}
+	}
+	return d.Compare(b.number, number) < 0
+}
+
 // Grouping tells the keys of a directory that share a common prefix, without building their texts.
 type Grouping struct {
 	seed uint64

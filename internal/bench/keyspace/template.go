@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -31,9 +32,10 @@ const (
 	blockSlackBits = 8
 	// uuidOrderShift drops the bits of a UUID's first word from the version digit on.
 	uuidOrderShift = 16
-
-	hexDigits = "0123456789abcdef"
 )
+
+// powersOfTen ends with the first one above all key numbers.
+var powersOfTen = [...]uint64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10}
 
 type placeholder struct {
 	// literal is the text before the placeholder.
@@ -137,7 +139,7 @@ func (t *Template) add(p placeholder) {
 	p.salt = hash(0, uint64(len(t.placeholders)))
 	p.overflow = math.MaxUint64
 	if p.kind == kindQuotient || p.kind == kindRemainder {
-		p.overflow = uint64(math.Pow10(min(p.width, 10)))
+		p.overflow = powersOfTen[min(p.width, len(powersOfTen)-1)]
 	}
 	t.placeholders = append(t.placeholders, p)
 }
@@ -217,28 +219,49 @@ func (p *placeholder) visitIndexed(seed, value, start, end uint64, visit func(nu
 	}
 }
 
-func appendHex(buffer []byte, value uint64, width int) []byte {
-	for shift := 4 * (width - 1); shift >= 0; shift -= 4 {
-		buffer = append(buffer, hexDigits[value>>shift&0xf])
-	}
-	return buffer
+// formatHexWord returns the 8 digits of value in big-endian order.
+func formatHexWord(value uint32) uint64 {
+	digits := uint64(value)
+	digits = (digits | digits<<16) & 0x0000ffff0000ffff
+	digits = (digits | digits<<8) & 0x00ff00ff00ff00ff
+	digits = (digits | digits<<4) & 0x0f0f0f0f0f0f0f0f
+	isLetter := (digits + 0x0606060606060606) >> 4 & 0x0101010101010101
+	return digits + 0x3030303030303030 + isLetter*('a'-'0'-10)
 }
 
+// appendHex appends the lowest width digits of value, of at most hexDigitsPerWord.
+func appendHex(buffer []byte, value uint64, width int) []byte {
+	var digits [hexDigitsPerWord]byte
+	binary.BigEndian.PutUint64(digits[:], formatHexWord(uint32(value>>32)))
+	binary.BigEndian.PutUint64(digits[8:], formatHexWord(uint32(value)))
+	return append(buffer, digits[len(digits)-width:]...)
+}
+
+var zeros = strings.Repeat("0", maxWidth)
+
 func appendDecimal(buffer []byte, value uint64, width int) []byte {
-	var scratch [20]byte
-	digits := strconv.AppendUint(scratch[:0], value, 10)
-	for range width - len(digits) {
-		buffer = append(buffer, '0')
+	if value >= powersOfTen[min(width, len(powersOfTen)-1)] {
+		return strconv.AppendUint(buffer, value, 10)
 	}
-	return append(buffer, digits...)
+	buffer = append(buffer, zeros[:width]...)
+	for index := len(buffer) - 1; value > 0; index, value = index-1, value/10 {
+		buffer[index] = '0' + byte(value%10)
+	}
+	return buffer
 }
 
 // appendUUID appends a version 4 UUID whose first 12 digits are the high bits of high.
 func appendUUID(buffer []byte, high uint64) []byte {
 	low := hash(high, 0)
-	buffer = append(appendHex(buffer, high>>32, 8), '-')
-	buffer = append(appendHex(buffer, high>>16, 4), '-', '4')
-	buffer = append(appendHex(buffer, high, 3), '-')
-	buffer = append(appendHex(buffer, low>>48&0x3fff|0x8000, 4), '-')
-	return appendHex(buffer, low, 12)
+	buffer = append(buffer, "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx"...)
+	text := (*[36]byte)(buffer[len(buffer)-36:])
+	middle := formatHexWord(uint32(high)&^0xf000 | 0x4000)
+	variant := formatHexWord(uint32(low>>32)&0x3fffffff | 0x80000000)
+	binary.BigEndian.PutUint64(text[0:], formatHexWord(uint32(high>>32)))
+	binary.BigEndian.PutUint32(text[9:], uint32(middle>>32))
+	binary.BigEndian.PutUint32(text[14:], uint32(middle))
+	binary.BigEndian.PutUint32(text[19:], uint32(variant>>32))
+	binary.BigEndian.PutUint32(text[24:], uint32(variant))
+	binary.BigEndian.PutUint64(text[28:], formatHexWord(uint32(low)))
+	return buffer
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/page"
 )
 
-var errNotAnObject = errors.New("a record is a deletion or has no bucket")
+var errNotAnObject = errors.New("decode the page: a record is a deletion or has no bucket")
 
 type decoder struct {
 	reader page.Reader
@@ -23,8 +23,6 @@ var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
 // AppendResponse appends items to buffer as an encoded zephyr.v1.ListResponse without a token.
 func AppendResponse(buffer, items []byte) ([]byte, error) {
-	d := decoders.Get().(*decoder)
-	defer decoders.Put(d)
 	for len(items) > 0 {
 		number, wireType, length := protowire.ConsumeField(items)
 		if length < 0 {
@@ -32,32 +30,44 @@ func AppendResponse(buffer, items []byte) ([]byte, error) {
 		}
 		field := items[:length]
 		items = items[length:]
-		if number != pagesField || wireType != protowire.BytesType {
+		if number != PagesField || wireType != protowire.BytesType {
 			buffer = append(buffer, field...)
 			continue
 		}
-		encodedPage, _ := protowire.ConsumeBytes(field[protowire.SizeTag(pagesField):])
-		var err error
-		if buffer, err = d.appendObjects(buffer, encodedPage); err != nil {
-			return buffer, fmt.Errorf("decode the page: %w", err)
+		encodedPage, _ := protowire.ConsumeBytes(field[protowire.SizeTag(PagesField):])
+		err := VisitObjects(encodedPage, func(key, value []byte) error {
+			buffer = appendObjectField(buffer, key, value)
+			return nil
+		})
+		if err != nil {
+			return buffer, err
 		}
 	}
 	return buffer, nil
 }
 
-func (d *decoder) appendObjects(buffer, encodedPage []byte) ([]byte, error) {
-	if err := d.reader.Reset(encodedPage); err != nil {
-		return buffer, err
-	}
+// VisitObjects calls visit with each object of encodedPage, the content of a [PagesField], until that fails.
+// value is an encoded zephyr.v1.Object without its key. Both arguments are valid until visit returns.
+func VisitObjects(encodedPage []byte, visit func(key, value []byte) error) error {
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	_ = d.reader.Reset(encodedPage) // The error stays.
 	for d.reader.Next() {
-		_, key, hasBucket := bytes.Cut(d.reader.Key(), []byte{0})
-		if !hasBucket || d.reader.IsDelete() {
-			return buffer, errNotAnObject
+		keyOffset := bytes.IndexByte(d.reader.Key(), 0) + 1
+		if keyOffset == 0 || d.reader.IsDelete() {
+			return errNotAnObject
 		}
-		d.value = d.reader.AppendValue(d.value[:0])
-		buffer = appendObjectField(buffer, key, d.value)
+		if d.value = d.reader.AppendValue(d.value[:0]); d.reader.Err() != nil {
+			break
+		}
+		if err := visit(d.reader.Key()[keyOffset:], d.value); err != nil {
+			return err
+		}
 	}
-	return buffer, d.reader.Err()
+	if err := d.reader.Err(); err != nil {
+		return fmt.Errorf("decode the page: %w", err)
+	}
+	return nil
 }
 
 var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -73,9 +73,9 @@ func TestConcatenatedItemsDecodeToTheirObjectsAndPrefixes(t *testing.T) {
 func TestMalformedItemsAreAnError(t *testing.T) {
 	for name, items := range map[string][]byte{
 		"truncated field": {0x0a, 0x05, 0x0a},
-		"empty page":      appendBytesField(nil, pagesField, nil),
-		"deletion":        appendBytesField(nil, pagesField, encodePage(keys.Encode("bucket", "a"), nil, true)),
-		"no bucket":       appendBytesField(nil, pagesField, encodePage([]byte("a"), nil, false)),
+		"empty page":      appendBytesField(nil, PagesField, nil),
+		"deletion":        appendBytesField(nil, PagesField, encodePage(keys.Encode("bucket", "a"), nil, true)),
+		"no bucket":       appendBytesField(nil, PagesField, encodePage([]byte("a"), nil, false)),
 	} {
 		require.ErrorContains(t, Unmarshal(items, &zephyrv1.ListResponse{}), "decode the page", name)
 	}

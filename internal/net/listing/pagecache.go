@@ -35,19 +35,19 @@ func NewPageCache(maxBytes int64) *PageCache {
 // appendPage appends a field with the encoding of records to items. c may be nil.
 func (c *PageCache) appendPage(items, records []byte, encode func() []byte) []byte {
 	if c == nil || len(records) < minCachedPageBytes {
-		return appendBytesField(items, pagesField, encode())
+		return appendBytesField(items, PagesField, encode())
 	}
 	hash := sha256.Sum256(records)
 	cached := &c.slots[binary.BigEndian.Uint64(hash[:])%uint64(len(c.slots))]
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	if cached.hash == hash {
-		return appendBytesField(items, pagesField, cached.encoded)
+		return appendBytesField(items, PagesField, cached.encoded)
 	}
 	encoded := encode()
 	if len(encoded) >= minCachedPageBytes && len(encoded) <= maxCachedPageBytes {
 		cached.hash = hash
 		cached.encoded = append(slices.Grow(cached.encoded[:0], maxCachedPageBytes), encoded...)
 	}
-	return appendBytesField(items, pagesField, encoded)
+	return appendBytesField(items, PagesField, encoded)
 }

@@ -14,6 +14,6 @@ func TestRecordsWithOneXXH3HaveTheirOwnPages(t *testing.T) {
 	require.Equal(t, xxh3.Hash128(first), xxh3.Hash128(second))
 	for _, records := range [][]byte{first, second} {
 		actual := cache.appendPage(nil, records, func() []byte { return records })
-		require.Equal(t, appendBytesField(nil, pagesField, records), actual)
+		require.Equal(t, appendBytesField(nil, PagesField, records), actual)
 	}
 }

@@ -14,11 +14,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/page"
 )
 
-// Field numbers of zephyr.v1.ListResponse, which reserves pagesField, and of zephyr.v1.Object.
+// PagesField is the number of the field with a page. zephyr.v1.ListResponse reserves it.
+const PagesField = 15
+
+// Field numbers of zephyr.v1.ListResponse and of zephyr.v1.Object.
 const (
 	objectsField        = 1
 	commonPrefixesField = 2
-	pagesField          = 15
 
 	keyField          = 1
 	locationField     = 5
@@ -66,7 +68,7 @@ func (w *Writer) AddObject(storageKey, value []byte) {
 // AddPage is like AddObject for each record of encodedPage, which has no deletion.
 func (w *Writer) AddPage(encodedPage []byte) {
 	w.flushRecords()
-	w.items = appendBytesField(w.items, pagesField, encodedPage)
+	w.items = appendBytesField(w.items, PagesField, encodedPage)
 }
 
 // AddCommonPrefix adds a common prefix, which has no bucket.
