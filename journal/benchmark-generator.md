@@ -63,3 +63,30 @@ What failed:
 - Sleeping for the whole poll interval instead of until the next arrival saved 6%, and raised the send delay p99 from 0.18 to 0.32 ms. It is not used.
 - A fixed headroom of 2 GiB made short runs worse. The first touch of memory is slow in a virtual machine, so a generator on a fresh heap started with a
   backlog of up to a second. The headroom follows the rate, and is touched before the run.
+
+## A third pass: the pages
+
+With 40,000 operations per second on each generator CPU, which is 800,000 on 20, pages were 25% of the profile: 4 objects per operation, at 800 ns each. Nothing else
+of the generator's own exceeded 4%. Sampling the pages was ruled out, because a scored run checks all of them.
+
+| Change | Gain by itself |
+| --- | --- |
+| The checker remembers each encoded chunk's objects by a hash, and repeats only the rules that depend on time | `BenchmarkPage`, 1,000 objects seen before: 929 to 75 µs, with the next two rows. Pages fell from 25% of the profile to 11%, of which half is chunks that it has not seen. |
+| Digits and UUIDs are formatted a word at a time, and objects are decoded without a copy of the page | Not measured alone. A get's check, which shares only the decoding, was within the noise. |
+| Omissions are sought with precomputed bounds, and a deleted key needs no text | 100 of 2,700 keys: 296 to 127 µs. 100 of 6,250: 232 to 93. |
+
+Then the threads. Three alternating runs of 6 s on a 32-core EPYC guest with 0.1 to 0.3% steal: `--key-scale 0.1`, 400,000 per second, 128 clients on 10 CPUs, and servers on 12 others.
+
+| Generator | µs per operation | Send delay p99, ms | Worst get p99, ms |
+| --- | --- | --- | --- |
+| Before | 18.9, 18.6, 17.9 | 0.54, 0.34, 0.27 | 10.5, 5.0, 4.5 |
+| The changes above, 7 loops, pages checked on other goroutines | 16.5, 16.0, 16.2 | 0.82, 0.71, 0.82 | 5.6, 5.2, 5.4 |
+| **9 loops that check their own pages** | 16.7, 16.6, 17.2 | 0.40, 0.44, 0.47 | 4.5, 4.6, 5.1 |
+| That, with a locked thread per loop that sleeps without telling the runtime | 17.0, 16.5, 16.8 | 0.89, 0.77, 0.63 | 5.3, 4.9, 4.9 |
+| That, with each thread pinned to a CPU | 16.7, 16.4, 17.1 | 0.44, 0.38, 0.45 | 4.6, 4.7, 4.7 |
+
+A page that is checked at once is also checked more strictly, because fewer of its keys have been written meanwhile.
+
+**Wrong guesses.** I expected pinning to matter, since a prototype had needed it. It changed nothing once the loops had idle time, so it is not in the code. And the 30 µs that the
+generator took in earlier runs were no limit: a loop with few arrivals sleeps and wakes for each, and its cost per operation falls as the rate rises. I cannot explain why the second
+row has a longer send delay than the first.

@@ -7,6 +7,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -30,7 +31,7 @@ type Config struct {
 	Dataset  keyspace.Dataset
 	// Share is this process's part of the clients, the rates, the preload and the written keys.
 	Share keyspace.Share
-	// ThreadCount limits the number of workers. 0 leaves a quarter of the CPUs to the runtime.
+	// ThreadCount limits the number of workers. 0 selects most of the CPUs.
 	ThreadCount int
 	// PreloadStreamCount is the number of ascending sequences that the preload writes at once.
 	PreloadStreamCount int
@@ -101,11 +102,7 @@ func New(ctx context.Context, config Config) (*Driver, error) {
 		minClientsPerWorker = max(minClientsPerWorker, tenant.ContenderCount)
 	}
 	clientCount := max(1, config.Share.GetSize(config.Workload.ClientCount))
-	workerCount := config.ThreadCount
-	if workerCount == 0 {
-		workerCount = runtime.GOMAXPROCS(0) * 3 / 4
-	}
-	workerCount = max(1, min(workerCount, clientCount/minClientsPerWorker))
+	workerCount := max(1, min(cmp.Or(config.ThreadCount, getDefaultWorkerCount(config.Target)), clientCount/minClientsPerWorker))
 	for index := range workerCount {
 		if err := d.addWorker(ctx, keyspace.Share{Index: index, Count: workerCount}.GetSize(clientCount)); err != nil {
 			d.Close()
@@ -113,6 +110,15 @@ func New(ctx context.Context, config Config) (*Driver, error) {
 		}
 	}
 	return d, nil
+}
+
+// getDefaultWorkerCount leaves a tenth of the CPUs to the garbage collector and the monitor, and more to the
+// goroutines of blocking clients.
+func getDefaultWorkerCount(system target.Target) int {
+	if target.IsAsynchronous(system) {
+		return runtime.GOMAXPROCS(0) * 9 / 10
+	}
+	return runtime.GOMAXPROCS(0) * 3 / 4
 }
 
 // getSequenceID separates the random sequences of all workers of all generators.

@@ -215,15 +215,10 @@ func (g *generator) sendPage(o operation, request *zephyrv1.ListRequest, listing
 			return
 		}
 		request.PageToken = strings.Clone(reply.GetNextPageToken()) // It shares the buffer that is recycled below.
-		// Checking a full page takes half a millisecond, which would delay the loop's other requests.
-		var itemCount int
-		g.inFlightCount++
-		g.loop.Go(func() { itemCount = g.checker.EndPage(listing, reply.GetItems(), request.PageToken == "") }, func() {
-			g.inFlightCount--
-			g.loop.RecycleBuffer(reply.GetItems())
-			if o.scheduledAt = g.readClock(); request.PageToken != "" && needsMore(itemCount) && o.scheduledAt < g.recorder.duration {
-				g.sendPage(o, request, listing, needsMore)
-			}
-		})
+		itemCount := g.checker.EndPage(listing, reply.GetItems(), request.PageToken == "")
+		g.loop.RecycleBuffer(reply.GetItems())
+		if o.scheduledAt = g.readClock(); request.PageToken != "" && needsMore(itemCount) && o.scheduledAt < g.recorder.duration {
+			g.sendPage(o, request, listing, needsMore)
+		}
 	})
 }

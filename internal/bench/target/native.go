@@ -41,6 +41,12 @@ func newNativeTarget(ctx context.Context, endpoints []string, certificateDirecto
 	return &nativeTarget{credentials: credentials, config: config}, nil
 }
 
+// IsAsynchronous reports whether the clients of system do all their work on their loops.
+func IsAsynchronous(system Target) bool {
+	_, isNative := system.(*nativeTarget)
+	return isNative
+}
+
 // NewLoop implements Target.
 func (n *nativeTarget) NewLoop() (*transport.Loop, error) {
 	config := transport.LoopConfig{Credentials: n.credentials, Logger: n.config.Logger}
