@@ -34,7 +34,7 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 	}
 	r := request{
 		method: m, client: client, callID: message.CallId, mayBeLost: message.MayBeLost, isIndirect: message.IsIndirect,
-		deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount,
+		arrivedAt: w.loop.Now(), deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount,
 	}
 	if r.hopCount == 0 && !m.IsQueueCall {
 		w.stats.names.observe(m, message)

@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -204,6 +205,7 @@ func (c *fakeCluster) serveStore(store *fakeStore, conn event.Conn, message *wir
 		reply = c.serveWrite(store, message.GetWriteRequest())
 	}
 	if reply != nil {
+		admission.WriteGrant(reply, 0, 0, false) // The wait below is that in a socket.
 		store.busyUntil = max(store.busyUntil, store.Now()) + store.serviceTime*time.Duration(len(message.GetReadRequest().GetKeys()))
 		store.After(store.busyUntil-store.Now(), func() { rpc.Reply(conn, message, reply) })
 	}

@@ -14,14 +14,6 @@ import (
 )
 
 const (
-	// The bounds of one loop's adaptive limit on the cost of its fetches at one store.
-	minStoreLimit = 256
-	maxStoreLimit = 4096
-	// storePauseTolerance covers a store that is descheduled or throttled by its CPU quota.
-	storePauseTolerance = 100 * time.Millisecond
-	// fallbackLimit bounds the cost of one loop's ReadIndex reads, which only leaders can serve.
-	fallbackLimit = maxStoreLimit
-
 	// Each fetch earns its cost in hedge credit, and a hedge spends hedgeCost times its cost. So
 	// hedges add at most 5% to the load on stores that are slow because they are busy.
 	hedgeCost      = 20
@@ -33,30 +25,11 @@ const (
 // storeClient is one loop's view of a store.
 type storeClient struct {
 	remote
-	limit   *admission.AdaptiveLimit
-	limiter *admission.FairLimiter // of fetches in flight; its capacity follows limit
-	reads   readLimiter
-	writes  writeLimiter
+	sender *admission.Sender[pendingCall]
 }
 
-func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
-	limit := admission.NewAdaptiveLimit(minStoreLimit, maxStoreLimit)
-	limit.SetPauseTolerance(storePauseTolerance)
-	return &storeClient{
-		remote: newRemote(id, peer), limit: limit, limiter: admission.NewFairLimiter(limit.Get()),
-		reads: newReadLimiter(&fetchPolicy), writes: newWriteLimiter(peer),
-	}
-}
-
-func (s *storeClient) tryAcquireFetch(account uint32, cost int, now time.Duration) bool {
-	if !s.limiter.TryAcquire(account, cost) {
-		return false
-	}
-	if !s.reads.tryAcquire(account, now) {
-		s.limiter.Release(account, cost)
-		return false
-	}
-	return true
+func newStoreClient(loop event.Loop, id uint32, peer *rpc.Peer) *storeClient {
+	return &storeClient{remote: newRemote(id, peer), sender: newSender(loop, peer)}
 }
 
 // fetch reads one key or scan from a replica, for one or more reads.
@@ -72,30 +45,28 @@ type fetchState struct {
 	key         []byte
 	keyHash     uint64
 	scan        *wire.Scan
-	account     uint32
-	cost        int
+	work        admission.Work
 	minPosition routing.Position
 	isFallback  bool
 
 	waiters []readHandle // emptied when the outcome is delivered
 	store   *storeClient // of the first call
 	sentAt  time.Duration
-	// callCount counts the batches that hold the fetch. It is recycled when the last one ends.
+	// callCount counts the batches and senders that hold the fetch. It is recycled when the last one ends.
 	callCount int
 	// hedgedAt is 0 unless a second replica was asked.
 	hedgedAt time.Duration
 }
 
-// fetcher sends reads to stores: it merges fetches of one key, picks replicas within their limits,
+// fetcher sends reads to stores: it merges fetches of one key, picks replicas that have credit,
 // hedges, and fills the entry table with the results.
 type fetcher struct {
 	worker *worker
 	// fills holds the point fetches that other reads may join, by key hash. Joining is safe because
 	// each read tests the result against its own barrier. A fallback is never joined: it is fresh
 	// only for requests that arrived before it was sent.
-	fills           intmap.Map[*fetch]
-	fallbackLimiter *admission.FairLimiter
-	hedgeCredit     int
+	fills       intmap.Map[*fetch]
+	hedgeCredit int
 
 	flusher   *event.Trigger
 	open      []*readBatch
@@ -104,7 +75,7 @@ type fetcher struct {
 }
 
 func newFetcher(w *worker, config *Config) *fetcher {
-	f := &fetcher{worker: w, fallbackLimiter: admission.NewFairLimiter(fallbackLimit), hedgeCredit: maxHedgeCredit}
+	f := &fetcher{worker: w, hedgeCredit: maxHedgeCredit}
 	f.fetchPool, f.batchPool = newPool[fetch](config), newPool[readBatch](config)
 	f.flusher = event.NewTrigger(w.loop, f.flushBatches)
 	return f
@@ -118,13 +89,19 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 		fill.addWaiter(r)
 		return
 	}
-	var store *storeClient
-	switch {
-	case r.scan != nil && r.retryCount == 0:
-		store = f.acquireHealthyReplica(r.target, r.target.getScanReplicaIndex(r.key), r.account, r.cost)
-	case minPosition == 0 || !r.target.replicas[r.target.leaderIndex].health.CheckHealth(f.worker.loop.Now()):
-		// Otherwise the leader is better, because a follower learns of a commit a round trip later.
-		store = f.acquireHealthyReplica(r.target, r.target.leaderIndex, r.account, r.cost)
+	var (
+		store   *storeClient
+		ticket  admission.Ticket
+		isSpent bool
+	)
+	now, work, firstIndex := f.worker.loop.Now(), r.getStoreWork(), r.target.leaderIndex
+	isFirstScan := r.scan != nil && r.retryCount == 0
+	if isFirstScan {
+		firstIndex = r.target.getScanReplicaIndex(r.key)
+	}
+	// With a minimum position only the leader is tried, because a follower learns of a commit a round trip later.
+	if isFirstScan || minPosition == 0 || !r.target.replicas[firstIndex].health.CheckHealth(now) {
+		store, ticket, isSpent = pickHealthyReplica(r.target, firstIndex, work, now)
 	}
 	if store == nil {
 		// A replica that is only slow is still better than a refusal.
@@ -132,45 +109,76 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 			r.retryLater("no replica of the range is responsive")
 			return
 		}
-		if !store.tryAcquireFetch(r.account, r.cost, f.worker.loop.Now()) {
-			r.shed(shedByStoreLimit)
-			return
-		}
+		ticket, isSpent = store.sender.TrySpend(work)
 	}
 	started := f.newFetch(r, store, minPosition)
 	if r.scan == nil {
 		f.fills.Set(r.keyHash, started)
 	}
-	f.hedgeCredit = min(f.hedgeCredit+r.cost, maxHedgeCredit)
-	f.enqueueFetch(started, store)
+	f.hedgeCredit = min(f.hedgeCredit+work.Cost, maxHedgeCredit)
+	if isSpent {
+		f.enqueueFetch(started, store, ticket)
+	} else {
+		f.awaitCredit(started)
+	}
 }
 
 // startFallback makes r wait for a ReadIndex read at the leader.
 func (f *fetcher) startFallback(r *read) {
-	switch leader := r.target.pickLeader(); {
-	case leader == nil:
+	if leader := r.target.pickLeader(); leader != nil {
+		f.awaitCredit(f.newFetch(r, leader, 0))
+	} else {
 		r.retryLater("no replica of the range is responsive")
-	case !f.fallbackLimiter.TryAcquire(r.account, r.cost):
-		r.shed(shedByFallbackLimit)
-	default:
-		f.enqueueFetch(f.newFetch(r, leader, 0), leader)
 	}
 }
 
-// acquireHealthyReplica prefers the replica at firstIndex. For a key that is the leader, which is
-// freshest and so partitions the page caches.
-func (f *fetcher) acquireHealthyReplica(target *rangeState, firstIndex int, account uint32, cost int) *storeClient {
-	now := f.worker.loop.Now()
-	return target.pickReplica(firstIndex, func(store *storeClient) bool {
-		return store.health.CheckHealth(now) && store.tryAcquireFetch(account, cost, now)
+// pickHealthyReplica spends the credit of the first healthy replica that has any. Otherwise it returns the first healthy
+// one, or nil. For a key, firstIndex is the leader, which is freshest and so partitions the page caches.
+func pickHealthyReplica(target *rangeState, firstIndex int, work admission.Work, now time.Duration) (store *storeClient, ticket admission.Ticket, isSpent bool) {
+	target.pickReplica(firstIndex, func(replica *storeClient) bool {
+		if !replica.health.CheckHealth(now) {
+			return false
+		}
+		ticket, isSpent = replica.sender.TrySpend(work)
+		if isSpent || store == nil {
+			store = replica
+		}
+		return isSpent
 	})
+	return store, ticket, isSpent
+}
+
+// awaitCredit makes the first call of pending once its store has credit.
+func (f *fetcher) awaitCredit(pending *fetch) {
+	pending.callCount++
+	pending.store.sender.Enqueue(pending.work, func(ticket *admission.Ticket, wait time.Duration) { f.resumeFetch(pending, ticket, wait) })
+}
+
+// resumeFetch ends the wait of awaitCredit. ticket is nil if the fetch is shed.
+func (f *fetcher) resumeFetch(pending *fetch, ticket *admission.Ticket, wait time.Duration) {
+	isAwaited := false
+	for _, waiter := range pending.waiters {
+		if waiter.isCurrent() {
+			waiter.read.queueWait += wait
+			isAwaited = true
+		}
+	}
+	if ticket != nil && isAwaited {
+		pending.callCount--
+		f.enqueueFetch(pending, pending.store, *ticket)
+		return
+	}
+	if ticket != nil {
+		pending.store.sender.Refund(ticket)
+	}
+	f.finishCall(pending, pending.store, candidate{}, errNoCredit)
 }
 
 func (f *fetcher) newFetch(r *read, store *storeClient, minPosition routing.Position) *fetch {
 	started := f.fetchPool.take()
 	started.fetchState = fetchState{
 		target: r.target, key: append(started.keyStorage[:0], r.key...), keyHash: r.keyHash, scan: r.scan,
-		account: r.account, cost: r.cost, minPosition: minPosition, isFallback: r.isFallback,
+		work: r.getStoreWork(), minPosition: minPosition, isFallback: r.isFallback,
 		waiters: started.waiterStorage[:0], store: store, sentAt: f.worker.loop.Now(),
 	}
 	started.addWaiter(r)
@@ -191,19 +199,22 @@ func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
 		return
 	}
 	if pending.store.health.CheckHealth(now) {
-		price = hedgeCost * pending.cost
+		price = hedgeCost * pending.work.Cost
 		if price > f.hedgeCredit || pending.minPosition != 0 && age < hedgePolicy.MaxDelay {
 			return
 		}
 	}
-	if store := pending.target.pickReplica(pending.target.leaderIndex, func(store *storeClient) bool {
-		return store != pending.store && age >= store.getHedgeDelay() && store.health.CheckHealth(now) &&
-			store.tryAcquireFetch(pending.account, pending.cost, now)
+	var ticket admission.Ticket
+	if store := pending.target.pickReplica(pending.target.leaderIndex, func(store *storeClient) (isSpent bool) {
+		if store != pending.store && age >= store.getHedgeDelay() && store.health.CheckHealth(now) {
+			ticket, isSpent = store.sender.TrySpend(pending.work)
+		}
+		return isSpent
 	}); store != nil {
 		pending.hedgedAt = now
 		f.hedgeCredit -= price
 		f.worker.stats.hedgedFetches.Add(1)
-		f.enqueueFetch(pending, store)
+		f.enqueueFetch(pending, store, ticket)
 	}
 }
 
@@ -211,19 +222,13 @@ func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
 func (f *fetcher) recordWinningHedge(pending *fetch, winner *storeClient) {
 	if now := f.worker.loop.Now(); now-pending.hedgedAt < winner.getHedgeDelay() {
 		pending.store.health.Penalize(pending.sentAt, now)
-		f.hedgeCredit = min(f.hedgeCredit+hedgeCost*pending.cost, maxHedgeCredit)
+		f.hedgeCredit = min(f.hedgeCredit+hedgeCost*pending.work.Cost, maxHedgeCredit)
 	}
 }
 
 // finishCall ends one call of pending, with a result or a failure. The first result, or else the
 // last failure, goes to the waiters.
 func (f *fetcher) finishCall(pending *fetch, store *storeClient, result candidate, failure *wire.Error) {
-	if pending.isFallback {
-		f.fallbackLimiter.Release(pending.account, pending.cost)
-	} else {
-		store.limiter.Release(pending.account, pending.cost)
-		store.reads.release(pending.account)
-	}
 	pending.callCount--
 	if len(pending.waiters) > 0 && (failure == nil || pending.callCount == 0) {
 		if store != pending.store && failure == nil {

@@ -90,21 +90,18 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 			o.fail(wire.Code_CODE_UNAVAILABLE, failure.Message)
 		default:
 			if failure != nil {
-				failure.IsCacheSaturated, failure.IsLocalToCache = false, false // They describe the other cache.
+				failure.IsCacheSaturated = false // It describes the other cache.
 			}
 			done(reply)
 		}
 	}
-	if timeout := o.deadline - o.worker.loop.Now(); hop.cache != nil {
+	if hop.cache != nil {
 		o.worker.stats.forwards.Add(1)
 		message.HopCount = o.hopCount + 1
-		if o.isWrite() && !hop.cache.tryForwardWrite(o.account, message, timeout, handleReply) ||
-			!o.isWrite() && !hop.cache.tryForwardRead(o.account, message, timeout, handleReply) {
-			o.shed(shedByStoreLimit)
-		}
+		hop.cache.forwardRequest(o, message, handleReply)
 	} else {
 		message.HopCount = max(o.hopCount, 1) // This worker has counted the request as a client's.
-		o.worker.relay.callWorker(hop.workerIndex, message, timeout, handleReply)
+		o.worker.relay.callWorker(hop.workerIndex, message, o.deadline-o.worker.loop.Now(), handleReply)
 	}
 }
 

@@ -15,14 +15,13 @@ func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
 		w.answerEmptyWrite(r)
 		return
 	}
-	// The request is admitted as a whole, or its first writes would fill the limit and shed the others in
-	// every attempt. Each write then releases its share.
+	// The writes share the capped cost of the request, so that a low limit does not admit them a few at a time.
 	account, totalCost, totalBytes := w.hashAccount(body.Account, body.Entries[0].Bucket), 0, 0
 	for _, entry := range body.Entries {
 		totalCost, totalBytes = totalCost+admission.GetWriteCost(len(entry.Key)), totalBytes+operationBytes+len(entry.Key)
 	}
-	totalCost = w.capCost(totalCost)
-	if !w.admitRequest(&r, account, totalCost, totalBytes-operationBytes) {
+	totalCost = w.admitter.capCost(totalCost)
+	if !w.acceptRequest(&r, totalBytes-operationBytes) {
 		return
 	}
 	r.client = &replyCombiner{replier: r.client, pendingCount: len(body.Entries)}
@@ -34,13 +33,13 @@ func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
 		*e = wire.Write{
 			Key: e.Key, Account: w.hashAccount(body.Account, entry.Bucket), IsDelete: true, IfVersion: entry.Version, AcknowledgesGarbage: true,
 		}
-		ack.startAttempt()
+		ack.start()
 	}
 }
 
 // answerEmptyWrite succeeds only if the cache would accept any other request.
 func (w *worker) answerEmptyWrite(r request) {
-	if w.admitRequest(&r, 0, 0, 0) {
+	if w.acceptRequest(&r, 0) {
 		w.sendReply(r, w.replies.buildWriteReply(&wire.WriteResult{}), 0)
 		r.client.Release(r.reservedBytes)
 	}

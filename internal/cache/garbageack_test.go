@@ -20,7 +20,7 @@ func TestAcknowledgementLargerThanTheRequestLimitIsAdmittedWhole(t *testing.T) {
 	// The fake store takes an acknowledgement for a conditional delete.
 	h.requireCode(h.submitTo(h.cache, &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: body}}), wire.Code_CODE_FAILED_PRECONDITION)
 	require.Zero(t, h.getStats().shed[shedByCache].Load())
-	require.Zero(t, h.cache.workers[0].requestLimiter.GetTotalCost())
+	require.Zero(t, h.cache.workers[0].admitter.runningCost)
 }
 
 func TestFullAcknowledgementSharesALowRequestLimit(t *testing.T) {

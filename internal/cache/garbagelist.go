@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/pagetoken"
@@ -33,13 +34,8 @@ func (w *worker) startListGarbage(r request, body *zephyrv1.ListGarbageRequest) 
 		return
 	}
 	maxEntries := min(cmp.Or(int(body.MaxEntries), keys.MaxListKeys), keys.MaxListKeys)
-	account, cost := w.hashAccount(body.Account, body.Bucket), w.capCost(listBaseCost+maxEntries/listItemsPerCost)
-	if !r.tryAcquireCost(w.garbageLimiter, account, cost) {
-		w.sendReply(r, w.refuse(shedByCache), 0)
-		return
-	}
-	if !w.admitRequest(&r, account, cost, 2*keys.MaxPageBytes) { // The reply is a second copy.
-		w.garbageLimiter.Release(account, cost)
+	account, cost := w.hashAccount(body.Account, body.Bucket), admission.GetPageCost(maxEntries)
+	if !w.acceptRequest(&r, 2*keys.MaxPageBytes) { // The reply is a second copy.
 		return
 	}
 	selection := &wire.GarbageScan{StartKey: start, EndKey: end, MaxReplacedUnixNanoseconds: math.MaxInt64, MaxAckBytes: keys.MaxAckBytes}
@@ -50,7 +46,8 @@ func (w *worker) startListGarbage(r request, body *zephyrv1.ListGarbageRequest) 
 	l := &garbageList{body: copyListGarbageRequest(body)}
 	l.initialize(w, l, r, account, cost)
 	l.reader = l
-	l.startScan(selection, uint32(maxEntries))
+	l.setScan(selection, uint32(maxEntries))
+	l.start()
 }
 
 // copyListGarbageRequest is like copyListRequest.
@@ -64,12 +61,11 @@ func copyListGarbageRequest(body *zephyrv1.ListGarbageRequest) *zephyrv1.ListGar
 	return copied
 }
 
-// startScan replaces the scan, to which a hedged fetch may still refer.
-func (l *garbageList) startScan(selection *wire.GarbageScan, maxEntries uint32) {
+// setScan replaces the scan, to which a hedged fetch may still refer.
+func (l *garbageList) setScan(selection *wire.GarbageScan, maxEntries uint32) {
 	l.key = keys.GetOwnerKey(selection.StartKey)
 	l.scan = &wire.Scan{StartKey: l.key, MaxItems: maxEntries, Garbage: selection}
 	l.attempt++
-	l.startAttempt()
 }
 
 // startAttempt implements task.
@@ -97,7 +93,8 @@ func (l *garbageList) serveCandidate(routing.Position) {
 	default:
 		selection = selection.CloneVT()
 		selection.StartKey, selection.MaxAckBytes = page.ResumeKey, selection.MaxAckBytes-page.DecodedBytes
-		l.startScan(selection, l.scan.MaxItems-page.ItemCount)
+		l.setScan(selection, l.scan.MaxItems-page.ItemCount)
+		l.startAttempt()
 	}
 }
 
@@ -120,4 +117,4 @@ func (l *garbageList) finishPage(resumeKey []byte) {
 }
 
 // recycle implements task.
-func (l *garbageList) recycle() { l.worker.garbageLimiter.Release(l.account, l.cost) }
+func (l *garbageList) recycle() {}

@@ -30,7 +30,7 @@ type get struct {
 
 func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 	account := w.hashAccount(body.Account, body.Bucket)
-	if !w.admitRequest(&r, account, getCost, len(body.Key)) {
+	if !w.acceptRequest(&r, len(body.Key)) {
 		return
 	}
 	g := w.getPool.take()
@@ -40,7 +40,7 @@ func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 	g.accountName = append(getSpareCapacity(g.key), body.Account...)
 	g.valueBuffer = pickLastBuffer(g.accountName, g.valueBuffer)
 	g.keyHash = keys.Hash(g.key)
-	w.entries.enqueueGet(g)
+	g.start()
 }
 
 // startAttempt implements task. On a miss, the check and the fetch run in parallel.

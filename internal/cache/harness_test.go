@@ -93,10 +93,10 @@ func (h *harness) startCache(address string, cell uint32, config Config) *Cache 
 		w := started.workers[0]
 		require.Empty(h.t, w.poller.entries)
 		require.Zero(h.t, w.fetcher.fills.Len())
-		require.Zero(h.t, w.requestLimiter.GetTotalCost()+w.stallLimiter.GetTotalCost()+w.fetcher.fallbackLimiter.GetTotalCost())
-		require.Zero(h.t, w.accountStallLimiter.GetTotalCost()+w.garbageLimiter.GetTotalCost())
+		require.Zero(h.t, w.admitter.runningCost)
+		require.True(h.t, w.admitter.queue.IsEmpty())
 		for _, store := range w.router.stores {
-			require.Zero(h.t, store.limiter.GetTotalCost()+store.writes.accounts.GetTotalCost())
+			require.True(h.t, store.sender.IsEmpty())
 			require.Zero(h.t, store.peer.GetSilence(), "a call is still pending")
 		}
 		started.Close()

@@ -7,6 +7,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/pagetoken"
@@ -19,10 +20,6 @@ const (
 	sufficientItemCount = 128
 	// A page that is maxPageAge old starts no further scan. Otherwise slow scans would add up to maxAge in every attempt.
 	maxPageAge = maxAge / 4
-
-	// A scan costs a seek and its items, in units of one Get.
-	listBaseCost     = 4
-	listItemsPerCost = 16
 )
 
 // list builds one page of a LIST from consecutive ranges, with one read for each. Unlike a Get, it
@@ -45,8 +42,8 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 		return
 	}
 	maxItems := min(cmp.Or(int(body.GetMaxKeys()), keys.MaxListKeys), keys.MaxListKeys)
-	account, cost := w.hashAccount(body.Account, body.Bucket), w.capCost(listBaseCost+maxItems/listItemsPerCost)
-	if !w.admitRequest(&r, account, cost, 2*keys.EstimatePageBytes(body)) { // The reply is a second copy.
+	account, cost := w.hashAccount(body.Account, body.Bucket), admission.GetPageCost(maxItems)
+	if !w.acceptRequest(&r, 2*keys.EstimatePageBytes(body)) { // The reply is a second copy.
 		return
 	}
 	l := &list{body: copyListRequest(body)}
@@ -62,7 +59,7 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 	if startKey == nil {
 		l.finishPage("")
 	} else {
-		l.startAttempt()
+		l.start()
 	}
 }
 

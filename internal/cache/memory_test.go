@@ -73,13 +73,15 @@ func TestHopCountOfAClientDoesNotPassTheRequestLimit(t *testing.T) {
 	const limit = 8
 	h, conn := newHarness(t, Config{MaxInFlightCost: limit}), &clientConn{limitedConn{freeBytes: 1 << 20}}
 	w := h.cache.workers[0]
+	var runningCost int
 	w.loop.Post(func() {
 		for range 10 * limit {
 			w.HandleMessage(conn, &wire.Message{CallId: 1, Body: newGet("a").Body, HopCount: 2})
 		}
+		runningCost = w.admitter.runningCost
 	})
 	h.world.RunFor(time.Second)
-	require.GreaterOrEqual(t, h.getStats().shed[shedByCache].Load(), uint64(9*limit))
+	require.Equal(t, limit, runningCost)
 }
 
 func TestBurstLeavesNoMoreThanPoolBytesBehind(t *testing.T) {

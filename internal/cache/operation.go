@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// An operation older than stallAge needs a share of the worker's stallLimiter. The time for which the
-	// loop has delayed it does not count, or a saturated loop would shed the work that it has nearly finished.
-	stallAge               = 100 * time.Millisecond
-	iterationsPerOperation = 4
+	// An operation older than minCutOffAge fails if the cache reaches no majority of its range.
+	minCutOffAge = 100 * time.Millisecond
 	// An operation fails at maxAge, unless it waits for a leader. Then only its deadline ends it.
 	maxAge = time.Second
 	// maxImmediateRetries attempts may follow a redirect without any backoff.
@@ -49,9 +47,10 @@ type operationState struct {
 	worker *worker
 	task   task
 
-	account   uint32
-	cost      int // held in worker.requestLimiter
-	arrivedAt time.Duration
+	account uint32
+	cost    int
+	stage   admissionStage
+	// pollIndex is valid from admission on.
 	pollIndex int
 
 	// target is the range of the latest attempt, or nil. It comes from routesVersion of the routing table.
@@ -62,20 +61,32 @@ type operationState struct {
 	// lastFailure says why the latest attempt ended. It explains a timeout.
 	lastFailure string
 	retryCount  int
-	// stalledIn, unless it is nil, holds cost under stallKey.
-	stalledIn *admission.FairLimiter
-	stallKey  uint32
+	// stallKey holds cost in admitter.stalled during stageStalled.
+	stallKey uint32
 
 	isRetryDue          bool // no attempt is in flight, and the next poll starts one
 	isForwarded         bool
 	isWaitingForLeader  bool
+	isWaitingForCredit  bool // the current attempt of a write or a forward has not been sent
 	hasUncertainAttempt bool // an attempt of a write may have been applied, or may still be
 }
 
-// initialize registers a request that has been admitted with the given account and cost.
+// initialize prepares the operation of an accepted request. Once its task is ready, the caller calls start.
 func (o *operation) initialize(w *worker, t task, r request, account uint32, cost int) {
-	o.operationState = operationState{request: r, worker: w, task: t, account: account, cost: cost, arrivedAt: w.loop.Now()}
-	w.poller.add(o)
+	o.operationState = operationState{request: r, worker: w, task: t, account: account, cost: cost}
+}
+
+// start makes the first attempt as soon as the operation is admitted.
+func (o *operation) start() { o.worker.admitter.submit(o) }
+
+// getWork describes the operation to a queue or a sender.
+func (o *operation) getWork(lane uint32) admission.Work {
+	return admission.Work{Account: o.account, Lane: lane, Class: o.method.Class, Cost: max(1, o.cost), Deadline: o.deadline}
+}
+
+// getStoreWork is getWork for the current attempt's call to a store.
+func (o *operation) getStoreWork() admission.Work {
+	return o.getWork(admission.GetRangeLane(o.target.tag.RangeID, uint8(o.method.Kind)))
 }
 
 func (o *operation) poll(now time.Duration) {
@@ -85,9 +96,9 @@ func (o *operation) poll(now time.Duration) {
 		o.failWithCause(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	case age >= maxAge && (!o.isWaitingForLeader || o.worker.isStopping):
 		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
-	case age >= stallAge && o.isRetryDue && o.target != nil && !o.target.checkMajority():
+	case age >= minCutOffAge && o.isRetryDue && o.target != nil && !o.target.checkMajority():
 		o.fail(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff()) // Another cache may reach the leader.
-	case age >= stallAge+iterationsPerOperation*o.worker.poller.lateness && !o.acquireStallShare():
+	case o.stage == stageRunning && (age >= stallAge || o.isWaitingForLeader && o.isRetryDue) && !o.worker.admitter.tryStall(o):
 		o.shedAfterStall()
 	case o.isRetryDue:
 		o.isRetryDue = false
@@ -97,22 +108,6 @@ func (o *operation) poll(now time.Duration) {
 	default:
 		o.task.pollAttempt(now)
 	}
-}
-
-func (o *operation) acquireStallShare() bool {
-	var rangeKey uint32
-	if o.target != nil {
-		rangeKey = o.target.getFairnessKey()
-	}
-	// A request that has been forwarded twice may be the remainder of a page that holds this cache's share.
-	return o.stalledIn != nil || o.hopCount >= 2 || o.tryStallIn(o.worker.stallLimiter, rangeKey) || o.tryStallIn(o.worker.accountStallLimiter, o.account)
-}
-
-func (o *operation) tryStallIn(limiter *admission.FairLimiter, key uint32) bool {
-	if limiter.TryAcquire(key, o.cost) {
-		o.stalledIn, o.stallKey = limiter, key
-	}
-	return o.stalledIn != nil
 }
 
 // reserveValue extends the reservation of a get to a value of byteCount bytes. If that does not fit,
@@ -148,7 +143,7 @@ func (o *operation) shedAfterStall() {
 
 // recordUncertainAttempt records that the current attempt is given up without a definite answer.
 func (o *operation) recordUncertainAttempt() {
-	o.hasUncertainAttempt = o.isWrite()
+	o.hasUncertainAttempt = o.hasUncertainAttempt || o.isWrite() && !o.isWaitingForCredit
 }
 
 func (o *operation) isWrite() bool { return o.method.Kind == method.KindWrite }
@@ -157,7 +152,7 @@ func (o *operation) isWrite() bool { return o.method.Kind == method.KindWrite }
 func (o *operation) retryLater(cause string) {
 	o.attempt++
 	o.retryCount++
-	o.lastFailure, o.isForwarded, o.isRetryDue = cause, false, true
+	o.lastFailure, o.isForwarded, o.isWaitingForCredit, o.isRetryDue = cause, false, false, true
 	o.worker.stats.retries.Add(1)
 	o.worker.poller.schedulePoll(o)
 }
@@ -203,11 +198,10 @@ func (o *operation) finish(reply *wire.Message) {
 	w.sendReply(o.request, reply, delay)
 	w.stats.latencies[o.method.Index].observe(w.loop.Now() - o.arrivedAt)
 	o.client.Release(o.reservedBytes)
-	w.requestLimiter.Release(o.account, o.cost)
-	if o.stalledIn != nil {
-		o.stalledIn.Release(o.stallKey, o.cost)
+	if o.stage != stageQueued {
+		w.admitter.release(o)
+		w.poller.remove(o)
 	}
-	w.poller.remove(o)
 	o.attempt++
 	o.request = request{}
 	o.task.recycle()

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,7 +58,7 @@ func TestOverloadKeepsGoodputAndShedsOnlyTheFlood(t *testing.T) {
 	require.Equal(t, len(light), h.countSuccesses(light))
 	require.Greater(t, h.countSuccesses(flood), capacityPerMillisecond*durationMilliseconds*9/10)
 	require.Less(t, getMaxLatency(flood), maxAge)
-	require.Less(t, getMaxLatency(flood[len(flood)*9/10:]), 60*time.Millisecond, "the limits have adapted")
+	require.Less(t, getMaxLatency(light[len(light)*9/10:]), 150*time.Millisecond, "the excess waits in the cache, where light passes it")
 }
 
 func TestDelayOnTheCacheSideDoesNotLowerStoreLimits(t *testing.T) {
@@ -110,18 +111,20 @@ func TestShortPausesOfDistantStoresShedNoRead(t *testing.T) {
 	require.Equal(t, len(calls), h.countSuccesses(calls))
 }
 
-func TestFallbackReadsAreLimited(t *testing.T) {
+func TestFloodOfFallbackReadsShedsNoneOfAQuietAccount(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.witnesses[0].Crash(true)
 	h.witnesses[1].Crash(true)
 	h.warmKey("a")
+	h.stores[0].serviceTime = 100 * time.Microsecond
 	var calls []*call
-	for range 3 * fallbackLimit {
+	for range 12_000 {
 		calls = append(calls, h.startGet("a"))
 	}
-	light := h.startGetAs("light", "a")
-	require.InDelta(t, fallbackLimit*4/5, h.countSuccesses(calls), 2)
-	h.requireSuccess(light)
+	light := h.requireSuccess(h.startGetAs("light", "a"))
+	require.Less(t, light.getLatency(), 50*time.Millisecond)
+	require.InDelta(t, 4000, h.countSuccesses(calls), 1500)
+	require.Less(t, getMaxLatency(calls), maxAge)
 }
 
 func TestRangeWithoutLeaderDoesNotStarveOtherRequests(t *testing.T) {
@@ -149,37 +152,25 @@ func TestRequestEndsAtItsDeadline(t *testing.T) {
 	require.InDelta(t, maxAge, h.requireCode(h.startGet("a"), wire.Code_CODE_UNAVAILABLE).getLatency(), float64(2*maxPollInterval))
 }
 
-// pauseBusyLoop pauses the cache's loop pauseCount times for duration, each time after a get of key.
-func (h *harness) pauseBusyLoop(key string, pauseCount int, duration time.Duration) {
-	process := h.cache.workers[0].loop.(*simloop.Process)
-	for range pauseCount {
-		h.startGet(key)
-		h.world.RunFor(time.Millisecond)
-		process.Pause()
-		h.world.RunFor(duration)
-		process.Resume()
-	}
-}
-
-func TestLateLoopLowersItsRequestLimitAndRestoresIt(t *testing.T) {
-	const maxCost = 4000
-	h := newHarness(t, Config{MaxInFlightCost: maxCost})
+func TestQuietAccountPassesABurstThatExceedsAnIteration(t *testing.T) {
+	const burstSize = 16 * iterationCost
+	h := newHarness(t, Config{})
 	h.warmKey("a")
-	countAdmitted := func() int {
-		var calls []*call
-		for range maxCost / 2 {
-			calls = append(calls, h.startGet("a"))
+	w, conn := h.cache.workers[0], &limitedConn{freeBytes: 1 << 30}
+	w.loop.Post(func() {
+		for index := range burstSize + 1 {
+			request := newGet("a")
+			if index == burstSize {
+				request.GetGet().Account = "quiet"
+			}
+			request.CallId = uint64(1 + index)
+			w.HandleMessage(conn, request)
 		}
-		return h.countSuccesses(calls)
-	}
-	h.pauseBusyLoop("a", 10, 50*time.Millisecond)
-	require.Less(t, countAdmitted(), maxCost/minRequestLimitDivisor)
-
-	for range 200 {
-		h.startGet("a")
-		h.world.RunFor(time.Millisecond)
-	}
-	require.Equal(t, maxCost/2, countAdmitted())
+	})
+	h.world.RunFor(time.Second)
+	require.Len(t, conn.sent, burstSize+1)
+	require.False(t, slices.ContainsFunc(conn.sent, func(reply *wire.Message) bool { return reply.GetError() != nil }))
+	require.Less(t, slices.IndexFunc(conn.sent, func(reply *wire.Message) bool { return reply.CallId == burstSize+1 }), burstSize*3/4)
 }
 
 func TestPageThatIsForwardedBackDoesNotShedItself(t *testing.T) {

@@ -20,12 +20,10 @@ const (
 // interval that grows with its age, which also makes it the backoff of retries. Most operations
 // end before their first poll and cost one append and one swap.
 type poller struct {
-	loop    event.Loop
-	ticker  *event.Trigger
-	entries []pollEntry // every operation in flight, at its pollIndex
-	due     []*operation
-	// onTick receives the time at which each tick was scheduled, and so learns how late the loop is.
-	onTick      func(scheduledAt, now time.Duration)
+	loop        event.Loop
+	ticker      *event.Trigger
+	entries     []pollEntry // every operation in flight, at its pollIndex
+	due         []*operation
 	scheduledAt time.Duration
 	isScheduled bool
 	// lateness is how long after its time the last tick ran.
@@ -38,8 +36,8 @@ type pollEntry struct {
 	operation *operation
 }
 
-func newPoller(loop event.Loop, onTick func(scheduledAt, now time.Duration)) *poller {
-	p := &poller{loop: loop, onTick: onTick}
+func newPoller(loop event.Loop) *poller {
+	p := &poller{loop: loop}
 	p.ticker = event.NewTrigger(loop, p.pollOperations)
 	return p
 }
@@ -51,7 +49,7 @@ func (p *poller) add(o *operation) {
 	if o.isWrite() {
 		firstPollDelay = maxPollInterval // It is never hedged, and usually takes several ticks.
 	}
-	p.entries = append(p.entries, pollEntry{min(o.arrivedAt+firstPollDelay, o.deadline), o})
+	p.entries = append(p.entries, pollEntry{min(o.arrivedAt+o.queueWait+firstPollDelay, o.deadline), o})
 	p.scheduleTick()
 }
 
@@ -85,7 +83,6 @@ func (o *operation) prefetch() { prefetch.ForWrite(o) }
 func (p *poller) pollOperations() {
 	now := p.loop.Now()
 	p.isScheduled, p.lateness = false, now-p.scheduledAt-tickInterval
-	p.onTick(p.scheduledAt, now)
 	for i := range p.entries {
 		if entry := &p.entries[i]; entry.dueAt <= now {
 			p.due = append(p.due, entry.operation)

@@ -14,7 +14,7 @@ func TestFirstPollFollowsTheLatenessOfTheLoop(t *testing.T) {
 	for lateness, expected := range map[time.Duration]time.Duration{
 		0: tickInterval, 3 * time.Millisecond: 9 * time.Millisecond, time.Minute: maxPollInterval,
 	} {
-		p := newPoller(loop, func(_, _ time.Duration) {})
+		p := newPoller(loop)
 		p.scheduledAt = loop.Now() - tickInterval - lateness
 		p.pollOperations()
 		p.add(&operation{operationState: operationState{request: request{method: method.Get.Method, deadline: time.Hour}}})

@@ -64,10 +64,6 @@ func (s *rangeState) setRoute(route *wire.Route, r *router) {
 	}
 }
 
-func (s *rangeState) getFairnessKey() uint32 {
-	return uint32(s.tag.RangeID ^ s.tag.RangeID>>32*0x9e3779b1)
-}
-
 // isDenied reports whether the replicas keep saying that this route is wrong, or cannot be reached.
 func (s *rangeState) isDenied() bool { return s.mismatchCount >= len(s.replicas) }
 
@@ -79,16 +75,6 @@ func (s *rangeState) isOutdatedBy(route *wire.Route) bool {
 // recordPosition notes a position that a replica has applied under the tag.
 func (s *rangeState) recordPosition(position routing.Position) {
 	s.knownPosition = max(s.knownPosition, position)
-}
-
-// getPathLatency estimates the part of a call's latency that is spent in the network and in this
-// loop, and so says nothing about a store's load. A witness adds almost nothing to it. The median
-// ignores one slow witness.
-func (s *rangeState) getPathLatency() time.Duration {
-	if len(s.witnesses) == 0 {
-		return 0
-	}
-	return getMedian(s.witnesses[0].health.Latency.GetMean(), s.witnesses[1].health.Latency.GetMean(), s.witnesses[2].health.Latency.GetMean())
 }
 
 // getScanReplicaIndex spreads scans over the replicas. Those with one start key go to one replica,

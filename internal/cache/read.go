@@ -152,6 +152,8 @@ func (r *read) offerCandidate(offer candidate) {
 func (r *read) handleFetchFailure(failed *fetch, failure *wire.Error) {
 	r.fetch = nil
 	switch {
+	case failure == errNoCredit:
+		r.shed(shedByStoreLimit)
 	case failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED:
 		r.shed(shedByStore)
 	case failure.Code == wire.Code_CODE_DEADLINE_EXCEEDED && failed.minPosition != 0 && failed.minPosition <= r.check.getBarrier():

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -19,14 +20,11 @@ const (
 	// readGracePeriod lets a read that has started within its timeout finish and its reply arrive, instead of being
 	// repeated beside itself. The store ends one that has not, and says whether it was lagging or overloaded.
 	readGracePeriod = 500 * time.Millisecond
-	// A fetch may take pathLatencyFactor times as long as a check before any of its latency counts as
-	// the store's queue. It waits for a CPU on the store's loop, on a worker and on the loop again, so
-	// where all nodes are short of CPU it is that much slower without any backlog.
-	pathLatencyFactor = 3
 )
 
 var (
 	errShedKey           = &wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED}
+	errNoCredit          = &wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED}
 	errMalformedResponse = &wire.Error{Code: wire.Code_CODE_UNAVAILABLE, Message: "a store's response does not match the request"}
 )
 
@@ -35,8 +33,9 @@ var (
 type readBatch struct {
 	target  *rangeState
 	store   *storeClient
-	fetches []*fetch // one per key, or one for the scan
-	cost    int
+	fetches []*fetch           // one per key, or one for the scan
+	tickets []admission.Ticket // one per fetch
+	owner   batchOwner
 	sentAt  time.Duration
 
 	request wire.ReadRequest
@@ -48,8 +47,8 @@ type readBatch struct {
 	accountStorage [2]uint32
 }
 
-func (b *readBatch) canJoin(pending *fetch, store *storeClient) bool {
-	return b.store == store && b.request.MinPosition == uint64(pending.minPosition) && b.request.UseReadIndex == pending.isFallback &&
+func (b *readBatch) canJoin(pending *fetch, store *storeClient, owner batchOwner) bool {
+	return b.store == store && b.owner == owner && b.request.MinPosition == uint64(pending.minPosition) && b.request.UseReadIndex == pending.isFallback &&
 		b.request.Scan == nil && pending.scan == nil && len(b.fetches) < maxKeysPerRead
 }
 
@@ -70,22 +69,20 @@ func (b *readBatch) prefetchFetches() {
 	}
 }
 
-// enqueueFetch requires that the cost of pending has been acquired.
-func (f *fetcher) enqueueFetch(pending *fetch, store *storeClient) {
-	batch := f.findBatch(pending, store)
-	batch.fetches = append(batch.fetches, pending)
-	batch.cost += pending.cost
-	batch.request.Accounts = append(batch.request.Accounts, pending.account)
+func (f *fetcher) enqueueFetch(pending *fetch, store *storeClient, ticket admission.Ticket) {
+	batch := f.findBatch(pending, store, getBatchOwner(pending.work.Account, &ticket))
+	batch.fetches, batch.tickets = append(batch.fetches, pending), append(batch.tickets, ticket)
+	batch.request.Accounts = append(batch.request.Accounts, pending.work.Account)
 	if pending.scan == nil {
 		batch.request.Keys = append(batch.request.Keys, pending.key)
 	}
 	pending.callCount++
 }
 
-func (f *fetcher) findBatch(pending *fetch, store *storeClient) *readBatch {
+func (f *fetcher) findBatch(pending *fetch, store *storeClient, owner batchOwner) *readBatch {
 	target := pending.target
 	for _, batch := range slices.Backward(target.openReads) {
-		if batch.canJoin(pending, store) {
+		if batch.canJoin(pending, store, owner) {
 			return batch
 		}
 	}
@@ -95,7 +92,7 @@ func (f *fetcher) findBatch(pending *fetch, store *storeClient) *readBatch {
 		batch.message.Body = &wire.Message_ReadRequest{ReadRequest: &batch.request}
 		batch.onReply = func(reply *wire.Message) { f.handleReply(batch, reply) }
 	}
-	batch.target, batch.store, batch.cost = target, store, 0
+	batch.target, batch.store, batch.owner = target, store, owner
 	request := &batch.request
 	request.RangeId, request.WitnessEpoch = target.tag.RangeID, target.tag.WitnessEpoch
 	request.MinPosition, request.UseReadIndex, request.Scan = uint64(pending.minPosition), pending.isFallback, pending.scan
@@ -128,7 +125,13 @@ func (f *fetcher) handleReply(batch *readBatch, reply *wire.Message) {
 	if failure == nil && !isValidResponse(&batch.request, response) {
 		failure = errMalformedResponse
 	}
-	f.recordLoad(batch, response, failure)
+	if batch.isImmediate() {
+		batch.store.health.RecordReply(batch.sentAt, f.worker.loop.Now())
+	}
+	grant := admission.ReadGrant(reply)
+	for i := range batch.tickets {
+		batch.store.sender.Settle(&batch.tickets[i], grant)
+	}
 	position := routing.Position(response.GetPosition())
 	if failure != nil {
 		f.worker.router.recordFailure(batch.target, batch.store, failure)
@@ -152,35 +155,11 @@ func (f *fetcher) handleReply(batch *readBatch, reply *wire.Message) {
 		f.worker.loop.RecycleMessage(reply)
 	}
 	batch.fetches, batch.request.Keys = resetSlice(batch.fetches), resetSlice(batch.request.Keys)
-	batch.request.Accounts = batch.request.Accounts[:0]
-	f.batchPool.put(batch, getCapacityBytes(batch.fetches)+getCapacityBytes(batch.request.Keys)+getCapacityBytes(batch.request.Accounts))
+	batch.request.Accounts, batch.tickets = batch.request.Accounts[:0], resetSlice(batch.tickets)
+	f.batchPool.put(batch, getCapacityBytes(batch.fetches)+getCapacityBytes(batch.tickets)+getCapacityBytes(batch.request.Keys)+getCapacityBytes(batch.request.Accounts))
 }
 
 func isValidResponse(request *wire.ReadRequest, response *wire.ReadResponse) bool {
 	return response != nil && response.Position >= max(1, request.MinPosition) &&
 		len(response.Values) == len(request.Keys) && (request.Scan == nil || response.Page != nil)
-}
-
-// recordLoad feeds the store's latency estimate and concurrency limit.
-func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, failure *wire.Error) {
-	now, store := f.worker.loop.Now(), batch.store
-	if batch.isImmediate() {
-		store.health.RecordReply(batch.sentAt, now)
-	}
-	queuedAt := min(now, batch.sentAt+pathLatencyFactor*batch.target.getPathLatency())
-	if failure == nil && (batch.isImmediate() || batch.request.Scan != nil && !batch.request.UseReadIndex) {
-		store.reads.recordReplies(len(batch.fetches), batch.sentAt, queuedAt, now)
-	}
-	switch code := failure.GetCode(); {
-	case code == wire.Code_CODE_RESOURCE_EXHAUSTED || len(response.GetShedIndexes()) > 0,
-		code == wire.Code_CODE_DEADLINE_EXCEEDED && batch.isImmediate():
-		store.limit.RecordOverload(batch.sentAt, now)
-	case failure == nil && (batch.isImmediate() || now-batch.sentAt < store.getHedgeDelay()):
-		store.limit.RecordSuccess(queuedAt, now, batch.cost)
-	case failure == nil && batch.request.Scan != nil && now-batch.sentAt < barrierTimeout:
-		store.limit.RecordProgress(batch.cost) // Otherwise only gets could raise the limit again.
-	case failure == nil && batch.request.Scan != nil:
-		store.limit.RecordOverload(batch.sentAt, now)
-	}
-	store.limiter.SetCapacity(store.limit.Get())
 }

@@ -20,15 +20,17 @@ type replier interface {
 
 // request is the envelope of a client's message and the way back to the client.
 type request struct {
-	method     *method.Method
-	client     replier
-	callID     uint64
-	deadline   time.Duration
+	method              *method.Method
+	client              replier
+	callID              uint64
+	arrivedAt, deadline time.Duration
+	// queueWait is how long the request has waited for admission and for credit.
+	queueWait  time.Duration
 	hopCount   uint32
 	mayBeLost  bool
 	isIndirect bool
-	// reservedBytes is held in client's budget from admission until the reply.
-	reservedBytes int
+	// reservedBytes is held in client's budget until the reply. deferredBytes is added to it at admission.
+	reservedBytes, deferredBytes int
 }
 
 // replyMessages builds replies without allocating. Each is valid until the next of its type.
@@ -57,7 +59,7 @@ func (m *replyMessages) buildWriteReply(result *wire.WriteResult) *wire.Message 
 func (m *replyMessages) buildError(code wire.Code, text string) *wire.Message {
 	failure := m.failure.GetError()
 	failure.Code, failure.Message, failure.RetryAfterMilliseconds = code, text, 0
-	failure.IsCacheSaturated, failure.IsLocalToCache = false, false
+	failure.IsCacheSaturated = false
 	if code == wire.Code_CODE_RESOURCE_EXHAUSTED {
 		failure.RetryAfterMilliseconds = retryAfterMilliseconds
 	}

@@ -192,7 +192,7 @@ func (r *router) getCache(address string) *remoteCache {
 func (r *router) getStore(store *wire.Member) *storeClient {
 	client := r.stores[store.GetId()]
 	if client == nil {
-		client = newStoreClient(store.GetId(), r.peers.GetMember(store))
+		client = newStoreClient(r.loop, store.GetId(), r.peers.GetMember(store))
 		r.stores[client.id] = client
 	}
 	return client

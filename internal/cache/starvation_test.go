@@ -35,11 +35,10 @@ func TestGarbagePagesLeaveCapacityToOtherRequests(t *testing.T) {
 	}
 }
 
-// See journal/bugs/collectors-starve-progress-check.md.
-func TestKnownBugPagesOfManyCollectorsShedThatOfAQuietAccount(t *testing.T) {
+func TestPagesOfManyCollectorsDoNotShedThatOfAQuietAccount(t *testing.T) {
 	h := newHarness(t, Config{MaxInFlightCost: 64})
 	h.warmKey("a")
-	h.holdMessages(func(message *wire.Message) bool { return message.GetReadRequest().GetScan().GetGarbage() != nil })
+	release := h.holdMessages(func(message *wire.Message) bool { return message.GetReadRequest().GetScan().GetGarbage() != nil })
 	startPage := func(account string) *call {
 		request := &zephyrv1.ListGarbageRequest{Bucket: testBucket, Account: account}
 		return h.submitTo(h.cache, &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: request}})
@@ -49,7 +48,8 @@ func TestKnownBugPagesOfManyCollectorsShedThatOfAQuietAccount(t *testing.T) {
 	}
 	quiet := startPage("quiet")
 	h.world.RunFor(time.Millisecond)
-	require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, quiet.reply.GetError().GetCode())
+	release()
+	h.requireSuccess(quiet)
 }
 
 func TestRequestLargerThanTheLimitLeavesCapacityToOthers(t *testing.T) {

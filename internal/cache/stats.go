@@ -52,20 +52,18 @@ const (
 	shedByCache shedReason = iota
 	shedByStall
 	shedByStoreLimit
-	shedByFallbackLimit
 	shedByStore
 	shedByMemory
 	shedByFullDisk
 )
 
 var shedReasons = [...]struct{ name, message string }{
-	shedByCache:         {"cache_limit", "the account has its share of the cache's requests in flight"},
-	shedByStall:         {"stalled_range", "too many requests are waiting for the range"},
-	shedByStoreLimit:    {"store_limit", "the range's stores are at their concurrency limits"},
-	shedByFallbackLimit: {"fallback_limit", "the range has no witness quorum, and too many ReadIndex reads are in flight"},
-	shedByStore:         {"store", "the store is overloaded"},
-	shedByMemory:        {"memory", "the connection has its share of the cache's memory in requests and unread replies"},
-	shedByFullDisk:      {"disk_full", "the disk of one of the range's stores is full: delete objects, without return_previous or enqueue_previous, or acknowledge garbage; both wait while earlier deletes are being compacted"},
+	shedByCache:      {"cache_limit", "the cache is overloaded, and the account has more than its share of the requests"},
+	shedByStall:      {"stalled_range", "too many requests of the account are waiting for the range"},
+	shedByStoreLimit: {"store_limit", "the range's stores or its cell are overloaded, and the account has more than its share of the requests"},
+	shedByStore:      {"store", "the store is overloaded"},
+	shedByMemory:     {"memory", "the connection has its share of the cache's memory in requests and unread replies"},
+	shedByFullDisk:   {"disk_full", "the disk of one of the range's stores is full: delete objects, without return_previous or enqueue_previous, or acknowledge garbage; both wait while earlier deletes are being compacted"},
 }
 
 // codeCount is the number of codes that a client can receive, success included.

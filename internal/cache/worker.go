@@ -7,19 +7,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/net/method"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-)
-
-const (
-	// A loop's request limit stays between Config.MaxInFlightCost and that over minRequestLimitDivisor.
-	minRequestLimitDivisor = 4
-	// A punctual tick counts as this much served work, which restores the default limit within a second.
-	onTimeTickCost = 1024
-	// accountStallDivisor gives the part of the request limit that accountStallLimiter has.
-	accountStallDivisor = 16
-	// One request counts for at most 1/maxCostDivisor of the request limit.
-	maxCostDivisor = 4
 )
 
 // worker is the part of a cache that belongs to one loop. It handles inbound connections, and
@@ -37,21 +27,9 @@ type worker struct {
 	writer  *writer
 	stats   stats
 
-	// requestLimit falls while the loop's iterations are long. A loop that admitted everything would
-	// get slower until its misses timed out or exceeded the store limits, and only hits got through.
-	requestLimit *admission.AdaptiveLimit
-	// requestLimiter admits requests up to requestLimit, fairly per account.
-	requestLimiter *admission.FairLimiter
-	// garbageLimiter admits pages of the garbage queue, fairly per account. It has half the capacity, because
-	// collectors page without a pause, and those of several accounts would otherwise keep requestLimiter full.
-	garbageLimiter *admission.FairLimiter
-	// stallLimiter admits operations older than stallAge, fairly per range. It has half the
-	// capacity, so that an unavailable range cannot fill requestLimiter and starve the others.
-	stallLimiter *admission.FairLimiter
-	// accountStallLimiter admits what stallLimiter refuses, fairly per account, so that one account
-	// cannot use up a range's share at the expense of the others.
-	accountStallLimiter *admission.FairLimiter
-	isStopping          bool
+	admitter   *admitter
+	senders    admission.SenderCounter
+	isStopping bool
 
 	getPool   pool[get]
 	writePool pool[write]
@@ -63,32 +41,19 @@ type worker struct {
 func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans *sharedSpans, register func(cell uint32)) *worker {
 	grants := newGrantTable(register)
 	w := &worker{
-		loop:           loop,
-		entries:        newEntryBatcher(loop, entries),
-		router:         newRouter(loop, config.Node, spans, grants),
-		requestLimit:   admission.NewAdaptiveLimit(config.MaxInFlightCost/minRequestLimitDivisor, config.MaxInFlightCost),
-		checker:        newChecker(loop, grants, config),
-		requestLimiter: admission.NewFairLimiter(config.MaxInFlightCost),
-		garbageLimiter: admission.NewFairLimiter(max(1, config.MaxInFlightCost/2)),
-		stallLimiter:   admission.NewFairLimiter(config.MaxInFlightCost / 2),
-
-		accountStallLimiter: admission.NewFairLimiter(config.MaxInFlightCost / accountStallDivisor),
+		loop:    loop,
+		entries: newEntryBatcher(loop, entries),
+		router:  newRouter(loop, config.Node, spans, grants),
+		checker: newChecker(loop, grants, config),
 	}
-	w.poller = newPoller(loop, w.adaptRequestLimit)
+	w.admitter = newAdmitter(loop, config)
+	w.poller = newPoller(loop)
 	w.fetcher = newFetcher(w, config)
 	w.writer = newWriter(loop, w.router, config)
 	w.getPool, w.writePool = newPool[get](config), newPool[write](config)
 	w.replies.initialize()
 	w.registerHandlers()
 	return w
-}
-
-func (w *worker) adaptRequestLimit(tickScheduledAt, now time.Duration) {
-	w.requestLimit.RecordSuccess(tickScheduledAt, now, onTimeTickCost)
-	w.requestLimiter.SetCapacity(w.requestLimit.Get())
-	w.garbageLimiter.SetCapacity(max(1, w.requestLimit.Get()/2))
-	w.stallLimiter.SetCapacity(w.requestLimit.Get() / 2)
-	w.accountStallLimiter.SetCapacity(w.requestLimit.Get() / accountStallDivisor)
 }
 
 // HandleMessage implements event.Handler.
@@ -100,8 +65,9 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 		w.router.requestRegistration(message.GetRequestRegistration().Cell)
 	case message.CallId != 0:
 		if conn.Role()&event.RoleNode == 0 {
-			message.HopCount = 0 // A forwarded request can pass the request limit.
+			message.HopCount = 0 // A forwarded request can pass the admission queue.
 		}
+		w.senders.RecordSender(conn, w.loop.Now())
 		w.handleRequest(conn, message)
 		w.loop.RecycleMessage(message)
 	}
@@ -110,41 +76,25 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 // HandleClose implements event.Handler. The connection's operations run to their end.
 func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.feed.removeWatcher(conn) }
 
-// admitRequest acquires cost for account and reserves memory for r, or answers r with a refusal.
-// dataBytes is what the request and its reply need beyond operationBytes.
-func (w *worker) admitRequest(r *request, account uint32, cost, dataBytes int) bool {
+// acceptRequest reserves memory for r, or answers r with a refusal. dataBytes is what the request and its reply need
+// beyond operationBytes. A page needs them only once it has been admitted.
+func (w *worker) acceptRequest(r *request, dataBytes int) bool {
 	r.reservedBytes = operationBytes + dataBytes
+	if r.method.Kind == method.KindPage {
+		r.reservedBytes, r.deferredBytes = operationBytes, dataBytes
+	}
 	switch {
 	case w.isStopping:
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"), 0)
 	case w.getClusterID() == 0:
 		// The request would wait for routes, and then run in whichever cluster the cache has joined.
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache has not found its cluster yet"), 0)
-	case !r.tryAcquireCost(w.requestLimiter, account, cost):
-		w.sendReply(*r, w.refuse(shedByCache), 0)
 	case !r.client.TryReserve(r.reservedBytes):
-		w.requestLimiter.Release(account, cost)
 		w.sendReply(*r, w.refuse(shedByMemory), 0)
 	default:
 		return true
 	}
 	return false
-}
-
-// tryAcquireCost refuses no request that two caches have admitted already. One of them may be this one, where
-// the request would compete with itself.
-func (r *request) tryAcquireCost(limiter *admission.FairLimiter, account uint32, cost int) bool {
-	if r.hopCount < 2 {
-		return limiter.TryAcquire(account, cost)
-	}
-	limiter.Acquire(account, cost)
-	return true
-}
-
-// capCost returns the part of a request's cost that counts against the limits. At its full cost, a low limit would
-// refuse a large request beside any other of its account, and would refuse all accounts while it runs.
-func (w *worker) capCost(cost int) int {
-	return min(cost, max(1, w.requestLimit.Get()/maxCostDivisor))
 }
 
 func (w *worker) getClusterID() uint64 { return w.loop.GetIdentity().ClusterID }
@@ -157,26 +107,27 @@ func (w *worker) rejectInvalid(r request, err error) {
 func (w *worker) refuse(reason shedReason) *wire.Message {
 	w.stats.shed[reason].Add(1)
 	reply := w.replies.buildError(wire.Code_CODE_RESOURCE_EXHAUSTED, shedReasons[reason].message)
-	// The request limit takes several iterations to reach its minimum, and in a flood each is longer than the last.
-	isSaturated := w.requestLimit.IsAtMinimum() || reason == shedByCache && w.requestLimit.IsLowered()
-	reply.GetError().IsCacheSaturated, reply.GetError().IsLocalToCache = isSaturated, reason == shedByStoreLimit
+	reply.GetError().IsCacheSaturated = reason == shedByCache
 	return reply
 }
 
 func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) {
 	w.stats.countReply(&r, reply.GetError().GetCode())
 	reply.CallId, reply.MayBeLost = r.callID, r.mayBeLost
+	admission.WriteGrant(reply, w.loop.Now()-r.arrivedAt, r.queueWait, w.senders.HasManySenders(w.loop.Now()))
 	r.client.SendWithin(reply, delay)
 }
 
 // drain refuses new requests, and calls done once none is in flight.
 func (w *worker) drain(done func()) {
 	w.isStopping = true
+	w.admitter.failWaiting("the cache is stopping")
 	w.poller.awaitEmpty(done)
 }
 
 func (w *worker) close() {
 	w.isStopping = true
+	w.admitter.failWaiting("the cache has stopped")
 	for len(w.poller.entries) > 0 {
 		w.poller.entries[0].operation.fail(wire.Code_CODE_UNAVAILABLE, "the cache has stopped")
 	}

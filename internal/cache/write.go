@@ -34,7 +34,7 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = false, body.GetIfVersion(), body.IfAbsent, body.ReturnPrevious
 		e.EnqueuePrevious, e.AcknowledgesGarbage = body.EnqueuePrevious, false
 		hashPayload(e)
-		put.startAttempt()
+		put.start()
 	}
 }
 
@@ -45,24 +45,24 @@ func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = true, body.GetIfVersion(), false, body.ReturnPrevious
 		e.EnqueuePrevious, e.AcknowledgesGarbage = body.EnqueuePrevious, false
 		hashPayload(e)
-		deletion.startAttempt()
+		deletion.start()
 	}
 }
 
 // admitWrite returns a write with its key and account set, or nil if the request was refused.
 func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyBytes int, returnsPrevious bool) *write {
-	account, cost := w.hashAccount(accountName, bucket), w.capCost(admission.GetWriteCost(len(key)+bodyBytes))
+	account, cost := w.hashAccount(accountName, bucket), admission.GetWriteCost(len(key)+bodyBytes)
 	dataBytes := len(key) + 2*bodyBytes // The connection to the store holds a second copy.
 	if returnsPrevious {
 		dataBytes += keys.MaxObjectBytes
 	}
-	if !w.admitRequest(&r, account, cost, dataBytes) {
+	if !w.acceptRequest(&r, dataBytes) {
 		return nil
 	}
 	return w.newWrite(r, accountName, bucket, key, account, cost)
 }
 
-// newWrite returns the write of a request that holds cost for account.
+// newWrite returns the write of an accepted request.
 func (w *worker) newWrite(r request, accountName, bucket, key string, account uint32, cost int) *write {
 	admitted := w.writePool.take()
 	admitted.initialize(w, admitted, r, account, cost)

@@ -16,6 +16,8 @@ const (
 	maxWriteBatchBytes = 64 << 10
 	// writeOverheadBytes is at least the encoded size of a write without its key and body.
 	writeOverheadBytes = 80
+	// writeGracePeriod is how long after its deadline the reply to a write or a forwarded request still returns credit.
+	writeGracePeriod = 5 * time.Second
 )
 
 // writer sends each range's leader one WriteRequest per iteration.
@@ -32,8 +34,10 @@ type writeBatch struct {
 	store   *storeClient
 	waiters []writeHandle // one per write, once the batch is sent
 
+	owner batchOwner
+	// previous is the batch that this iteration has opened for target before, or nil.
+	previous                 *writeBatch
 	sizeBytes, previousCount int
-	sentAt                   time.Duration
 
 	request wire.WriteRequest
 	message wire.Message
@@ -47,9 +51,8 @@ type writeBatch struct {
 type writeHandle struct {
 	write   *write
 	attempt uint64
-	// account and cost are held at the store of the batch, even after the attempt has been abandoned.
-	account uint32
-	cost    int32
+	// ticket is settled even after the attempt has been abandoned.
+	ticket admission.Ticket
 }
 
 func (h writeHandle) isCurrent() bool { return h.write.attempt == h.attempt }
@@ -62,26 +65,40 @@ func newWriter(loop event.Loop, router *router, config *Config) *writer {
 	return w
 }
 
-// enqueueWrite sends pending to its store, and later calls its handleResult or handleFailure. If the
-// store is at its limit, it calls handleShed instead.
+// enqueueWrite sends pending to its store once there is credit, and later calls its handleResult or
+// handleFailure. If the wait for credit is too long, it calls handleShed instead.
 func (w *writer) enqueueWrite(pending *write) {
-	cost := writeOverheadBytes + len(pending.encoded.Key) + len(pending.encoded.Body)
-	if !pending.store.writes.tryAcquire(pending.account, cost, w.loop.Now()) {
-		pending.handleShed(shedByStoreLimit)
+	work, store := pending.getStoreWork(), pending.store
+	if ticket, isSpent := store.sender.TrySpend(work); isSpent {
+		w.addToBatch(pending, ticket)
 		return
 	}
-	batch := pending.target.openWrite
-	if batch == nil || batch.store != pending.store || batch.sizeBytes >= maxWriteBatchBytes || batch.previousCount == admission.MaxCopyingWrites {
-		batch = w.openBatch(pending.target, pending.store)
+	pending.awaitCredit(store.sender, work, func(ticket admission.Ticket) { w.addToBatch(pending, ticket) }, pending.handleShed)
+}
+
+func (w *writer) addToBatch(pending *write, ticket admission.Ticket) {
+	owner := getBatchOwner(pending.account, &ticket)
+	batch := pending.target.findOpenWrite(pending.store, owner)
+	if batch == nil || batch.sizeBytes >= maxWriteBatchBytes || batch.previousCount == admission.MaxCopyingWrites {
+		batch = w.openBatch(pending.target, pending.store, owner)
 	}
-	batch.waiters = append(batch.waiters, writeHandle{pending, pending.attempt, pending.account, int32(cost)})
-	batch.sizeBytes += cost
+	batch.waiters = append(batch.waiters, writeHandle{pending, pending.attempt, ticket})
+	batch.sizeBytes += writeOverheadBytes + len(pending.encoded.Key) + len(pending.encoded.Body)
 	if admission.CopiesPrevious(&pending.encoded) {
 		batch.previousCount++
 	}
 }
 
-func (w *writer) openBatch(target *rangeState, store *storeClient) *writeBatch {
+// findOpenWrite returns the latest batch of this iteration for store and owner, or nil.
+func (s *rangeState) findOpenWrite(store *storeClient, owner batchOwner) *writeBatch {
+	batch := s.openWrite
+	for batch != nil && (batch.store != store || batch.owner != owner) {
+		batch = batch.previous
+	}
+	return batch
+}
+
+func (w *writer) openBatch(target *rangeState, store *storeClient, owner batchOwner) *writeBatch {
 	batch := w.pool.take()
 	if batch.onReply == nil {
 		batch.waiters, batch.request.Writes = batch.waiterStorage[:0], batch.writeStorage[:0]
@@ -90,7 +107,7 @@ func (w *writer) openBatch(target *rangeState, store *storeClient) *writeBatch {
 	}
 	batch.target, batch.store, batch.request.RangeId = target, store, target.tag.RangeID
 	batch.sizeBytes, batch.previousCount = 0, 0
-	target.openWrite = batch
+	batch.owner, batch.previous, target.openWrite = owner, target.openWrite, batch
 	w.open = append(w.open, batch)
 	w.flusher.Schedule()
 	return batch
@@ -101,7 +118,7 @@ func (w *writer) flushBatches() {
 		if i+1 < len(w.open) {
 			w.open[i+1].waiters[0].prefetch()
 		}
-		batch.target.openWrite = nil
+		batch.target.openWrite, batch.previous = nil, nil
 		w.sendBatch(batch)
 	}
 	w.open = resetSlice(w.open)
@@ -118,7 +135,7 @@ func (w *writer) sendBatch(batch *writeBatch) {
 			batch.request.Writes = append(batch.request.Writes, &waiter.write.encoded)
 			deadline = max(deadline, waiter.write.deadline)
 		} else {
-			batch.store.writes.release(waiter.account, int(waiter.cost))
+			batch.store.sender.Refund(&waiter.ticket)
 		}
 	}
 	batch.waiters = current
@@ -126,8 +143,7 @@ func (w *writer) sendBatch(batch *writeBatch) {
 		w.recycleBatch(batch)
 		return
 	}
-	batch.sentAt = w.loop.Now()
-	batch.store.peer.CallWithGracePeriod(&batch.message, 0, deadline-batch.sentAt, writeGracePeriod, batch.onReply)
+	batch.store.peer.CallWithGracePeriod(&batch.message, 0, deadline-w.loop.Now(), writeGracePeriod, batch.onReply)
 	batch.request.Writes = resetSlice(batch.request.Writes)
 }
 
@@ -142,10 +158,11 @@ func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
 	} else {
 		batch.target.mismatchCount = 0
 	}
-	batch.releaseWrites(response, failure, w.loop.Now())
+	grant := admission.ReadGrant(reply)
 	tag := routing.Tag{RangeID: batch.request.RangeId, WitnessEpoch: response.GetWitnessEpoch()}
 	for i, waiter := range batch.waiters {
 		prefetchAhead(batch.waiters, i)
+		batch.store.sender.Settle(&batch.waiters[i].ticket, grant)
 		switch {
 		case !waiter.isCurrent():
 		case failure != nil:
@@ -161,27 +178,4 @@ func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
 
 func (w *writer) recycleBatch(batch *writeBatch) {
 	w.pool.put(batch, getCapacityBytes(batch.waiters)+getCapacityBytes(batch.request.Writes))
-}
-
-// releaseWrites also adapts the store's limit. A write that the store sheds has cost it more than one that the cache sheds.
-func (b *writeBatch) releaseWrites(response *wire.WriteResponse, failure *wire.Error, now time.Duration) {
-	servedCost, shedCost := 1, 0 // A batch that is shed whole still says how long the queue is.
-	for index, waiter := range b.waiters {
-		switch {
-		case failure != nil:
-		case response.Results[index].Code != wire.Code_CODE_RESOURCE_EXHAUSTED || response.Results[index].IsDiskFull:
-			servedCost += int(waiter.cost)
-		default:
-			shedCost += int(waiter.cost)
-		}
-	}
-	if failure == nil { // Otherwise it may have waited for its range, which says nothing about the store's other ones.
-		b.store.writes.limit.RecordCompletion(writePolicy, b.sentAt, now, servedCost)
-	}
-	if shedCost > 0 {
-		b.store.writes.limit.RecordRefusal(writePolicy, shedCost)
-	}
-	for _, waiter := range b.waiters {
-		b.store.writes.release(waiter.account, int(waiter.cost))
-	}
 }

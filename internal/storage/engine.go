@@ -11,6 +11,7 @@ package storage
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -133,6 +134,8 @@ type Status struct {
 	IsFlushImminent bool
 	// UnflushedBytes is the size of the batches that only memtables have.
 	UnflushedBytes int
+	// CommitDelayPerMebibyte is how long Commit now sleeps because the merges are behind. It grows with their debt.
+	CommitDelayPerMebibyte time.Duration
 	// RetainedMemTableCount counts the flushed memtables that stay allocated for views.
 	RetainedMemTableCount int
 	// DamagedSpans has the spans of the damaged files that reads and background work have found.

@@ -12,29 +12,16 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
-// These bound the writes that are queued or in flight, so that they are applied long before their caches
-// give them up. A range has a limit of its own, because one worker applies it, however idle the store is.
-// Its target is higher, so that in a busy store the heaviest accounts of all ranges are refused first.
-var (
-	storeWritePolicy = admission.DelayPolicy{Threshold: 100 * time.Millisecond, Target: 150 * time.Millisecond, MinLimit: 1280}
-	rangeWritePolicy = admission.DelayPolicy{Threshold: 150 * time.Millisecond, Target: 200 * time.Millisecond, MinLimit: 1280}
+const (
+	// The limits of the ranges apply only while the store has minRunningCost in flight. A slow disk needs that much.
+	minRunningCost = 512
+	// tokenRetryDelay is how often the queue is served while nothing is applied, or while it lacks tokens.
+	tokenRetryDelay = 2 * time.Millisecond
 )
 
 // entryCost is what an entry costs apart from its writes, on its leader's loop. With many ranges
 // most writes have an entry to themselves.
 const entryCost = 3
-
-// delayCapacity bounds the cost of the writes that wait for their account's share of the throttle.
-// One account can use 1,024 of it, so that as many sequential callers slow down without errors.
-const delayCapacity = 1280
-
-// delayedRequest is a request of which every write was throttled.
-type delayedRequest struct {
-	*writeBatch
-	rangeID uint64
-	// cost is held in the proposer's delayLimiter, by the account of the first write.
-	cost int
-}
 
 // proposer takes a write from its admission, in this file, through writeround.go to writereply.go.
 type proposer struct {
@@ -44,11 +31,13 @@ type proposer struct {
 	rounds    *batching.Rounds
 	isHealthy func() bool
 
-	// limiter bounds the memory of the admitted writes, and queueLimit their delay.
-	limiter    *admission.FairLimiter
-	queueLimit admission.DelayLimit
-	throttle   *writeThrottle
-	trigger    *event.Trigger
+	// waiting holds the requests that are not admitted yet. server serves it in this iteration, and timer in a later one.
+	waiting       *admission.Queue[*writeBatch]
+	server, timer *event.Trigger
+	// runningCost is that of the writes that are admitted and not answered. maxRunningCost bounds their memory.
+	runningCost, maxRunningCost int
+	throttle                    *writeThrottle
+	trigger                     *event.Trigger
 	// queue has the leaders for the next round, and round those that the current one has yet to visit.
 	queue, round []*leadership
 	// inFlight holds the request hashes of all proposals. With the table of applied requests it covers
@@ -61,68 +50,110 @@ type proposer struct {
 	prefetched []*wire.Write
 	response   wire.Message
 
-	// delayed is in arrival order.
-	delayed      []delayedRequest
-	delayLimiter *admission.FairLimiter
-
 	isLoadingRecords bool
 }
 
 func newProposer(shared *resources, disk *diskMonitor, load *loadMonitor, rounds *batching.Rounds, isHealthy func() bool) *proposer {
 	p := &proposer{resources: shared, disk: disk, load: load, rounds: rounds, isHealthy: isHealthy}
-	p.limiter = admission.NewFairLimiter(int(getMaxWriteBytes(p.config.MemoryBytes) / admission.BytesPerCost))
+	p.maxRunningCost = int(getMaxWriteBytes(p.config.MemoryBytes) / admission.BytesPerCost / 2)
+	p.waiting = admission.NewQueue(p.maxRunningCost, admission.MaxStandingWait, p.shedWrites)
+	p.server, p.timer = event.NewTrigger(p.loop, p.serveWaiting), event.NewTrigger(p.loop, p.serveWaiting)
 	p.throttle = newWriteThrottle(p.config.MemoryBytes)
 	p.nextBatch = takeWriteBatch()
 	p.response.Body = &wire.Message_WriteResponse{WriteResponse: &wire.WriteResponse{}}
-	p.delayLimiter = admission.NewFairLimiter(delayCapacity)
 	p.trigger = event.NewTrigger(p.loop, p.runRound)
 	return p
 }
 
-// handleRequest delays a request that has only throttled writes. In any other they are refused,
-// because all writes of a request share its reply. It retains no part of request.
+// handleRequest admits or queues request as a whole, because its writes share a reply. It retains no part of request.
 func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 	batch := p.nextBatch
 	p.nextBatch = takeWriteBatch()
 	batch.fill(c, request.Writes)
-	isAdmissible := func(write *wire.Write) bool { return !p.throttle.isThrottled(write) }
-	if len(request.Writes) > 0 && !slices.ContainsFunc(request.Writes, isAdmissible) {
-		delayed := delayedRequest{writeBatch: batch, rangeID: request.RangeId}
-		for _, write := range request.Writes {
-			delayed.cost += getWriteCost(write)
-		}
-		if p.delayLimiter.TryAcquire(request.Writes[0].Account, delayed.cost) {
-			p.delayed = append(p.delayed, delayed)
-			return
-		}
+	batch.rangeID, batch.cost = request.RangeId, 0
+	for _, write := range batch.writes {
+		batch.cost += getWriteCost(write)
 	}
-	p.admitWrites(batch, request.RangeId)
+	if !p.waiting.IsEmpty() || p.tryAdmit(batch, 0) != admission.Started {
+		p.queueWrites(batch, admission.FindMajorityAccount(len(batch.writes), func(index int) uint32 { return batch.writes[index].Account }))
+	}
 }
 
-func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
-	c, writes := batch.call, batch.writes
-	r := p.replicas.getAndPrefetch(rangeID)
+func (p *proposer) queueWrites(batch *writeBatch, account uint32) {
+	work := getWriteWork(batch.rangeID, account, batch.cost)
+	batch.account, work.Deadline = account, batch.call.Deadline
+	p.waiting.Push(work, batch, p.loop.Now())
+	p.server.Schedule()
+}
+
+func getWriteWork(rangeID uint64, account uint32, cost int) admission.Work {
+	return admission.Work{Account: account, Lane: admission.GetRangeLane(rangeID, 0), Class: admission.ClassForeground, Cost: cost}
+}
+
+func (p *proposer) serveWaiting() {
+	if p.workers.IsHalted() {
+		return
+	}
+	p.waiting.Serve(p.loop.Now(), p.tryAdmit)
+	if !p.waiting.IsEmpty() {
+		p.timer.ScheduleAfter(tokenRetryDelay)
+	}
+}
+
+// shedWrites refuses the writes of the account under which batch has waited. Those of other accounts get one more turn.
+func (p *proposer) shedWrites(batch *writeBatch, wait time.Duration) {
+	batch.call.QueueWait = max(wait, admission.MaxStandingWait)
+	otherIndex := slices.IndexFunc(batch.writes, func(write *wire.Write) bool { return write.Account != batch.account })
+	if otherIndex < 0 || batch.shedCount > 0 {
+		p.metrics.countShed(len(batch.writes))
+		batch.call.Shed("the store is overloaded, and the account has more than its share of the writes")
+		batch.recycle()
+		return
+	}
+	for index, write := range batch.writes {
+		if write.Account == batch.account {
+			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED}
+			batch.cost -= getWriteCost(write)
+			batch.shedCount++
+		}
+	}
+	batch.dropRefusedBodies()
+	p.queueWrites(batch, batch.writes[otherIndex].Account)
+}
+
+// tryAdmit also counts a batch that it redirects as started.
+func (p *proposer) tryAdmit(batch *writeBatch, wait time.Duration) admission.Verdict {
+	r := p.replicas.getAndPrefetch(batch.rangeID)
 	switch {
 	case r == nil || routing.IsSystem(r.GetSummary()):
-		p.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, rangeID, getWriteKeys(writes)...)
-		return
+		p.replicas.redirect(batch.call, wire.Code_CODE_RANGE_MISMATCH, batch.rangeID, getWriteKeys(batch.writes)...)
 	case r.leader == nil:
-		p.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, rangeID, getWriteKeys(writes)...)
-		return
+		p.replicas.redirect(batch.call, wire.Code_CODE_NOT_LEADER, batch.rangeID, getWriteKeys(batch.writes)...)
 	case !p.isHealthy():
-		c.Fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", p.self.Address)
-		return
+		batch.call.Fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", p.self.Address)
+	case p.runningCost >= p.maxRunningCost:
+		return admission.ResourceFull
+	case p.runningCost >= minRunningCost && r.leader.writes.isFull(p.maxRunningCost-p.runningCost):
+		return admission.FlowBlocked
+	default:
+		if verdict := p.throttle.checkTokens(batch.cost, wait, p.loop.Now()); verdict != admission.Started {
+			return verdict
+		}
+		batch.call.QueueWait += wait
+		p.admitWrites(r, batch, wait > 0)
 	}
-	if len(r.leader.writes.pending) == 0 {
-		batch.entryCost = entryCost
-	}
+	return admission.Started
+}
+
+func (p *proposer) admitWrites(r *localReplica, batch *writeBatch, hasWaited bool) {
+	writes, q := batch.writes, &r.leader.writes
 	pressure := p.disk.getRangePressure(r)
 	// admitted shares the request's list up to the first refusal.
 	for index, write := range writes {
-		hasSpace := hasSpaceFor(write, pressure)
 		switch {
-		case !hasSpace || p.throttle.isThrottled(write) || !p.tryAcquire(r.leader, write.Account, batch.getCost(write, len(batch.admitted))):
-			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: !hasSpace}
+		case batch.results[index] != nil:
+		case !hasSpaceFor(write, pressure):
+			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: true}
 		case len(batch.admitted) == index:
 			batch.admitted = writes[: index+1 : index+1]
 		default:
@@ -135,28 +166,26 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 		batch.recycle()
 		return
 	}
-	if batch.admittedAt = p.loop.Now(); len(batch.admitted) < len(writes) {
+	if len(batch.admitted) < len(writes) {
 		batch.dropRefusedBodies()
 	}
-	for index, write := range batch.admitted {
-		batch.totalCost += batch.getCost(write, index)
-		if p.throttle.chargeWrite(write); admission.CopiesPrevious(write) {
+	cost := 0
+	if len(q.pending) == 0 {
+		cost = entryCost
+	}
+	for _, write := range batch.admitted {
+		cost += getRunningCost(write)
+		p.throttle.chargeWrite(write)
+		if admission.CopiesPrevious(write) {
 			batch.copyCount++
 		}
 	}
-	p.rounds.RecordArrival(p.loop.Now(), len(batch.admitted), len(r.leader.writes.proposals) > 0)
+	isAlone := q.runningCost == 0 && !hasWaited
+	p.runningCost += cost
+	q.runningCost += cost
+	batch.admittedAt, batch.passage = p.loop.Now(), admission.Passage{Cost: int32(cost), UsedCost: int32(q.runningCost), IsAlone: isAlone}
+	p.rounds.RecordArrival(p.loop.Now(), len(batch.admitted), len(q.proposals) > 0)
 	p.enqueueWrites(r.leader, batch)
-}
-
-func (p *proposer) tryAcquire(l *leadership, account uint32, cost int) bool {
-	now := p.loop.Now()
-	freeCost := min(p.queueLimit.GetFreeCost(storeWritePolicy, now), l.writes.limit.GetFreeCost(rangeWritePolicy, now))
-	if !p.limiter.TryAcquireWithin(account, cost, freeCost) {
-		return false
-	}
-	p.queueLimit.Acquire(cost)
-	l.writes.limit.Acquire(cost)
-	return true
 }
 
 func (p *proposer) enqueueWrites(l *leadership, batch *writeBatch) {
@@ -166,22 +195,6 @@ func (p *proposer) enqueueWrites(l *leadership, batch *writeBatch) {
 
 func (p *proposer) tick() {
 	p.rounds.UpdateInterval(p.loop.Now())
-	p.throttle.tick(p.machine.GetRequestSizes())
-	p.delayed = slices.DeleteFunc(p.delayed, p.resumeRequest)
-}
-
-// resumeRequest admits request if its first account has a share again, or refuses it at its deadline.
-// It reports whether it did either.
-func (p *proposer) resumeRequest(request delayedRequest) bool {
-	account := request.writes[0].Account
-	switch {
-	case request.call.Deadline <= p.loop.Now():
-		request.call.Shed("the account has used up its share of the deduplication records")
-	case p.throttle.isThrottled(request.writes[0]):
-		return false
-	default:
-		p.admitWrites(request.writeBatch, request.rangeID)
-	}
-	p.delayLimiter.Release(account, request.cost)
-	return true
+	liveBytes, insertedBytes := p.machine.GetRequestSizes()
+	p.throttle.tick(liveBytes, insertedBytes, p.engine.GetStatus().CommitDelayPerMebibyte, p.loop.Now())
 }

@@ -10,7 +10,7 @@ import (
 type call = rpc.IncomingCall
 
 func (s *Store) newCall(conn event.Conn, request *wire.Message) call {
-	return rpc.NewIncomingCall(conn, request, s.loop.Now())
+	return rpc.NewIncomingCall(conn, request, s.loop.Now()).WithGrant(s.loop)
 }
 
 // handleStoreRequest dispatches the calls of controllers, other stores and "zephyr init".

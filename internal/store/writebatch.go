@@ -21,10 +21,16 @@ type writeBatch struct {
 	writes []*wire.Write
 	// results has one element per write. Those still nil after the proposal are in the entry.
 	results []*wire.WriteResult
-	// admitted is the writes that hold capacity of the proposer. The first also holds entryCost.
-	admitted             []*wire.Write
-	entryCost, totalCost int
-	admittedAt           time.Duration
+	rangeID uint64
+	// account is that under which the batch waits for admission. shedCount writes have been refused meanwhile.
+	account   uint32
+	shedCount int
+	// cost is that of the other writes.
+	cost int
+	// admitted is the writes that hold passage.Cost in the proposer and in their range since admittedAt.
+	admitted   []*wire.Write
+	passage    admission.Passage
+	admittedAt time.Duration
 	// copyCount counts the admitted writes for which admission.CopiesPrevious holds.
 	copyCount int
 	// reservedIndex is the log index for which the witnesses have recorded the writes in advance, or 0.
@@ -106,7 +112,7 @@ func (b *writeBatch) recycle() {
 		return
 	}
 	clear(b.results)
-	b.call, b.admitted, b.entryCost, b.totalCost, b.copyCount, b.reservedIndex = call{}, nil, 0, 0, 0, 0
+	b.call, b.admitted, b.passage, b.shedCount, b.copyCount, b.reservedIndex = call{}, nil, admission.Passage{}, 0, 0, 0
 	b.writes, b.results, b.values, b.data = b.writes[:0], b.results[:0], b.values[:0], b.data[:0]
 	writeBatchPool.Put(b)
 }
@@ -141,14 +147,11 @@ func getWriteCost(write *wire.Write) int {
 	return admission.GetWriteCost(writeop.CountBytes(write))
 }
 
-// getCost returns the capacity that write holds as element index of admitted.
-func (b *writeBatch) getCost(write *wire.Write, index int) int {
+// getRunningCost returns the cost of an admitted write, with the memory of its result.
+func getRunningCost(write *wire.Write) int {
 	cost := getWriteCost(write)
 	if writeop.Decode(write).GetCost().ReturnsPrevious {
 		cost += keys.MaxObjectBytes / admission.BytesPerCost
-	}
-	if index == 0 {
-		cost += b.entryCost
 	}
 	return cost
 }

@@ -13,10 +13,18 @@ type writeQueue struct {
 	// proposals is in log order.
 	proposals   []indexedProposal
 	isScheduled bool
-	limit       admission.DelayLimit
+	// pipeline bounds runningCost, the cost of pending and proposals, by the rate at which the quorum applies them.
+	pipeline    admission.Pipeline
+	runningCost int
 	// These back the slices, if they are large enough.
 	pendingStorage  [2]*writeBatch
 	proposalStorage [2]indexedProposal
+}
+
+// isFull reports whether the range may admit no further write. It takes at most as much as it leaves of the store's
+// freeCost, so that a range that cannot commit blocks no other.
+func (q *writeQueue) isFull(freeCost int) bool {
+	return q.runningCost >= min(q.pipeline.GetLimit(), freeCost)
 }
 
 // releaseMemory requires that the queue is empty.

@@ -22,7 +22,9 @@ func (p *proposer) finishWrites(l *leadership, position routing.Position, outcom
 	q.proposals = slices.Delete(q.proposals, 0, 1)
 	for index, write := range entry.command.Writes {
 		p.inFlight.Set(write.RequestHashLow, false)
-		p.throttle.correctCharge(write, results[index])
+		if extraCost := p.throttle.correctCharge(write, results[index]); extraCost > 0 {
+			p.waiting.Charge(getWriteWork(l.replica.GetRangeID(), write.Account, extraCost))
+		}
 	}
 	p.metrics.writes.Add(float64(len(results)))
 	for _, batch := range entry.batches {
@@ -41,9 +43,8 @@ func (p *proposer) finishWrites(l *leadership, position routing.Position, outcom
 }
 
 func (p *proposer) recordCompletion(l *leadership, batch *writeBatch) {
-	if batch.totalCost > 0 { // A controller's writes bypass the admission.
-		p.queueLimit.RecordCompletion(storeWritePolicy, batch.admittedAt, p.loop.Now(), batch.totalCost)
-		l.writes.limit.RecordCompletion(rangeWritePolicy, batch.admittedAt, p.loop.Now(), batch.totalCost)
+	if batch.passage.Cost > 0 { // A controller's writes bypass the admission.
+		l.writes.pipeline.RecordLatency(batch.passage, l.writes.runningCost, p.loop.Now()-batch.admittedAt, p.loop.Now())
 	}
 }
 
@@ -57,11 +58,11 @@ func (p *proposer) reply(l *leadership, batch *writeBatch, witnessEpoch uint32, 
 
 // release returns the capacity of a batch that has been answered.
 func (p *proposer) release(l *leadership, batch *writeBatch) {
-	for index, write := range batch.admitted {
-		p.limiter.Release(write.Account, batch.getCost(write, index))
+	p.runningCost -= int(batch.passage.Cost)
+	l.writes.runningCost -= int(batch.passage.Cost)
+	if !p.waiting.IsEmpty() {
+		p.server.Schedule()
 	}
-	p.queueLimit.Release(batch.totalCost)
-	l.writes.limit.Release(batch.totalCost)
 }
 
 // redirectWrites refuses a batch that is in no entry.

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"time"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
@@ -10,68 +13,63 @@ const (
 	recordBurstDivisor = 4
 	// The ranges that a store leads may always use a third of its rate, whatever it receives as a follower.
 	leaderRateDivisor = 3
-	// shareGain is the part of a tick's relative error by which the share changes.
-	shareGain      = 0.2
-	minShareFactor = 0.5
-	minShareBytes  = 1
-	retentionTicks = int64(dedup.MinRetention / tickInterval)
-	usageSlotCount = 1024
+	// Writes are admitted at 1/commitDelayFactor of the rate that the engine's commit delay permits. That delay, which
+	// also holds up reads and followed ranges, then takes at most half of the time if all three stores lead as much.
+	commitDelayFactor = 2 * leaderRateDivisor
+	// writeOverheadBytes is about what the engine stores for a write besides its key and body.
+	writeOverheadBytes = 64
+	// maxOverdraft is how far admission may be ahead of the tokens.
+	maxOverdraft     = 100 * time.Millisecond
+	largeRequestCost = 16
 )
 
-// writeThrottle bounds the deduplication records, at the expense of the accounts that add the most.
-// Their index takes memory, and their previous values are written to disk and copied by snapshots.
+// writeThrottle issues the tokens for the admission of writes. Their rate bounds two things that no latency shows in time.
 //
-// Every write leaves a record that must stay for dedup.MinRetention, so only the write rate can bound
-// them. While a store has many records, each account may add one share of bytes per tick. The share
-// settles where all accounts together add what the memory can sustain, so an account that needs less
-// is never affected. The records of ranges that the store only follows are throttled by their leaders.
+// Every write leaves a deduplication record that must stay for dedup.MinRetention, so only the write rate can bound the
+// memory of their index. The records of ranges that the store only follows are throttled by their leaders. And the
+// engine absorbs more than its merges can follow, until reads have to search ever more runs.
 type writeThrottle struct {
-	burstBytes, maxBytesPerTick int64
+	// records counts the bytes of deduplication records, and merges those of keys and bodies.
+	records, merges admission.TokenBucket
 
-	isActive   bool
-	shareBytes float64
-	// usage has the bytes that accounts have added and their shares have not yet covered. It is a
-	// count-min sketch: an account adds to one slot of each row, and its usage is the lower of them.
-	// So its size and the total rate are bounded for any number of accounts.
-	usage [2][usageSlotCount]int64
-	// chargedBytes is the sum of the charges since the last tick.
-	chargedBytes      int64
-	lastInsertedBytes int64
+	burstBytes        int64
+	maxBytesPerSecond float64
+	// chargedBytes is the sum of the charges to records since the last tick.
+	chargedBytes, lastInsertedBytes int64
 }
 
 func newWriteThrottle(memoryBytes int64) *writeThrottle {
 	maxBytes := getMaxRecordBytes(memoryBytes)
 	burstBytes := maxBytes / recordBurstDivisor
-	maxBytesPerTick := (maxBytes - burstBytes) / retentionTicks
-	return &writeThrottle{burstBytes: burstBytes, maxBytesPerTick: maxBytesPerTick, shareBytes: float64(maxBytesPerTick)}
+	return &writeThrottle{burstBytes: burstBytes, maxBytesPerSecond: float64(maxBytes-burstBytes) / dedup.MinRetention.Seconds()}
 }
 
-// tick takes the results of dedup.Table.GetSizes.
-func (t *writeThrottle) tick(liveBytes, insertedBytes int64) {
-	ledBytes, followedBytes := t.chargedBytes, max(0, insertedBytes-t.lastInsertedBytes-t.chargedBytes)
+// tick takes the results of dedup.Table.GetSizes, and storage.Status.CommitDelayPerMebibyte.
+func (t *writeThrottle) tick(liveBytes, insertedBytes int64, commitDelay, now time.Duration) {
+	followedRate := float64(max(0, insertedBytes-t.lastInsertedBytes-t.chargedBytes)) / tickInterval.Seconds()
 	t.chargedBytes, t.lastInsertedBytes = 0, insertedBytes
-	if t.isActive = liveBytes > t.burstBytes; !t.isActive {
-		t.shareBytes, t.usage = float64(t.maxBytesPerTick), [2][usageSlotCount]int64{}
-		return
+	var recordRate, mergeRate float64
+	if liveBytes > t.burstBytes {
+		recordRate = max(t.maxBytesPerSecond/leaderRateDivisor, t.maxBytesPerSecond-followedRate)
 	}
-	allowedBytes := max(t.maxBytesPerTick/leaderRateDivisor, t.maxBytesPerTick-followedBytes)
-	factor := max(minShareFactor, 1+shareGain*float64(allowedBytes-ledBytes)/float64(allowedBytes))
-	t.shareBytes = min(max(minShareBytes, t.shareBytes*factor), float64(t.maxBytesPerTick))
-	for row := range t.usage {
-		for slot, bytes := range &t.usage[row] {
-			t.usage[row][slot] = max(0, bytes-int64(t.shareBytes))
-		}
+	if commitDelay > 0 {
+		mergeRate = (1 << 20) / (commitDelayFactor * commitDelay).Seconds()
 	}
+	t.records.SetRate(recordRate, now)
+	t.merges.SetRate(mergeRate, now)
 }
 
-func (t *writeThrottle) getSlots(account uint32) (first, second *int64) {
-	return &t.usage[0][account%usageSlotCount], &t.usage[1][account/usageSlotCount%usageSlotCount]
-}
-
-// isThrottled reports whether the account of write has used up its share.
-func (t *writeThrottle) isThrottled(write *wire.Write) bool {
-	first, second := t.getSlots(write.Account)
-	return t.isActive && min(*first, *second) >= int64(t.shareBytes)
+// checkTokens decides about a request of the given cost that has waited for wait. Large requests leave the overdraft to
+// small ones for a while, so that a quiet account does not wait until the debt of a heavy one is repaid.
+func (t *writeThrottle) checkTokens(cost int, wait, now time.Duration) admission.Verdict {
+	switch debt := max(t.records.GetDelay(now), t.merges.GetDelay(now)); {
+	case debt > maxOverdraft:
+		return admission.ResourceFull
+	case debt > 0 && cost >= largeRequestCost && wait < maxOverdraft:
+		return admission.FlowBlocked
+	default:
+		return admission.Started
+	}
 }
 
 // chargeWrite charges the expected record of write, with a previous value as large as the new one.
@@ -80,19 +78,25 @@ func (t *writeThrottle) chargeWrite(write *wire.Write) {
 	if write.ReturnPrevious {
 		byteCount = dedup.GetRecordSize(len(write.Body))
 	}
-	t.chargeBytes(write.Account, byteCount)
+	t.chargeRecordBytes(byteCount)
+	t.merges.Charge(len(write.Key) + len(write.Body) + writeOverheadBytes)
 }
 
-// correctCharge replaces the estimate of chargeWrite with the size of the write's result.
-func (t *writeThrottle) correctCharge(write *wire.Write, result *wire.WriteResult) {
-	if write.ReturnPrevious {
-		t.chargeBytes(write.Account, dedup.GetRecordSize(len(result.Previous))-dedup.GetRecordSize(len(write.Body)))
+// correctCharge replaces the estimate of chargeWrite with the size of the write's result. While records are
+// throttled, it returns for how many ordinary writes the previous value counts.
+func (t *writeThrottle) correctCharge(write *wire.Write, result *wire.WriteResult) (extraCost int) {
+	if !write.ReturnPrevious {
+		return 0
 	}
+	recordBytes := dedup.GetRecordSize(len(result.Previous))
+	t.chargeRecordBytes(recordBytes - dedup.GetRecordSize(len(write.Body)))
+	if !t.records.IsLimited() {
+		return 0
+	}
+	return recordBytes/dedup.RecordBytes - 1
 }
 
-func (t *writeThrottle) chargeBytes(account uint32, byteCount int) {
-	first, second := t.getSlots(account)
-	*first += int64(byteCount)
-	*second += int64(byteCount)
+func (t *writeThrottle) chargeRecordBytes(byteCount int) {
+	t.records.Charge(byteCount)
 	t.chargedBytes += int64(byteCount)
 }

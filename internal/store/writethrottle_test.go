@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
@@ -23,33 +25,47 @@ type tenant struct {
 	refusedCount int
 }
 
-// simulateThrottle runs tenants for three retention periods, and returns the peak size of the records.
+// simulateThrottle runs tenants through a queue, as a proposer does, for three retention periods. It returns the peak
+// size of the records.
 func simulateThrottle(memoryBytes int64, tenants ...*tenant) (peakBytes int64) {
+	const stepsPerTick, batchSize = 2, 10
+	const retentionTicks, step = int(dedup.MinRetention / tickInterval), tickInterval / stepsPerTick
+	type request struct {
+		*tenant
+		work admission.Work
+	}
 	throttle, random := newWriteThrottle(memoryBytes), rand.New(rand.NewPCG(1, 2))
-	totals := []int64{0}
-	for tick := int64(1); tick < 3*retentionTicks; tick++ {
-		total := totals[tick-1]
-		for _, t := range tenants {
-			write, result := &wire.Write{Account: t.account, ReturnPrevious: true}, &wire.WriteResult{Previous: make([]byte, t.previousBytes)}
-			for range t.writesPerSecond / int(time.Second/tickInterval) {
-				if t.account == 0 {
-					write.Account = random.Uint32()
+	queue := admission.NewQueue(1<<14, admission.MaxStandingWait, func(r request, _ time.Duration) { r.refusedCount++ })
+	write, previous := &wire.Write{ReturnPrevious: true}, make([]byte, 8<<10)
+	totals, total, now := []int64{0}, int64(0), time.Second
+	tryStart := func(r request, wait time.Duration) admission.Verdict {
+		verdict := throttle.checkTokens(r.work.Cost, wait, now)
+		for index := 0; verdict == admission.Started && index < batchSize; index++ {
+			throttle.chargeWrite(write)
+			queue.Charge(getWriteWork(1, r.work.Account, throttle.correctCharge(write, &wire.WriteResult{Previous: previous[:r.previousBytes]})))
+			total += int64(dedup.GetRecordSize(r.previousBytes))
+		}
+		return verdict
+	}
+	for tick := 1; tick < 3*retentionTicks; tick++ {
+		for range stepsPerTick {
+			now += step
+			for _, t := range tenants {
+				for range t.writesPerSecond / int(time.Second/step) / batchSize {
+					if t.isFollowed {
+						total += int64(batchSize * dedup.GetRecordSize(t.previousBytes))
+						continue
+					}
+					work := getWriteWork(1, cmp.Or(t.account, random.Uint32()), batchSize)
+					work.Deadline = now + time.Second
+					queue.Push(work, request{t, work}, now)
 				}
-				switch {
-				case t.isFollowed:
-				case throttle.isThrottled(write):
-					t.refusedCount++
-					continue
-				default:
-					throttle.chargeWrite(write)
-					throttle.correctCharge(write, result)
-				}
-				total += int64(dedup.GetRecordSize(t.previousBytes))
 			}
+			queue.Serve(now, tryStart)
 		}
 		totals = append(totals, total)
 		liveBytes := total - totals[max(0, tick-retentionTicks)]
-		throttle.tick(liveBytes, total)
+		throttle.tick(liveBytes, total, 0, now)
 		peakBytes = max(peakBytes, liveBytes)
 	}
 	return peakBytes
@@ -76,8 +92,7 @@ func TestWriteThrottleRefusesNothingAtASustainableRate(t *testing.T) {
 func TestWriteThrottleAffectsOnlyTheHeavyAccount(t *testing.T) {
 	for _, isFollowed := range []bool{false, true} {
 		heavy := &tenant{account: 1, writesPerSecond: 2000, previousBytes: 8 << 10, isFollowed: isFollowed}
-		// The first one shares a slot with the heavy account, and the second has many more writes.
-		quiet := &tenant{account: 1 + usageSlotCount, writesPerSecond: 40, previousBytes: 8 << 10}
+		quiet := &tenant{account: 2, writesPerSecond: 400, previousBytes: 800}
 		busy := &tenant{account: 5000, writesPerSecond: 20_000}
 		simulateThrottle(throttleMemoryBytes, heavy, quiet, busy)
 		require.Zero(t, quiet.refusedCount+busy.refusedCount)
@@ -86,10 +101,24 @@ func TestWriteThrottleAffectsOnlyTheHeavyAccount(t *testing.T) {
 }
 
 func TestWriteThrottleRecoversWhenRecordsExpire(t *testing.T) {
-	throttle, write := newWriteThrottle(0), &wire.Write{Account: 1}
-	throttle.chargeBytes(write.Account, minRecordLimit*dedup.RecordBytes)
-	throttle.tick(minRecordLimit*dedup.RecordBytes, minRecordLimit*dedup.RecordBytes)
-	require.True(t, throttle.isThrottled(write))
-	throttle.tick(0, minRecordLimit*dedup.RecordBytes)
-	require.False(t, throttle.isThrottled(write))
+	const maxBytes = minRecordLimit * dedup.RecordBytes
+	throttle := newWriteThrottle(0)
+	throttle.tick(maxBytes, 0, 0, time.Second)
+	throttle.chargeRecordBytes(maxBytes)
+	require.Equal(t, admission.ResourceFull, throttle.checkTokens(1, 0, time.Second))
+	throttle.tick(0, maxBytes, 0, time.Second)
+	require.Equal(t, admission.Started, throttle.checkTokens(1, 0, time.Second))
+}
+
+func TestWritesAreAdmittedBelowTheRateThatTheCommitDelayPermits(t *testing.T) {
+	const commitDelay = 10 * time.Millisecond
+	throttle, write, admittedBytes := newWriteThrottle(0), &wire.Write{Body: make([]byte, 8<<10)}, 0
+	throttle.tick(0, 0, commitDelay, time.Second)
+	for now := time.Second; now < 11*time.Second; now += time.Millisecond {
+		for throttle.checkTokens(1, 0, now) == admission.Started {
+			throttle.chargeWrite(write)
+			admittedBytes += len(write.Body)
+		}
+	}
+	require.InEpsilon(t, 10*time.Second/commitDelayFactor, time.Duration(admittedBytes>>20)*commitDelay, 0.03)
 }

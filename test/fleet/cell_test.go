@@ -7,6 +7,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -111,6 +112,11 @@ func (c *modelCell) serveStore(zone int, conn event.Conn, request *wire.Message)
 	}
 }
 
+func replyWithGrant(conn event.Conn, request *wire.Message, heldTime time.Duration, reply *wire.Message) {
+	admission.WriteGrant(reply, heldTime, 0, false)
+	rpc.Reply(conn, request, reply)
+}
+
 func serveRead(conn event.Conn, request *wire.Message) {
 	response := &wire.ReadResponse{Position: uint64(routing.InitialPosition)}
 	for range request.GetReadRequest().Keys {
@@ -119,7 +125,7 @@ func serveRead(conn event.Conn, request *wire.Message) {
 	if request.GetReadRequest().Scan != nil {
 		response.Page = &wire.ScanPage{Items: storedPage}
 	}
-	rpc.Reply(conn, request, &wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: response}})
+	replyWithGrant(conn, request, 0, &wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: response}})
 }
 
 func serveWrite(conn event.Conn, request *wire.Message) {
@@ -127,7 +133,7 @@ func serveWrite(conn event.Conn, request *wire.Message) {
 	for range request.GetWriteRequest().Writes {
 		response.Results = append(response.Results, &wire.WriteResult{Version: 1})
 	}
-	rpc.Reply(conn, request, &wire.Message{Body: &wire.Message_WriteResponse{WriteResponse: response}})
+	replyWithGrant(conn, request, commitTime, &wire.Message{Body: &wire.Message_WriteResponse{WriteResponse: response}})
 }
 
 func (c *modelCell) serveControl(conn event.Conn, control *wire.Control) *wire.ControlResponse {

@@ -88,11 +88,10 @@ func TestCachesWithoutCPUForPacketsRecoverFromColdStartAndOverload(t *testing.T)
 	f := newOneCoreCell(t, 40_000)
 	f.startClients(oneCoreMachine)
 	f.assertRecovery("the cold start")
-	// Goodput is below the capacity, because a simulated refusal costs as much as an answer.
 	f.floodRate = 2*oneCoreCapacity - f.rate
-	assert.Greater(t, f.runPeriod("twice the capacity", 2*time.Second).successCount, 2*oneCoreCapacity*7/10)
+	assert.Greater(t, f.runPeriod("twice the capacity", 2*time.Second).successCount, 2*oneCoreCapacity*9/10)
 	f.floodRate += oneCoreCapacity
-	assert.Greater(t, f.runPeriod("three times the capacity", time.Second).successCount, oneCoreCapacity*7/10)
+	assert.Greater(t, f.runPeriod("three times the capacity", time.Second).successCount, oneCoreCapacity*9/10)
 	f.floodRate = 0
 	f.assertRecovery("the overload")
 }
@@ -123,17 +122,16 @@ func TestCachesWithoutCPUServeTheirCapacityInALastingOverload(t *testing.T) {
 	f.floodRate = 4*capacity - f.rate
 	f.runPeriod("the onset", onsetSeconds*time.Second)
 	for range checkedSeconds {
-		assert.Greater(t, f.runPeriod("four times the capacity", time.Second).successCount, capacity*7/10)
+		assert.Greater(t, f.runPeriod("four times the capacity", time.Second).successCount, capacity*9/10)
 	}
 	f.floodRate = 0
 	f.assertRecovery("the overload")
 }
 
-// Clients send every first attempt until a refusal reaches them, and the first ones wait behind those attempts.
-func TestKnownBugCachesWithoutCPULoseGoodputAtTheOnsetOfAnOverload(t *testing.T) {
+func TestCachesWithoutCPUKeepTheirGoodputAtTheOnsetOfAnOverload(t *testing.T) {
 	f, capacity := newScaledDownCell(t)
 	f.floodRate = 4*capacity - f.rate
-	assert.Less(t, f.runPeriod("four times the capacity", 2*time.Second).successCount, 2*capacity*7/10)
+	assert.Greater(t, f.runPeriod("four times the capacity", 2*time.Second).successCount, 2*capacity*9/10)
 }
 
 // These callers send every request, as those of gRPC and JSON do.
@@ -159,8 +157,8 @@ func TestKnownBugCallersWithoutALimitKeepGoodputLow(t *testing.T) {
 	assert.Less(t, successCount, capacity*7/10)
 }
 
-// The handshakes leave a queue that is longer than an attempt's timeout. Retries, hedges and pings then keep it that long.
-func TestKnownBugColdStartNearTheCapacityKeepsFailingALoadThatARampServes(t *testing.T) {
+// The handshakes leave a queue that is longer than an attempt's timeout. Retries, hedges and pings must not keep it that long.
+func TestColdStartNearTheCapacityServesTheLoadThatARampServes(t *testing.T) {
 	const (
 		divisor, fullClientCount = 16, 1750
 		rate                     = 21_000 / divisor
@@ -177,15 +175,13 @@ func TestKnownBugColdStartNearTheCapacityKeepsFailingALoadThatARampServes(t *tes
 		}
 		return f.runPeriod("after the warm-up", checkedSeconds*time.Second)
 	}
-	t.Run("cold start", func(t *testing.T) {
-		p := runLoad(t, 0)
-		assert.Greater(t, p.failureCount, (p.successCount+p.failureCount)/10)
-	})
-	t.Run("control with a ramp", func(t *testing.T) {
-		p := runLoad(t, 20)
-		assert.Zero(t, p.failureCount)
-		assert.InEpsilon(t, checkedSeconds*rate, p.successCount, 0.06)
-	})
+	for name, rampSeconds := range map[string]int{"cold start": 0, "ramp": 20} {
+		t.Run(name, func(t *testing.T) {
+			p := runLoad(t, rampSeconds)
+			assert.Zero(t, p.failureCount)
+			assert.InEpsilon(t, checkedSeconds*rate, p.successCount, 0.06)
+		})
+	}
 }
 
 func TestColdStartOverIdleLinksAndZoneLossWithASlowSurvivor(t *testing.T) {

@@ -33,7 +33,7 @@ var mutants = []struct {
 		Location: "internal/store/apply", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
 	}},
 	{"an uncertain write is reported as shed", []promise{promiseNoEffect, promiseLinearizability}, mutation.Mutation{
-		Location: "internal/cache", Original: "o.hasUncertainAttempt = o.isWrite()", Replacement: "",
+		Location: "internal/cache", Original: "o.hasUncertainAttempt = o.hasUncertainAttempt || o.isWrite() && !o.isWaitingForCredit", Replacement: "",
 	}},
 	{"snapshots lack garbage", []promise{promiseNoLeak}, mutation.Mutation{
 		Location: "internal/store/apply", Original: "remainingSpans: GetSpans(state.Range)", Replacement: "remainingSpans: GetSpans(state.Range)[:1]",

@@ -142,7 +142,7 @@ func TestFloodOfWritesIsShedWithoutCollapse(t *testing.T) {
 	}
 }
 
-// verySlowLinkBytesPerSecond needs longer for the minimum of a cache's limits than a request may wait.
+// verySlowLinkBytesPerSecond needs longer for a hundred large values than a request may wait.
 const verySlowLinkBytesPerSecond = 250_000
 
 func TestLastingFloodOnAVerySlowLinkIsShedWithoutCollapse(t *testing.T) {
@@ -183,8 +183,7 @@ func TestLastingFloodOnAVerySlowLinkIsShedWithoutCollapse(t *testing.T) {
 	}
 }
 
-// The minimum falls only once writes have timed out.
-func TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood(t *testing.T) {
+func TestVerySlowLinkKeepsItsGoodputAtTheOnsetOfAFlood(t *testing.T) {
 	s := newOverloadScenario(t)
 	s.limitLinks(s.GetNodes(1, simulation.RoleCache), s.GetNodes(1, simulation.RoleStore), verySlowLinkBytesPerSecond)
 	heavy := &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), newRequest: func(index int) *wire.Message { return newLargePut(index % 50) }}
@@ -192,12 +191,10 @@ func TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood(t *testing.T) {
 	heavy.rate = 4 * capacity
 	s.runTenants(time.Second, heavy)
 	s.runTenants(2*time.Second, heavy)
-	require.Less(t, float64(heavy.successCount), 2*0.7*capacity)
+	require.Greater(t, float64(heavy.successCount), 2*0.9*capacity)
 }
 
-// The limit on writes is unset until slow ones have completed, so the whole first burst enters the connection. Every
-// later write waits behind it. The same callers are shed if they start one after another.
-func TestKnownBugBurstOnAVerySlowLinkFailsAQuietTenantLongAfterTheOnset(t *testing.T) {
+func TestBurstOnAVerySlowLinkFailsNoWriteOfAQuietTenant(t *testing.T) {
 	const (
 		bytesPerSecond, callerCount    = 150_000, 200
 		callDelay                      = 200 * time.Millisecond
@@ -220,17 +217,14 @@ func TestKnownBugBurstOnAVerySlowLinkFailsAQuietTenantLongAfterTheOnset(t *testi
 		s.runTenants(checkedDuration, heavy, quiet)
 		return heavy, quiet
 	}
-	t.Run("simultaneous start", func(t *testing.T) {
-		_, quiet := runFlood(t, 0)
-		require.Zero(t, quiet.successCount)
-		require.Contains(t, []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_DEADLINE_EXCEEDED}, quiet.lastFailure.GetCode())
-	})
-	t.Run("control with a gradual start", func(t *testing.T) {
-		heavy, quiet := runFlood(t, 10*time.Millisecond)
-		require.Greater(t, heavy.failureCount, heavy.successCount)
-		require.Positive(t, quiet.successCount)
-		require.Zero(t, quiet.failureCount, "%v", quiet.lastFailure)
-	})
+	for name, startInterval := range map[string]time.Duration{"simultaneous start": 0, "gradual start": 10 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			heavy, quiet := runFlood(t, startInterval)
+			require.Greater(t, heavy.failureCount, heavy.successCount)
+			require.Positive(t, quiet.successCount)
+			require.Zero(t, quiet.failureCount, "%v", quiet.lastFailure)
+		})
+	}
 }
 
 func TestWritesToABlockedRangeShedNoneToAHealthyOne(t *testing.T) {

@@ -143,8 +143,8 @@ func TestOverwriteReplacesEveryFieldInOtherCache(t *testing.T) {
 	}
 }
 
-func TestFallbackReadsAreShedAndSplitFinishes(t *testing.T) {
-	const burstSize = 6000 // above the cache's limit for fallback reads
+func TestBurstsOfFallbackReadsAreServedAndSplitFinishes(t *testing.T) {
+	const burstSize = 6000 // above the store's limit on the reads of one ReadIndex round
 	s := newScenario(t, simulation.Options{Controller: controller.Config{
 		SuspectTimeout: time.Second, DeadTimeout: 2 * time.Second, LeaseDuration: time.Second,
 	}})
@@ -173,8 +173,7 @@ func TestFallbackReadsAreShedAndSplitFinishes(t *testing.T) {
 	for _, packet := range reads.packets {
 		fallbackKeyCount += len(packet.Message.GetReadRequest().Keys)
 	}
-	require.Positive(t, replyCounts[wire.Code_CODE_UNSPECIFIED], "no Get succeeded")
-	require.Positive(t, replyCounts[wire.Code_CODE_RESOURCE_EXHAUSTED], "no Get was shed")
+	require.Equal(t, map[wire.Code]int{wire.Code_CODE_UNSPECIFIED: len(gets)}, replyCounts)
 	require.Positive(t, fallbackKeyCount)
-	require.Less(t, fallbackKeyCount, len(gets), "retries amplified the load on the leader")
+	require.LessOrEqual(t, fallbackKeyCount, len(gets), "retries amplified the load on the leader")
 }

@@ -17,7 +17,7 @@ var clockMutants = []mutant{
 	{"span-grows-into-the-future", dedupPackage, replace("store/dedup", " && times.last < windowStart", "")},
 	{"section-spans-any-times", dedupPackage, replace("store/dedup", " || max(b.maxFirstSent, firstSent)-min(b.minFirstSent, firstSent) > maxSectionSpread", "")},
 	{"future-record-delays-eviction", dedupPackage, replace("store/dedup", "isInWindow(oldest.times.last, wallTime)", "oldest.times.last >= windowStart")},
-	{"throttle-ignores-account", scenariosPackage, replace("store", "\treturn &t.usage[0]", "account = 0\nreturn &t.usage[0]")},
+	{"throttle-ignores-account", scenariosPackage, replace("store", "admission.Work{Account: account, Lane:", "admission.Work{Account: account & 0, Lane:")},
 	{"boot-epoch-repeats", "internal/store/raftlog", replace("store/raftlog", "+uint64(nanoseconds)%maxStep", "")},
 }
 

@@ -1,15 +1,15 @@
 package clientcore
 
 import (
+	"math"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
-
-// maxUnsentBytes is the output at which a connection accepts no new operations.
-const maxUnsentBytes = 16 << 20
 
 // largeWriteBytes exceeds a datagram. The reply to such a write takes the stream, and so shows that the
 // stream works while a ping waits behind a backlog.
@@ -17,36 +17,33 @@ const largeWriteBytes = 1500
 
 // cacheConn is the connection to one cache, with the attempts in flight on it.
 type cacheConn struct {
-	loop    event.Loop
-	peer    *rpc.Peer
-	onReply func(ended *attemptState, reply *wire.Message)
+	client *Client
+	loop   event.Loop
+	peer   *rpc.Peer
+	sender *admission.Sender[*Operation]
 
 	// health has the latency of gets.
 	health                    rpc.HealthTracker
 	writeLatency, listLatency rpc.LatencyEstimator
 
-	// attempts holds every attempt object, in flight or free. Reusing them saves a closure per call.
-	attempts     []*attempt
+	// unhedged holds, by method.Kind, the attempts in flight that have an operation and no sibling.
+	unhedged [method.KindWrite + 1]attemptList
+	// freeAttempts are reused, which saves a closure per call.
 	freeAttempts []*attempt
 	// inFlightCount counts the attempts that have an operation.
 	inFlightCount int
 
 	batch batch
-	limit attemptLimit
-
-	// congestion gets no samples unless mayHold is set.
-	congestion rpc.CongestionEstimator
-	mayHold    bool
-	// held lists the attempts that wait because of congestion. It is empty while inFlightCount is 0.
-	held []*Operation
-	// lastSentAt is the iteration of the latest write, which further attempts can still join.
-	lastSentAt time.Duration
 }
 
 // attempt is one call of an operation.
 type attempt struct {
 	attemptState
 	handleReply func(reply *wire.Message)
+	ticket      admission.Ticket
+	// list, unless it is nil, holds the attempt between previous and next.
+	list           *attemptList
+	previous, next *attempt
 }
 
 type attemptState struct {
@@ -54,18 +51,22 @@ type attemptState struct {
 	// operation is nil while the attempt is free, and after its sibling has ended the operation.
 	operation *Operation
 	// sibling is the operation's other attempt in flight, or nil. One of the two is a hedge.
-	sibling                   *attempt
-	sentAt                    time.Duration
-	isGet, mayBeLost, isHedge bool
+	sibling            *attempt
+	sentAt             time.Duration
+	mayBeLost, isHedge bool
 }
 
-func newCacheConn(loop event.Loop, address string, mayHold bool, onReply func(*attemptState, *wire.Message)) *cacheConn {
-	peer := rpc.NewPeer(loop, address)
+func newCacheConn(client *Client, address string) *cacheConn {
+	peer := rpc.NewPeer(client.loop, address)
 	c := &cacheConn{
-		loop: loop, peer: peer, onReply: onReply, mayHold: mayHold, health: rpc.NewHealthTracker(peer, &hedgePolicy),
+		client: client, loop: client.loop, peer: peer, health: rpc.NewHealthTracker(peer, &hedgePolicy),
 		writeLatency: rpc.NewLatencyEstimator(&hedgePolicy), listLatency: rpc.NewLatencyEstimator(&hedgePolicy),
 	}
-	peer.OnSaturation = func() { c.limit.recordSaturation(c.countPendingAttempts(), loop.Now()) }
+	// Config.MaxOutstanding and latestStart bound the queue.
+	c.sender = admission.NewSender(admission.SenderConfig[*Operation]{
+		Loop: c.loop, Peer: peer, MaxCost: math.MaxInt, MaxWait: math.MaxInt64, IgnoresSendInterval: client.batcher.maxDelay < 0,
+		Send: func(o *Operation, ticket admission.Ticket, _ time.Duration) { c.callPeer(o, ticket) }, Shed: c.shedAttempt,
+	})
 	return c
 }
 
@@ -96,8 +97,6 @@ func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
 	}
 }
 
-func (c *cacheConn) isBackedUp() bool { return c.peer.BufferedBytes() > maxUnsentBytes }
-
 // checkPendingProbe reports whether the cache is unresponsive and already has an attempt. Like a
 // half-open circuit breaker, it then gets no further one.
 func (c *cacheConn) checkPendingProbe() bool {
@@ -109,51 +108,61 @@ func (c *cacheConn) newSilenceError() *wire.Message {
 }
 
 func (c *cacheConn) isIdle() bool {
-	return c.inFlightCount == 0 && len(c.batch.operations) == 0 && len(c.limit.waiting) == 0
+	return c.inFlightCount == 0 && len(c.batch.operations) == 0 && c.sender.IsEmpty()
 }
 
-// sendAttempt sends o, at once unless the connection is congested. onReply is called for it exactly
-// once, after sendAttempt has returned.
+// sendAttempt sends o as soon as there is credit. It calls no callback of an operation before it returns.
 func (c *cacheConn) sendAttempt(o *Operation) {
-	now, releaseAt := c.loop.Now(), c.lastSentAt+c.congestion.GetSendInterval()
-	if now >= releaseAt || c.inFlightCount == 0 || c.lastSentAt == now || o.deadline < now+2*rpc.MaxSendInterval {
-		c.releaseHeldAttempts()
-		c.callPeer(o)
+	if ticket, isSpent := c.sender.TrySpend(o.getWork()); isSpent {
+		c.callPeer(o, ticket)
+	} else {
+		c.sender.Enqueue(o.getWork(), o)
+	}
+}
+
+// errNoCredit is shared, because a flood fails millions of calls with it.
+var errNoCredit = newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
+	"the cluster is overloaded: the account's calls wait in the client's queue for 1/%d of their timeout", creditWaitDivisor)
+
+// shedAttempt ends an operation that has waited for credit until latestStart. A silent cache grants none, without being overloaded.
+func (c *cacheConn) shedAttempt(o *Operation, _ time.Duration) {
+	if c.peer.CheckResponsiveness() {
+		c.client.abortOperation(o, errNoCredit)
+	} else {
+		c.client.waitForCache(o, c.newSilenceError().GetError(), minCacheWait)
+	}
+}
+
+// redirectWaitingAttempts picks a cache again, in a later iteration, for the selected operations that wait for credit.
+func (c *cacheConn) redirectWaitingAttempts(isSelected func(*Operation) bool) {
+	operations, failure := c.sender.Extract(isSelected), errNoCredit
+	if len(operations) == 0 {
 		return
 	}
-	if c.held = append(c.held, o); len(c.held) == 1 {
-		sentAt := c.lastSentAt
-		c.loop.After(releaseAt-now, func() {
-			if c.lastSentAt == sentAt {
-				c.releaseHeldAttempts()
-			}
-		})
+	if !c.peer.CheckResponsiveness() {
+		failure = c.newSilenceError().GetError()
 	}
+	c.loop.Post(func() {
+		for _, o := range operations {
+			c.client.resendOperation(o, failure, minCacheWait)
+		}
+	})
 }
 
-func (c *cacheConn) releaseHeldAttempts() {
-	for _, o := range c.held {
-		c.callPeer(o)
-	}
-	clear(c.held)
-	c.held = c.held[:0]
-}
-
-func (c *cacheConn) callPeer(o *Operation) {
-	c.lastSentAt = c.loop.Now()
+func (c *cacheConn) callPeer(o *Operation, ticket admission.Ticket) {
 	if o.isCanceled {
-		canceled := &attemptState{cache: c, operation: o, sentAt: c.loop.Now()}
-		c.loop.Post(func() { c.onReply(canceled, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the operation was canceled")) })
+		c.sender.Refund(&ticket)
+		c.loop.Post(func() { c.client.finishOperation(o, nil, nil) })
 		return
 	}
 	// A page or a large write fits no datagram, and a long attempt would notice a loss late.
-	_, isPage := o.receiver.(listReceiver)
-	c.startAttempt(o, !isPage && o.windowBytes < largeWriteBytes && !o.hasLongAttempts && c.peer.TryDatagrams())
+	mayBeLost := o.method.Kind != method.KindPage && o.requestBytes < largeWriteBytes && !o.hasLongAttempts && c.peer.TryDatagrams()
+	c.unhedged[o.method.Kind].pushBack(c.startAttempt(o, ticket, mayBeLost))
 }
 
-func (c *cacheConn) startAttempt(o *Operation, mayBeLost bool) *attempt {
+func (c *cacheConn) startAttempt(o *Operation, ticket admission.Ticket, mayBeLost bool) *attempt {
 	now, a := c.loop.Now(), c.allocateAttempt()
-	a.attemptState = attemptState{cache: c, operation: o, sentAt: now, isGet: o.getAllocation != nil, mayBeLost: mayBeLost}
+	a.attemptState, a.ticket = attemptState{cache: c, operation: o, sentAt: now, mayBeLost: mayBeLost}, ticket
 	o.sentAt, o.message.MayBeLost = now, mayBeLost
 	c.inFlightCount++
 	timeout := maxAttemptTimeout
@@ -172,28 +181,26 @@ func (c *cacheConn) allocateAttempt() *attempt {
 	}
 	a := &attempt{}
 	a.handleReply = func(reply *wire.Message) {
-		if a.isGet && c.mayHold {
-			c.congestion.RecordReply(reply, c.peer.GetPathRoundTrip(), a.sentAt, c.loop.Now())
-		}
+		c.sender.Settle(&a.ticket, admission.ReadGrant(reply))
 		if a.operation != nil {
-			c.countEndedAttempt()
-			c.onReply(&a.attemptState, reply)
+			a.countEnd()
+			c.client.handleReply(&a.attemptState, reply)
 			a.operation = nil
 		}
 		c.freeAttempts = append(c.freeAttempts, a)
 	}
-	c.attempts = append(c.attempts, a)
 	return a
 }
 
 // detachOperation makes the attempt ignore its reply.
 func (a *attempt) detachOperation() {
 	a.operation = nil
-	a.cache.countEndedAttempt()
+	a.countEnd()
 }
 
-func (c *cacheConn) countEndedAttempt() {
-	if c.inFlightCount--; c.inFlightCount == 0 {
-		c.releaseHeldAttempts()
+func (a *attempt) countEnd() {
+	a.cache.inFlightCount--
+	if a.list != nil {
+		a.list.remove(a)
 	}
 }

@@ -29,6 +29,9 @@ const (
 	// longAttemptTimeout replaces it after a timeout without retry budget. A cache itself ends an
 	// attempt a second after reading it, unless the attempt waits for a leader.
 	longAttemptTimeout = 4 * time.Second
+	// An attempt waits for credit for at most 1/creditWaitDivisor of its operation's remaining time. That is also how
+	// long the errors of a flood can outlast it.
+	creditWaitDivisor = 3
 )
 
 // Config configures a Client. A zero field means the default.
@@ -42,7 +45,7 @@ type Config struct {
 	// Rediscover, if set, returns a replacement for CacheAddresses, or an error. It may block.
 	Rediscover func() ([]string, error)
 	// MaxBatchDelay is the longest that a request waits for others to share a write with.
-	// Congestion can add up to rpc.MaxSendInterval. A negative value disables both waits.
+	// A cache that lacks CPU for packets can ask for a longer wait. A negative value disables both waits.
 	MaxBatchDelay time.Duration
 	// MaxOutstanding is the number of unfinished operations at which those of the accounts with the most fail
 	// with RESOURCE_EXHAUSTED. Other accounts can exceed it by a quarter.
@@ -66,10 +69,10 @@ type Client struct {
 	loop           event.Loop
 	maxOutstanding int
 	getRank        int
-	// outstandingCount counts the operations that are held, in flight, or waiting for a window or a retry.
+	// outstandingCount counts the operations that are held, in flight, or waiting for credit or a retry.
 	outstandingCount int
 	// accounts counts those of them that are not canceled.
-	accounts       *admission.FairLimiter
+	accounts       *admission.FairBudget
 	longestAttempt time.Duration
 	isClosed       bool
 	// freeGets holds zeroed allocations, at most as many as were once outstanding.
@@ -79,10 +82,7 @@ type Client struct {
 	watcher      *routingWatcher
 	batcher      batcher
 	retryBudgets map[uint32]*retryBudget
-	windows      []*cellWindows
 	hedgeCheck   *event.Trigger
-	// queueDelays has the longest wait that has timed out since the last endOverdueWaits.
-	queueDelays map[backlogKey]time.Duration
 }
 
 // New returns a client and starts to watch routing. It panics if config has no cache address.
@@ -98,12 +98,11 @@ func New(loop event.Loop, config Config) *Client {
 		getRank:        config.GetRank,
 		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
 		retryBudgets:   map[uint32]*retryBudget{},
-		queueDelays:    map[backlogKey]time.Duration{},
 	}
-	c.accounts = admission.NewFairLimiter(admission.GetFilledCapacity(c.maxOutstanding))
+	c.accounts = admission.NewFairBudget(admission.GetFilledCapacity(c.maxOutstanding))
 	c.hedgeCheck = event.NewTrigger(loop, c.hedgeOverdueAttempts)
 	c.router = newRouter(loop, seeds, cmp.Or(config.MaxDirectCells, DefaultMaxDirectCells), func(address string) *cacheConn {
-		return newCacheConn(loop, address, config.MaxBatchDelay >= 0, c.handleReply)
+		return newCacheConn(c, address)
 	})
 	c.watcher = startRoutingWatcher(loop, c.router, config.Rediscover, cmp.Or(config.Logger, slog.Default()))
 	return c
@@ -135,7 +134,6 @@ func (c *Client) Close() {
 	if !c.isClosed {
 		c.isClosed = true
 		c.watcher.close()
-		c.endOverdueWaits()
 		c.batcher.flushAll()
 		c.router.close()
 	}
@@ -146,31 +144,21 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	if c.isClosed {
 		return c.rejectOperation(o, newClosedError())
 	}
-	cache := c.router.pickCache(&o.cacheOrder)
-	if cache.isBackedUp() {
-		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
-			"more than %d bytes are waiting to be sent to %s", maxUnsentBytes, cache.peer.Address()))
-	}
 	if !c.accounts.TryAcquire(o.account, 1) {
 		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 			"the client has reached its limit of %d outstanding operations", c.maxOutstanding))
 	}
-	o.deadline = c.loop.Now() + cmp.Or(timeout, rpc.DefaultTimeout)
+	timeout = cmp.Or(timeout, rpc.DefaultTimeout)
+	o.deadline, o.latestStart = c.loop.Now()+timeout, c.loop.Now()+timeout/creditWaitDivisor
 	o.client = c
 	c.outstandingCount++
 	c.hedgeCheck.ScheduleAfter(hedgeCheckInterval)
-	if c.tryEnterWindow(o) {
-		c.sendFirstAttempt(cache, o)
-	}
-	return o
-}
-
-func (c *Client) sendFirstAttempt(cache *cacheConn, o *Operation) {
-	if cache.checkPendingProbe() {
+	if cache := c.router.pickCache(&o.cacheOrder); cache.checkPendingProbe() {
 		c.waitForCache(o, cache.newSilenceError().GetError(), minCacheWait)
-	} else if c.tryAdmitAttempt(cache, o) {
+	} else {
 		c.batcher.submit(cache, o, c.outstandingCount)
 	}
+	return o
 }
 
 // rejectOperation fails o, which is not outstanding, in a later iteration.
@@ -189,20 +177,18 @@ func (c *Client) removeOutstanding(o *Operation) {
 
 func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wire.Error) {
 	c.removeOutstanding(o)
-	c.leaveWindow(o)
 	o.complete(reply, failure)
 	c.recycleOperation(o)
 }
 
 func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	o, cache, failure := ended.operation, ended.cache, reply.GetError()
-	o.releaseAdmission()
-	c.resumeWaitingAttempts(cache)
-	c.leaveWindow(o)
 	c.batcher.recordReply(cache, o)
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-ended.sentAt)
 	if sibling := ended.sibling; sibling != nil {
-		if sibling.sibling = nil; isRetryable(failure.GetCode()) {
+		sibling.sibling = nil
+		if isRetryable(failure.GetCode()) {
+			sibling.cache.unhedged[o.method.Kind].pushBack(sibling)
 			return
 		}
 		c.longestAttempt = max(c.longestAttempt, c.loop.Now()-sibling.sentAt)
@@ -225,6 +211,8 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 		c.finishOperation(o, nil, failure)
 	case c.isClosed:
 		c.finishOperation(o, nil, newClosedError())
+	case failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED && reply.QueueWaitMilliseconds > 0 && c.loop.Now() < o.latestStart:
+		c.resendOperation(o, failure, minCacheWait) // The grant of that reply bounds the attempts of its account.
 	default:
 		c.retryOperation(ended, failure)
 	}

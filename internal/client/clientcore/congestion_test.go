@@ -56,7 +56,7 @@ func TestHeldAttemptsEndWhenTheCacheStopsOrTheClientCloses(t *testing.T) {
 			f.startGet("videos", index)
 			f.world.RunFor(25 * time.Millisecond)
 		}
-		require.Len(t, f.client.router.getCache("d").held, 3)
+		require.False(t, f.client.router.getCache("d").sender.IsEmpty())
 		if isClosing {
 			f.client.Close()
 		}

@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -31,6 +32,8 @@ type fixture struct {
 	received []receivedRequest
 	// respond, if set, may override the reply to a request. It returns nil for success.
 	respond func(cache string) *wire.Message
+	// isVersion4 leaves the grant out of the replies.
+	isVersion4 bool
 
 	successCount int
 	failures     []*wire.Error
@@ -79,6 +82,9 @@ func (f *fixture) startCache(address string) {
 		f.received = append(f.received, receivedRequest{address, request, f.world.Now()})
 		reply := f.buildReply(address, request)
 		reply.MayBeLost = request.MayBeLost
+		if !f.isVersion4 {
+			admission.WriteGrant(reply, 0, time.Duration(reply.QueueWaitMilliseconds)*time.Millisecond, true)
+		}
 		rpc.Reply(conn, request, reply)
 	})))
 }

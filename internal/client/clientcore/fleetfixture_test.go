@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -179,7 +180,10 @@ func (c *modelCache) handleMessage(conn event.Conn, request *wire.Message) {
 		c.enqueueWork(pingCost, func() { rpc.Reply(conn, request, &wire.Message{}) })
 		return
 	}
-	c.handleRequest(request, func(reply *wire.Message) { rpc.Reply(conn, request, reply) })
+	c.handleRequest(request, func(reply *wire.Message) {
+		admission.WriteGrant(reply, 0, 0, true) // The backlog is that of the sockets.
+		rpc.Reply(conn, request, reply)
+	})
 }
 
 func (c *modelCache) handleRequest(request *wire.Message, sendReply func(*wire.Message)) {

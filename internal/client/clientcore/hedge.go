@@ -12,9 +12,8 @@ const (
 	// A hedge that succeeds promptly returns more tokens than it took. So hedges double per check
 	// while they help, and stay within the budget when all caches are slow.
 	tokensPerUsefulHedge = 2
-	// A cache sheds writes for its own queue only while all take longer than unqueuedWriteLatency. If another is as
-	// slow, the store is the cause.
-	unqueuedWriteLatency = 60 * time.Millisecond
+	// A check of one list ends after maxSkippedAttempts that it cannot hedge. The later ones are younger.
+	maxSkippedAttempts = 16
 )
 
 // hedgePolicy waits at least for the limit on the p99.9 of gets, because a second cache usually misses.
@@ -27,33 +26,49 @@ func (c *Client) hedgeOverdueAttempts() {
 		return
 	}
 	c.hedgeCheck.ScheduleAfter(hedgeCheckInterval)
-	c.endOverdueWaits()
-	latestSentAt := c.loop.Now() - hedgePolicy.MinDelay
 	for _, cache := range c.router.caches {
-		if cache.inFlightCount == 0 {
-			continue
+		for kind := range cache.unhedged {
+			c.hedgeOldestAttempts(&cache.unhedged[kind])
 		}
-		for _, a := range cache.attempts {
-			if o := a.operation; o != nil && a.sibling == nil && o.sentAt <= latestSentAt && !c.isExpired(o) {
-				c.hedgeIfOverdue(a)
-			}
+		if !cache.sender.IsEmpty() && !cache.health.CheckHealth(c.loop.Now()) {
+			isSilent := !cache.peer.CheckResponsiveness()
+			cache.redirectWaitingAttempts(func(o *Operation) bool { return isSilent || c.router.pickCache(&o.cacheOrder) != cache })
 		}
 	}
 }
 
-func (c *Client) hedgeIfOverdue(first *attempt) {
+func (c *Client) hedgeOldestAttempts(list *attemptList) {
+	latestSentAt := c.loop.Now() - hedgePolicy.MinDelay
+	for a, skippedCount := list.first, 0; a != nil && a.sentAt <= latestSentAt && skippedCount < maxSkippedAttempts; {
+		oldest := a
+		a = a.next
+		if c.isExpired(oldest.operation) || c.tryHedge(oldest) {
+			list.remove(oldest)
+		} else {
+			skippedCount++
+		}
+	}
+}
+
+// tryHedge sends a copy of first if that is overdue, and there is both retry budget and credit.
+func (c *Client) tryHedge(first *attempt) bool {
 	o, now := first.operation, c.loop.Now()
-	order := o.cacheOrder
+	order, budget := o.cacheOrder, c.getRetryBudget(o.cell)
 	order.skipCache(first.cache, first.sentAt)
 	next := c.router.pickCache(&order)
-	if now-o.sentAt < next.getHedgeDelay(o) || next == first.cache && !first.mayBeLost ||
-		!next.peer.CheckResponsiveness() || !c.getRetryBudget(o.cell).tryAcquire(now) {
-		return
+	if now-o.sentAt < next.getHedgeDelay(o) || next == first.cache && !first.mayBeLost || !next.peer.CheckResponsiveness() || !budget.hasToken(now) {
+		return false
 	}
+	ticket, isSpent := next.sender.TrySpend(o.getWork())
+	if !isSpent {
+		return false
+	}
+	budget.tokens--
 	o.cacheOrder = order
 	o.isOutcomeUnknown = o.isWrite() // One copy may be shed and the other applied.
-	hedge := next.startAttempt(o, false)
+	hedge := next.startAttempt(o, ticket, false)
 	hedge.isHedge, hedge.sibling, first.sibling = true, first, hedge
+	return true
 }
 
 // recordSuccess learns from the attempt that has completed its operation.
@@ -61,7 +76,7 @@ func (c *Client) recordSuccess(winner *attemptState) {
 	o, now, tokens := winner.operation, c.loop.Now(), retryTokensPerSuccess
 	// A late success proves nothing: an election, for example, delays a write at every cache.
 	if o.skippedCache != nil && now-winner.sentAt < winner.cache.getHedgeDelay(o) {
-		if o.skippedCache != winner.cache && (!o.wasShedLocally || now-winner.sentAt < unqueuedWriteLatency) {
+		if o.skippedCache != winner.cache {
 			o.skippedCache.health.Penalize(o.skippedSentAt, now)
 		}
 		if winner.isHedge {
@@ -69,6 +84,5 @@ func (c *Client) recordSuccess(winner *attemptState) {
 		}
 	}
 	c.getRetryBudget(o.cell).addTokens(tokens, now)
-	winner.cache.limit.recordSuccess(now)
 	winner.cache.recordLatency(o, winner.sentAt)
 }

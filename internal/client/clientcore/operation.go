@@ -14,6 +14,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
+// typicalItemBytes converts the largest size of a page to its cost.
+const typicalItemBytes = 1 << 10
+
 // Operation is a request with all its attempts.
 type Operation struct {
 	// client is set while the operation is outstanding.
@@ -29,13 +32,10 @@ type Operation struct {
 
 	cacheOrder
 
-	// window is set while the operation waits for windowBytes of it, at most until latestStart, or holds them.
-	window      *window
-	windowBytes int
+	// requestBytes is the size of a write, and cost that of an attempt in units of credit.
+	requestBytes, cost int
+	// latestStart ends the next attempt's wait for credit.
 	latestStart time.Duration
-
-	// admittedBy, unless it is nil, counts the current attempt. See attemptLimit.
-	admittedBy *admission.FairLimiter
 
 	// firstSentAt is nil except for a Put or Delete.
 	firstSentAt  *timestamppb.Timestamp
@@ -45,8 +45,6 @@ type Operation struct {
 	// hasLongAttempts is set once an attempt has timed out without retry budget.
 	hasLongAttempts bool
 	isCanceled      bool
-	// wasShedLocally is set after a refusal with IsLocalToCache.
-	wasShedLocally bool
 
 	// getAllocation contains the operation if that is a Get.
 	getAllocation *getAllocation
@@ -62,6 +60,11 @@ func (o *Operation) Cancel() {
 }
 
 func (o *Operation) isWrite() bool { return o.method.Kind == method.KindWrite }
+
+// getWork describes the next attempt to a sender.
+func (o *Operation) getWork() admission.Work {
+	return admission.Work{Account: o.account, Lane: uint32(o.method.Kind), Class: o.method.Class, Cost: o.cost, Deadline: o.latestStart}
+}
 
 func (o *Operation) complete(reply *wire.Message, failure *wire.Error) {
 	if !o.isCanceled {
@@ -161,7 +164,7 @@ func (c *Client) Put(
 	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
 	a.request.FirstSentAt = o.firstSentAt
 	c.routeOperation(o, method.Put.Method)
-	return c.startInWindow(o, timeout, &c.getWindows(o.cell).writes, a.request.SizeVT())
+	return c.startOperation(o, timeout)
 }
 
 // Delete removes a key. It sets request_id and first_sent_at unless request has them.
@@ -181,7 +184,7 @@ func (c *Client) Delete(
 	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
 	a.request.FirstSentAt = o.firstSentAt
 	c.routeOperation(o, method.Delete.Method)
-	return c.startInWindow(o, timeout, &c.getWindows(o.cell).writes, a.request.SizeVT())
+	return c.startOperation(o, timeout)
 }
 
 // List reads one page.
@@ -199,18 +202,22 @@ func startCall[Request any](c *Client, m method.Typed[Request], request *Request
 		return c.rejectInvalidRequest(receiver, err)
 	}
 	c.routeOperation(o, m.Method)
-	if m.Kind == method.KindWrite {
-		return c.startInWindow(o, timeout, &c.getWindows(o.cell).writes, o.message.SizeVT())
-	}
-	return c.startInWindow(o, timeout, &c.getWindows(o.cell).pages, m.EstimateReplyBytes(&o.message))
+	return c.startOperation(o, timeout)
 }
 
-// routeOperation sets the method, the account, the cell and the key hash of o, whose message is a request of m.
+// routeOperation sets the method, the account, the cost, the cell and the key hash of o, whose message is a request of m.
 func (c *Client) routeOperation(o *Operation, m *method.Method) {
 	target := m.GetTarget(&o.message)
 	o.method, o.account = m, keys.HashAccount(0, target.Account, target.Bucket)
 	c.router.locateKey(o, target.Bucket, target.Key)
-	if m.Kind == method.KindPage {
+	switch m.Kind {
+	case method.KindLookup:
+		o.cost = 1
+	case method.KindWrite:
+		o.requestBytes = o.message.SizeVT()
+		o.cost = admission.GetWriteCost(o.requestBytes)
+	case method.KindPage:
+		o.cost = admission.GetPageCost(m.EstimateReplyBytes(&o.message) / typicalItemBytes)
 		o.keyHash = c.loop.Rand().Uint64() // Pages are not cached, so any cache of the cell will do.
 	}
 }

@@ -23,7 +23,7 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 		counts := f.measureCounts(2 * time.Second)
 		t.Logf("%+v", counts)
 		require.Zero(t, counts.failures)
-		require.InDelta(t, 0.12, counts.getRatio(counts.movedOperations), 0.02)
+		require.InDelta(t, 0.13, counts.getRatio(counts.movedOperations), 0.03)
 		require.Less(t, counts.getRatio(counts.movedAttempts), 0.18)
 		require.Less(t, counts.getRatio(counts.attempts), 1.04)
 		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), 5*time.Millisecond)

@@ -51,9 +51,13 @@ func (b *retryBudget) addTokens(tokens float64, now time.Duration) {
 	b.tokens = min(b.tokens+tokens, maxRetryTokens)
 }
 
-func (b *retryBudget) tryAcquire(now time.Duration) bool {
+func (b *retryBudget) hasToken(now time.Duration) bool {
 	b.advanceTime(now)
-	if b.tokens < 1 {
+	return b.tokens >= 1
+}
+
+func (b *retryBudget) tryAcquire(now time.Duration) bool {
+	if !b.hasToken(now) {
 		return false
 	}
 	b.tokens--
@@ -81,9 +85,6 @@ func (c *Client) retryOperation(failed *attemptState, failure *wire.Error) {
 	if failure.Code != wire.Code_CODE_RESOURCE_EXHAUSTED {
 		o.isOutcomeUnknown = o.isWrite()
 		o.skipCache(failed.cache, failed.sentAt)
-	} else if failure.IsLocalToCache && o.isWrite() {
-		o.skipCache(failed.cache, failed.sentAt)
-		o.wasShedLocally = true
 	}
 	switch {
 	case failure.Code == wire.Code_CODE_DEADLINE_EXCEEDED && now-failed.sentAt >= maxBackoff:
@@ -132,7 +133,10 @@ func (c *Client) resendOperation(o *Operation, lastFailure *wire.Error, cacheWai
 		c.abortOperation(o, lastFailure)
 	} else if cache := c.router.pickCache(&o.cacheOrder); cache.checkPendingProbe() {
 		c.waitForCache(o, lastFailure, cacheWait)
-	} else if c.tryAdmitAttempt(cache, o) {
+	} else {
+		if now := c.loop.Now(); lastFailure.Code != wire.Code_CODE_RESOURCE_EXHAUSTED || now >= o.latestStart {
+			o.latestStart = now + (o.deadline-now)/creditWaitDivisor
+		}
 		cache.sendAttempt(o)
 	}
 }

@@ -119,7 +119,7 @@ func (r *router) removeUnlistedCaches() {
 
 func (r *router) close() {
 	for _, cache := range r.caches {
-		cache.releaseHeldAttempts()
+		cache.redirectWaitingAttempts(func(*Operation) bool { return true })
 		cache.peer.Close()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
@@ -17,6 +18,12 @@ type IncomingCall struct {
 	ID   uint64
 	// Deadline is the loop time at which the caller stops waiting.
 	Deadline time.Duration
+	// QueueWait is how long the call has waited in an admission.Queue.
+	QueueWait time.Duration
+
+	// loop is nil unless the reply has a grant.
+	loop       event.Loop
+	receivedAt time.Duration
 }
 
 // NewIncomingCall returns the return address of request, which arrived on conn at the loop time now.
@@ -24,12 +31,22 @@ func NewIncomingCall(conn event.Conn, request *wire.Message, now time.Duration) 
 	return IncomingCall{Conn: conn, ID: request.CallId, Deadline: now + GetTimeout(request)}
 }
 
+// WithGrant returns c, which has arrived in this iteration of loop, for a caller that is an admission.Sender.
+func (c IncomingCall) WithGrant(loop event.Loop) IncomingCall {
+	c.loop, c.receivedAt = loop, loop.Now()
+	return c
+}
+
 // Reply sends message as the answer, unless the caller expects none.
 func (c IncomingCall) Reply(message *wire.Message) {
-	if c.ID != 0 {
-		message.CallId = c.ID
-		c.Conn.Send(message)
+	if c.ID == 0 {
+		return
 	}
+	if c.loop != nil {
+		admission.WriteGrant(message, c.loop.Now()-c.receivedAt, c.QueueWait, false)
+	}
+	message.CallId = c.ID
+	c.Conn.Send(message)
 }
 
 // Fail replies with an error.

@@ -41,8 +41,6 @@ var (
 type Peer struct {
 	// OnMessage, if set, receives the messages that are not replies.
 	OnMessage func(message *wire.Message)
-	// OnSaturation, if set, is called for each reply with IsCacheSaturated, even after its call has timed out.
-	OnSaturation func()
 	// OnDisconnect, if set, is called after a connection or an attempt to connect has failed.
 	OnDisconnect func(err error)
 
@@ -59,6 +57,8 @@ type Peer struct {
 
 	calls   callTable
 	sweeper *event.Trigger
+	// sweepDueAt is 0 unless a sweep is scheduled. sweepLateness is that of the last one.
+	sweepDueAt, sweepLateness time.Duration
 	// silence is how long the peer has owed a reply and sent nothing. It counts sweeps, not
 	// clock time, so that a pause of this process does not count against the peer.
 	silence   time.Duration
@@ -158,7 +158,7 @@ func (p *Peer) CallWithGracePeriod(request *wire.Message, delay, timeout, graceP
 		p.streamCheckAt = p.loop.Now() + unresponsiveDelay
 	}
 	p.conn.SendWithin(request, delay)
-	p.sweeper.ScheduleAfter(sweepInterval)
+	p.scheduleSweep()
 }
 
 // TryDatagrams is event.Conn.TryDatagrams of the current connection.
@@ -203,12 +203,28 @@ func (p *Peer) getReconnectDelay() time.Duration {
 	return reconnectDelay << min(p.silentConnectionCount, maxReconnectDoublings)
 }
 
+// GetLoopLateness returns how late the caller's own loop has lately run its timers.
+func (p *Peer) GetLoopLateness() time.Duration {
+	if p.sweepDueAt == 0 {
+		return p.sweepLateness
+	}
+	return max(p.sweepLateness, p.loop.Now()-p.sweepDueAt)
+}
+
+func (p *Peer) scheduleSweep() {
+	if p.sweepDueAt == 0 {
+		p.sweepDueAt = p.loop.Now() + sweepInterval
+		p.sweeper.ScheduleAfter(sweepInterval)
+	}
+}
+
 func (p *Peer) sweepCalls() {
+	p.sweepDueAt, p.sweepLateness = 0, max(0, p.loop.Now()-p.sweepDueAt)
 	if p.calls.count == 0 {
 		p.silence, p.handshakeSilence = 0, 0
 		return
 	}
-	p.sweeper.ScheduleAfter(sweepInterval)
+	p.scheduleSweep()
 	p.silence += sweepInterval
 	if p.isPinging {
 		p.pingSilence += sweepInterval
@@ -277,9 +293,6 @@ func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 		p.streamCheckAt, p.pingSilence = 0, 0
 	} else if p.streamCheckAt != 0 && p.loop.Now() >= p.streamCheckAt {
 		p.sendPing()
-	}
-	if p.OnSaturation != nil && message.GetError().GetIsCacheSaturated() {
-		p.OnSaturation()
 	}
 	if message.CallId != 0 {
 		p.finishCall(message.CallId, message)

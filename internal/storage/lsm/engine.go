@@ -137,10 +137,11 @@ func (e *Engine) GetStatus() storage.Status {
 		unflushedBytes += t.GetSize()
 	}
 	return storage.Status{
-		UnflushedBytes:        unflushedBytes,
-		IsFlushImminent:       v.memTables[0].GetSize() >= v.memTables[0].GetCapacity()/16*15,
-		RetainedMemTableCount: max(int(e.memTables.usedCount.Load())-len(v.memTables), 0),
-		DamagedSpans:          e.damage.getSpans(),
+		CommitDelayPerMebibyte: e.merger.getCommitDelay(1 << 20),
+		UnflushedBytes:         unflushedBytes,
+		IsFlushImminent:        v.memTables[0].GetSize() >= v.memTables[0].GetCapacity()/16*15,
+		RetainedMemTableCount:  max(int(e.memTables.usedCount.Load())-len(v.memTables), 0),
+		DamagedSpans:           e.damage.getSpans(),
 	}
 }
 

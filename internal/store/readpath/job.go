@@ -1,10 +1,8 @@
 package readpath
 
 import (
-	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -12,24 +10,20 @@ import (
 // maxPooledValueBytes holds a full batch of typical objects.
 const maxPooledValueBytes = 64 << 10
 
-var errReadExpired = errors.New("the deadline passed in the queue")
-
 // readJob is the reads that one worker performs together.
 type readJob struct {
 	items []*Read
+	cost  int
 	lookupBatch
 }
 
 var readJobPool = sync.Pool{New: func() any { return &readJob{} }}
 
-func (j *readJob) run(source *Source, now time.Duration) {
+func (j *readJob) run(source *Source) {
 	for _, item := range j.items {
-		switch {
-		case item.Call.Deadline <= now:
-			item.Err = errReadExpired
-		case item.Request.Scan != nil:
+		if item.Request.Scan != nil {
 			item.Response.Page, item.Err = source.config.Machine.Scan(item.Request.Scan, item.rangeEnd, item.pageBuffer, source.pageCache)
-		default:
+		} else {
 			j.addRead(item)
 		}
 	}
@@ -38,13 +32,9 @@ func (j *readJob) run(source *Source, now time.Duration) {
 	}
 }
 
-func (j *readJob) hasExpiredItem(now time.Duration) bool {
-	return slices.ContainsFunc(j.items, func(item *Read) bool { return item.Call.Deadline <= now })
-}
-
 func (j *readJob) recycle() {
 	clear(j.items)
-	j.items = j.items[:0]
+	j.items, j.cost = j.items[:0], 0
 	j.reset()
 	readJobPool.Put(j)
 }

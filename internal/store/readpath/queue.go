@@ -1,44 +1,45 @@
 package readpath
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 // The unit of read cost is one point lookup.
 const (
-	// readCapacity bounds the cost of the reads that are queued or running.
-	readCapacity = 8 << 10
-	// maxScanCost is the most that one scan holds, so that it never fills a limit by itself.
+	// maxQueuedCost bounds the reads that wait for a job.
+	maxQueuedCost = 32 << 10
+	// maxScanCost is the most that one scan counts for.
 	maxScanCost = 256
 	// A job is the share of one worker. Waking that, and a submission to the disk, each cost as much as
 	// ten lookups, so the reads of an iteration share a job. Jobs grow with the backlog: with a fixed
 	// size, a busy loop would cap the read rate while CPUs are idle.
-	minReadJobCost = 64
+	minReadJobCost, maxReadJobCost = 64, 512
 	// typicalItemBytes sizes the buffer of a page.
 	typicalItemBytes = 128
 )
-
-// readPolicy bounds the queue of lookups and that of scans, so that a read ends well before its cache's timeout.
-var readPolicy = admission.DelayPolicy{Threshold: 50 * time.Millisecond, Target: 100 * time.Millisecond, MinLimit: 5 * maxScanCost}
 
 // jobQueue admits the reads of a Reader that need the disk or a worker, and runs them as jobs.
 type jobQueue struct {
 	reader *Reader
 	config *Config
 
-	limiter   *admission.FairLimiter
+	queue *admission.Queue[*Read]
+	// lanes numbers the connections of the queued reads, because a backlog of replies blocks only one of them.
+	lanes     map[event.Conn]uint32
 	scans     *scanGate
 	diskQueue *loopReadQueue
 	scanCosts scanCostTable
-	items     []*Read
-	jobCount  int
-	// Lookups pass waiting scans, so each kind has its own delay.
-	lookupLimit, scanLimit admission.DelayLimit
+	// jobCount includes newJobs, which startJobs is filling. openJobs has those of them, for lookups and for scans, that are not full.
+	jobCount int
+	newJobs  []*readJob
+	openJobs [2]*readJob
+	// runningCost is that of the reads in jobs.
+	runningCost int
 	// freeLookupCount is how many more lookups jobs may start. Each may find a value of the largest size.
 	freeLookupCount int
 	// onClosed is set from close until the last job has ended.
@@ -48,10 +49,11 @@ type jobQueue struct {
 func newJobQueue(reader *Reader) *jobQueue {
 	config := &reader.source.config
 	q := &jobQueue{
-		reader: reader, config: config, limiter: admission.NewFairLimiter(readCapacity),
+		reader: reader, config: config, lanes: map[event.Conn]uint32{},
 		scans:           newScanGate(reader.loop, config.MaxPageBytes, reader.trigger.Schedule),
 		freeLookupCount: int(config.MaxLookupBytes / keys.MaxValueBytes),
 	}
+	q.queue = admission.NewQueue(maxQueuedCost, admission.MaxStandingWait, q.shed)
 	var err error
 	q.diskQueue, err = newLoopReadQueue(reader.loop, config.Engine)
 	if err != nil {
@@ -61,78 +63,101 @@ func newJobQueue(reader *Reader) *jobQueue {
 }
 
 func (q *jobQueue) admit(item *Read) {
-	item.unitCost = 1
-	if scan := item.Request.Scan; scan != nil {
-		item.unitCost = min(q.scanCosts.estimateCost(item.Request.Accounts[0], scan), maxScanCost)
+	accounts := item.Request.Accounts
+	work := admission.Work{
+		Account: admission.FindMajorityAccount(len(accounts), func(index int) uint32 { return accounts[index] }),
+		Class:   admission.ClassForeground, Cost: len(accounts), Deadline: item.Call.Deadline,
 	}
-	item.admittedAt = q.reader.loop.Now()
-	freeCost := q.getDelayLimit(item).GetFreeCost(readPolicy, item.admittedAt)
-	for index, key := range GetKeys(item.Request) {
-		if q.limiter.TryAcquireWithin(item.Request.Accounts[index], item.unitCost, freeCost-item.cost) {
-			item.cost += item.unitCost
-			q.reader.load.record(item, key, 1, false)
-		} else {
-			item.shedKey(index)
+	if scan := item.Request.Scan; scan != nil {
+		work.Cost = min(q.scanCosts.estimateCost(work.Account, scan), maxScanCost)
+		if scan.Garbage != nil {
+			work.Class = admission.ClassBackground
 		}
 	}
-	if item.cost == 0 {
+	lane, isKnown := q.lanes[item.Call.Conn]
+	if !isKnown {
+		lane = uint32(len(q.lanes))
+		q.lanes[item.Call.Conn] = lane
+	}
+	work.Lane = 2*lane + uint32(item.getJobKind())
+	item.work = work
+	q.queue.Push(work, item, q.reader.loop.Now())
+}
+
+// shed refuses the keys of the account under which item has waited. Those of other accounts get one more turn.
+func (q *jobQueue) shed(item *Read, wait time.Duration) {
+	item.Call.QueueWait = max(wait, admission.MaxStandingWait)
+	accounts := item.Request.Accounts
+	otherIndex := slices.IndexFunc(accounts, func(account uint32) bool { return account != item.work.Account })
+	if otherIndex < 0 || len(item.Response.ShedIndexes) > 0 || q.reader.isClosed {
 		q.reader.shed(item)
 		return
 	}
-	q.config.CountShed(len(item.Response.ShedIndexes))
-	q.getDelayLimit(item).Acquire(item.cost)
-	q.items = append(q.items, item)
-}
-
-func (q *jobQueue) getDelayLimit(item *Read) *admission.DelayLimit {
-	if item.Request.Scan != nil {
-		return &q.scanLimit
+	for index, account := range accounts {
+		if account == item.work.Account {
+			item.shedKey(index)
+			item.work.Cost--
+		}
 	}
-	return &q.lookupLimit
+	q.config.CountShed(len(item.Response.ShedIndexes))
+	item.work.Account = accounts[otherIndex]
+	q.queue.Push(item.work, item, q.reader.loop.Now())
 }
 
 func (q *jobQueue) startJobs() {
-	jobCost := max(minReadJobCost, q.limiter.GetTotalCost()/q.config.WorkerCount)
-	for len(q.items) > 0 && q.jobCount < q.config.WorkerCount {
-		firstIndex := slices.IndexFunc(q.items, q.canStart)
-		if firstIndex < 0 {
-			q.scans.scheduleRetry()
-			return
-		}
-		// A scan takes as long as dozens of lookups, so the two never share a job.
-		isScan, cost := q.items[firstIndex].Request.Scan != nil, 0
-		job := readJobPool.Get().(*readJob)
-		q.items = slices.DeleteFunc(q.items, func(item *Read) bool {
-			isTaken := cost < jobCost && (item.Request.Scan != nil) == isScan && q.canStart(item)
-			if isTaken && isScan {
-				q.scans.acquire()
-			} else if isTaken {
-				q.freeLookupCount -= item.cost
-			}
-			if isTaken {
-				job.items, cost = append(job.items, item), cost+item.cost
-			}
-			return isTaken
-		})
-		q.jobCount++
-		if isScan || q.diskQueue == nil || job.hasExpiredItem(q.reader.loop.Now()) {
+	if q.queue.IsEmpty() {
+		return
+	}
+	jobCost := min(max((q.queue.GetCost()+q.runningCost)/q.config.WorkerCount, minReadJobCost), maxReadJobCost)
+	q.queue.Serve(q.reader.loop.Now(), func(item *Read, wait time.Duration) admission.Verdict { return q.tryAddToJob(item, wait, jobCost) })
+	q.openJobs = [2]*readJob{}
+	for _, job := range q.newJobs {
+		if job.items[0].Request.Scan != nil || q.diskQueue == nil {
 			q.startOnWorker(job)
 		} else {
 			q.startOnLoop(job)
 		}
 	}
+	clear(q.newJobs)
+	q.newJobs = q.newJobs[:0]
+	if q.queue.IsEmpty() {
+		clear(q.lanes)
+	} else {
+		q.scans.scheduleRetry()
+	}
 }
 
-// canStart lets an expired read pass a full connection, because it reads nothing.
-func (q *jobQueue) canStart(item *Read) bool {
+// tryAddToJob never mixes the two kinds, because a scan takes as long as dozens of lookups.
+func (q *jobQueue) tryAddToJob(item *Read, wait time.Duration, jobCost int) admission.Verdict {
+	isScan, open, hasFreeWorker := item.Request.Scan != nil, &q.openJobs[item.getJobKind()], q.jobCount < q.config.WorkerCount
 	switch {
-	case item.Call.Deadline <= q.reader.loop.Now():
-		return true
-	case item.Request.Scan != nil:
-		return q.scans.canStart(item.Call.Conn)
+	case !hasFreeWorker && q.openJobs == [2]*readJob{}:
+		return admission.ResourceFull
+	case !isScan && item.hasReplyBacklog():
+		return admission.FlowPaused
+	case !hasFreeWorker && *open == nil, isScan && !q.scans.canStart(item.Call.Conn), !isScan && q.freeLookupCount <= 0:
+		return admission.FlowBlocked
+	case isScan:
+		q.scans.acquire()
 	default:
-		return q.freeLookupCount > 0 && !item.hasReplyBacklog()
+		q.freeLookupCount -= item.work.Cost
 	}
+	if *open == nil {
+		*open = readJobPool.Get().(*readJob)
+		q.newJobs = append(q.newJobs, *open)
+		q.jobCount++
+	}
+	job := *open
+	job.items, job.cost = append(job.items, item), job.cost+item.work.Cost
+	if job.cost >= jobCost {
+		*open = nil
+	}
+	q.runningCost += item.work.Cost
+	item.Call.QueueWait += wait
+	for _, key := range GetKeys(item.Request) {
+		q.reader.load.record(item, key, 1, false)
+	}
+	return admission.Started
 }
 
 // startOnLoop leaves the lookups that the disk queue does not complete to a worker.
@@ -154,33 +179,28 @@ func (q *jobQueue) startOnLoop(job *readJob) {
 
 func (q *jobQueue) startOnWorker(job *readJob) {
 	loop := q.reader.loop
-	now := loop.Now()
 	for _, item := range job.items {
 		if scan := item.Request.Scan; scan != nil {
 			byteCount := int(min(scan.MaxItems, keys.MaxListKeys)) * typicalItemBytes
 			item.pageBuffer = slices.Grow(loop.TakeBuffer(byteCount), byteCount)
 		}
 	}
-	loop.Go(func() { job.run(q.reader.source, now) }, func() { q.finishJob(job) })
+	loop.Go(func() { job.run(q.reader.source) }, func() { q.finishJob(job) })
 }
 
 func (q *jobQueue) finishJob(job *readJob) {
 	for _, item := range job.items {
-		item.forEachAdmitted(func(index int) { q.limiter.Release(item.Request.Accounts[index], item.unitCost) })
-		if !errors.Is(item.Err, errReadExpired) {
-			q.getDelayLimit(item).RecordCompletion(readPolicy, item.admittedAt, q.reader.loop.Now(), item.cost)
-		}
-		q.getDelayLimit(item).Release(item.cost)
 		if item.Request.Scan != nil {
 			q.scans.release()
 		} else {
-			q.freeLookupCount += item.cost
+			q.freeLookupCount += item.work.Cost
 		}
 		q.reader.finish(item)
 	}
+	q.runningCost -= job.cost
 	job.recycle()
 	q.jobCount--
-	if len(q.items) > 0 {
+	if !q.queue.IsEmpty() {
 		q.reader.trigger.Schedule()
 	}
 	q.continueClose()
@@ -188,10 +208,10 @@ func (q *jobQueue) finishJob(job *readJob) {
 
 // close requires that no read is admitted afterwards.
 func (q *jobQueue) close(done func()) {
-	for _, item := range q.items {
+	for _, item := range q.queue.Extract(q.reader.loop.Now(), func(*Read) bool { return true }) {
 		q.reader.fail(item, ErrMismatch)
 	}
-	q.items, q.onClosed = nil, done
+	q.onClosed = done
 	q.continueClose()
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -48,9 +47,8 @@ type readState struct {
 	rangeEnd []byte
 	// pageBuffer is memory for the items of a scan.
 	pageBuffer []byte
-	// unitCost is that of one key or of the scan, and cost the sum for what was admitted.
-	unitCost, cost int
-	admittedAt     time.Duration
+	// work is set if the read has entered the jobQueue.
+	work admission.Work
 }
 
 // readMemory backs the request and the values of a read.
@@ -95,16 +93,12 @@ func GetKeys(request *wire.ReadRequest) [][]byte {
 	return request.Keys
 }
 
-// forEachAdmitted calls visit with the index of each key, or of the scan, that was not shed.
-func (i *Read) forEachAdmitted(visit func(index int)) {
-	shed := i.Response.ShedIndexes
-	for index := range i.Request.Accounts {
-		if len(shed) > 0 && int(shed[0]) == index {
-			shed = shed[1:]
-		} else {
-			visit(index)
-		}
+// getJobKind returns 0 for lookups and 1 for a scan.
+func (i *Read) getJobKind() int {
+	if i.Request.Scan != nil {
+		return 1
 	}
+	return 0
 }
 
 func (i *Read) shedKey(index int) {

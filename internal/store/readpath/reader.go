@@ -1,7 +1,6 @@
 package readpath
 
 import (
-	"errors"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -122,8 +121,6 @@ func (r *Reader) finish(item *Read) {
 	switch {
 	case item.replica.GetPosition(item.Request.WitnessEpoch) == 0: // The second check.
 		r.fail(item, ErrMismatch)
-	case errors.Is(item.Err, errReadExpired):
-		r.shed(item) // ErrLagging would send the read to the leader.
 	case item.Err != nil:
 		r.source.config.Errors.Inc()
 		r.fail(item, item.Err)
@@ -147,7 +144,7 @@ func (r *Reader) deliverResponse(item *Read) {
 }
 
 func (r *Reader) shed(item *Read) {
-	r.source.config.CountShed(len(item.Request.Accounts))
+	r.source.config.CountShed(len(item.Request.Accounts) - len(item.Response.ShedIndexes))
 	r.fail(item, ErrShed)
 }
 

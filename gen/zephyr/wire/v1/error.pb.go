@@ -112,10 +112,8 @@ type Error struct {
 	Routes []*Route `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Stores to try instead for a Control message, most likely first.
 	RedirectAddresses []string `protobuf:"bytes,5,rep,name=redirect_addresses,json=redirectAddresses,proto3" json:"redirect_addresses,omitempty"`
-	// The cache has shed the request while it lacks CPU, so it needs fewer requests, refused or not.
+	// The cache's own queue has shed the request. Only the client of version 4 reads it, and then sends fewer requests.
 	IsCacheSaturated bool `protobuf:"varint,6,opt,name=is_cache_saturated,json=isCacheSaturated,proto3" json:"is_cache_saturated,omitempty"`
-	// The cache has shed the request because of its own queue to a store, so another cache may serve it.
-	IsLocalToCache bool `protobuf:"varint,7,opt,name=is_local_to_cache,json=isLocalToCache,proto3" json:"is_local_to_cache,omitempty"`
 	// In a witness's redirect: the controller has answered the witness's last heartbeat.
 	ReachesController bool `protobuf:"varint,20,opt,name=reaches_controller,json=reachesController,proto3" json:"reaches_controller,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -194,13 +192,6 @@ func (x *Error) GetIsCacheSaturated() bool {
 	return false
 }
 
-func (x *Error) GetIsLocalToCache() bool {
-	if x != nil {
-		return x.IsLocalToCache
-	}
-	return false
-}
-
 func (x *Error) GetReachesController() bool {
 	if x != nil {
 		return x.ReachesController
@@ -212,16 +203,15 @@ var File_zephyr_wire_v1_error_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/error.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"\xeb\x02\n" +
+	"\x1azephyr/wire/v1/error.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"\xc6\x02\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.zephyr.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x128\n" +
 	"\x18retry_after_milliseconds\x18\x03 \x01(\rR\x16retryAfterMilliseconds\x12-\n" +
 	"\x06routes\x18\x04 \x03(\v2\x15.zephyr.wire.v1.RouteR\x06routes\x12-\n" +
 	"\x12redirect_addresses\x18\x05 \x03(\tR\x11redirectAddresses\x12,\n" +
-	"\x12is_cache_saturated\x18\x06 \x01(\bR\x10isCacheSaturated\x12)\n" +
-	"\x11is_local_to_cache\x18\a \x01(\bR\x0eisLocalToCache\x12-\n" +
-	"\x12reaches_controller\x18\x14 \x01(\bR\x11reachesController*\x9e\x02\n" +
+	"\x12is_cache_saturated\x18\x06 \x01(\bR\x10isCacheSaturated\x12-\n" +
+	"\x12reaches_controller\x18\x14 \x01(\bR\x11reachesControllerJ\x04\b\a\x10\b*\x9e\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x1c\n" +

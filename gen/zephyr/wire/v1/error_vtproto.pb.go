@@ -29,7 +29,6 @@ func (m *Error) CloneVT() *Error {
 	r.Message = m.Message
 	r.RetryAfterMilliseconds = m.RetryAfterMilliseconds
 	r.IsCacheSaturated = m.IsCacheSaturated
-	r.IsLocalToCache = m.IsLocalToCache
 	r.ReachesController = m.ReachesController
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
@@ -98,9 +97,6 @@ func (this *Error) EqualVT(that *Error) bool {
 	if this.IsCacheSaturated != that.IsCacheSaturated {
 		return false
 	}
-	if this.IsLocalToCache != that.IsLocalToCache {
-		return false
-	}
 	if this.ReachesController != that.ReachesController {
 		return false
 	}
@@ -155,16 +151,6 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.IsLocalToCache {
-		i--
-		if m.IsLocalToCache {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.IsCacheSaturated {
 		i--
@@ -246,9 +232,6 @@ func (m *Error) SizeVT() (n int) {
 		}
 	}
 	if m.IsCacheSaturated {
-		n += 2
-	}
-	if m.IsLocalToCache {
 		n += 2
 	}
 	if m.ReachesController {
@@ -443,26 +426,6 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCacheSaturated = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsLocalToCache", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsLocalToCache = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReachesController", wireType)
@@ -698,26 +661,6 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCacheSaturated = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsLocalToCache", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsLocalToCache = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReachesController", wireType)

@@ -80,9 +80,16 @@ type Message struct {
 	MayBeLost bool `protobuf:"varint,32,opt,name=may_be_lost,json=mayBeLost,proto3" json:"may_be_lost,omitempty"`
 	// On a client request: the client knows that another cell holds the key. Otherwise a cache that
 	// forwards the request sends it a RoutingUpdate with the key's span.
-	IsIndirect    bool `protobuf:"varint,33,opt,name=is_indirect,json=isIndirect,proto3" json:"is_indirect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIndirect bool `protobuf:"varint,33,opt,name=is_indirect,json=isIndirect,proto3" json:"is_indirect,omitempty"`
+	// On a reply: the grant, which decides how much credit returns to the caller. See docs/overload.md.
+	// How long the receiver has had the request, rounded up. Version 4 leaves it 0.
+	HeldMilliseconds uint32 `protobuf:"varint,90,opt,name=held_milliseconds,json=heldMilliseconds,proto3" json:"held_milliseconds,omitempty"`
+	// The part of that time that the request has waited in an admission queue.
+	QueueWaitMilliseconds uint32 `protobuf:"varint,91,opt,name=queue_wait_milliseconds,json=queueWaitMilliseconds,proto3" json:"queue_wait_milliseconds,omitempty"`
+	// Many callers share the receiver, so each spaces its packets while they wait in the network or the sockets.
+	HasManySenders bool `protobuf:"varint,92,opt,name=has_many_senders,json=hasManySenders,proto3" json:"has_many_senders,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -499,6 +506,27 @@ func (x *Message) GetIsIndirect() bool {
 	return false
 }
 
+func (x *Message) GetHeldMilliseconds() uint32 {
+	if x != nil {
+		return x.HeldMilliseconds
+	}
+	return 0
+}
+
+func (x *Message) GetQueueWaitMilliseconds() uint32 {
+	if x != nil {
+		return x.QueueWaitMilliseconds
+	}
+	return 0
+}
+
+func (x *Message) GetHasManySenders() bool {
+	if x != nil {
+		return x.HasManySenders
+	}
+	return false
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -817,7 +845,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x8b\x15\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x9a\x16\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -868,7 +896,10 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
 	"\vmay_be_lost\x18  \x01(\bR\tmayBeLost\x12\x1f\n" +
 	"\vis_indirect\x18! \x01(\bR\n" +
-	"isIndirectB\x06\n" +
+	"isIndirect\x12+\n" +
+	"\x11held_milliseconds\x18Z \x01(\rR\x10heldMilliseconds\x126\n" +
+	"\x17queue_wait_milliseconds\x18[ \x01(\rR\x15queueWaitMilliseconds\x12(\n" +
+	"\x10has_many_senders\x18\\ \x01(\bR\x0ehasManySendersB\x06\n" +
 	"\x04body\"\x06\n" +
 	"\x04Ping\")\n" +
 	"\x13RequestRegistration\x12\x12\n" +

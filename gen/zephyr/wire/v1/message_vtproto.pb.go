@@ -30,6 +30,9 @@ func (m *Message) CloneVT() *Message {
 	r.HopCount = m.HopCount
 	r.MayBeLost = m.MayBeLost
 	r.IsIndirect = m.IsIndirect
+	r.HeldMilliseconds = m.HeldMilliseconds
+	r.QueueWaitMilliseconds = m.QueueWaitMilliseconds
+	r.HasManySenders = m.HasManySenders
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isMessage_Body }).CloneVT()
 	}
@@ -496,6 +499,15 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.IsIndirect != that.IsIndirect {
+		return false
+	}
+	if this.HeldMilliseconds != that.HeldMilliseconds {
+		return false
+	}
+	if this.QueueWaitMilliseconds != that.QueueWaitMilliseconds {
+		return false
+	}
+	if this.HasManySenders != that.HasManySenders {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1570,6 +1582,32 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.HasManySenders {
+		i--
+		if m.HasManySenders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.QueueWaitMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueWaitMilliseconds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.HeldMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldMilliseconds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.IsIndirect {
 		i--
 		if m.IsIndirect {
@@ -2575,6 +2613,15 @@ func (m *Message) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsIndirect {
+		n += 3
+	}
+	if m.HeldMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldMilliseconds))
+	}
+	if m.QueueWaitMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueWaitMilliseconds))
+	}
+	if m.HasManySenders {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4920,6 +4967,64 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Message_RequestRegistration{RequestRegistration: v}
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldMilliseconds", wireType)
+			}
+			m.HeldMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueWaitMilliseconds", wireType)
+			}
+			m.QueueWaitMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueWaitMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasManySenders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasManySenders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6875,6 +6980,64 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Message_RequestRegistration{RequestRegistration: v}
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldMilliseconds", wireType)
+			}
+			m.HeldMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueWaitMilliseconds", wireType)
+			}
+			m.QueueWaitMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueWaitMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasManySenders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasManySenders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,19 +12,19 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
-func TestWriteOfAQuietAccountPassesThoseThatWaitForTheWindow(t *testing.T) {
+func TestWriteOfAQuietAccountPassesThoseThatWaitForCredit(t *testing.T) {
 	const valueBytes = 8000
-	const putCount = 3 * writeWindowBytes / valueBytes
+	const putCount = 3000
 	f := newFixture(t, Config{})
 	metadata := map[string]string{"a": strings.Repeat("x", valueBytes)}
 	for index := range putCount {
-		f.client.Put(&zephyrv1.PutRequest{Bucket: "heavy", Key: fmt.Sprint(index), UserMetadata: metadata}, 0, recordResult[wire.WriteReply](f))
+		f.client.Put(&zephyrv1.PutRequest{Bucket: "videos", Key: fmt.Sprint(index), UserMetadata: metadata}, 0, recordResult[wire.WriteReply](f))
 	}
-	f.startPut(0, 0)
+	f.startLargePuts("videos-of-a-quiet-account", 1, 0)
 	f.waitForResults(putCount + 1)
 	require.Empty(t, f.failures)
-	quietIndex := slices.IndexFunc(f.received, func(request receivedRequest) bool { return request.message.GetPut().Bucket != "heavy" })
-	require.LessOrEqual(t, quietIndex, writeWindowBytes/valueBytes)
+	quietIndex := slices.IndexFunc(f.received, func(request receivedRequest) bool { return request.message.GetPut().Bucket != "videos" })
+	require.LessOrEqual(t, quietIndex, initialPutCount+1)
 }
 
 func TestAccountAtTheLimitOnOutstandingOperationsLeavesSpaceForOthers(t *testing.T) {

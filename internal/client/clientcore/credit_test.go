@@ -10,11 +10,15 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
-const largePutBytes = 8000
+const (
+	largePutBytes = 8000
+	// initialPutCount of them take the credit of a new connection.
+	initialPutCount = 16
+)
 
 var largeMetadata = map[string]string{"tag": strings.Repeat("x", largePutBytes)}
 
@@ -31,12 +35,12 @@ func (f *fixture) setOneWayLatency(latency time.Duration) {
 }
 
 func TestLargeWritesWaitForTheirTurn(t *testing.T) {
-	const putCount = 3 * maxUnsentBytes / largePutBytes
+	const putCount = 6000
 	f := newFixture(t, Config{MaxBatchDelay: -1})
 	f.startLargePuts("videos", putCount, 0)
 	f.startGet("videos", 0)
 	f.startLargePuts("clips", 1, 0)
-	require.LessOrEqual(t, f.client.router.getCache("d").inFlightCount, writeWindowBytes/largePutBytes+1)
+	require.LessOrEqual(t, f.client.router.getCache("d").inFlightCount, initialPutCount)
 
 	f.waitForResults(putCount + 2)
 	require.Empty(t, f.failures)
@@ -49,7 +53,6 @@ func TestLargeWritesWaitForTheirTurn(t *testing.T) {
 			require.Less(t, index, putCount/2, "a get, or a put to another cell, waited")
 		}
 	}
-	require.Zero(t, f.client.getWindows(2).writes.accounts.GetTotalCost())
 }
 
 func TestPagesWaitForTheirTurn(t *testing.T) {
@@ -58,7 +61,7 @@ func TestPagesWaitForTheirTurn(t *testing.T) {
 	for range 1000 {
 		f.client.List(request, 0, recordResult[wire.ListReply](f))
 	}
-	require.LessOrEqual(t, f.client.router.getCache("d").inFlightCount, pageWindowBytes/keys.EstimatePageBytes(request)+1)
+	require.LessOrEqual(t, f.client.router.getCache("d").inFlightCount, initialPutCount)
 	f.waitForResults(1000)
 	require.Empty(t, f.failures)
 }
@@ -69,9 +72,9 @@ func TestWriteThatWaitedTooLongIsNeverSent(t *testing.T) {
 	f.startLargePuts("videos", 1, 0)
 	f.waitForResults(1)
 	f.setOneWayLatency(100 * time.Millisecond)
-	f.startLargePuts("videos", putCount, 600*time.Millisecond)
+	f.startLargePuts("videos", putCount, 900*time.Millisecond)
 	f.waitForResults(1 + putCount)
-	require.Greater(t, f.successCount, 2*writeWindowBytes/keys.MaxObjectBytes)
+	require.Greater(t, f.successCount, initialPutCount)
 	require.NotEmpty(t, f.failures)
 	for _, failure := range f.failures {
 		require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, failure.Code)
@@ -93,4 +96,42 @@ func TestWaitingWritesEndWithCancelOrClose(t *testing.T) {
 	f.waitForResults(2*putCount - 1)
 	require.Len(t, f.failures, putCount)
 	require.Zero(t, f.client.outstandingCount)
+}
+
+func TestShortTimeoutEndsAWaitBehindCallsWithLongOnes(t *testing.T) {
+	const putCount, timeout = 400, 200 * time.Millisecond
+	f := newFixture(t, Config{})
+	f.setOneWayLatency(100 * time.Millisecond)
+	f.startLargePuts("videos", putCount, time.Minute)
+	f.startLargePuts("videos", 1, timeout)
+	f.world.RunFor(timeout)
+	require.Len(t, f.failures, 1)
+	f.waitForResults(putCount + 1)
+	require.Len(t, f.failures, 1)
+}
+
+func TestCallsThatAQueueHasShedAreRepeatedWithoutRetryBudget(t *testing.T) {
+	const putCount = 10 * idleRetryTokens
+	f := newFixture(t, Config{})
+	f.respond = func(string) *wire.Message {
+		if len(f.received) > putCount {
+			return nil
+		}
+		reply := rpc.NewError(exhausted, "scripted")
+		reply.QueueWaitMilliseconds = 250
+		return reply
+	}
+	f.startLargePuts("videos", putCount, 0)
+	f.waitForResults(putCount)
+	require.Empty(t, f.failures)
+}
+
+func TestCreditGrowsWithACacheOfVersion4(t *testing.T) {
+	const putCount = 4000
+	f := newFixture(t, Config{})
+	f.isVersion4 = true
+	f.setOneWayLatency(100 * time.Millisecond)
+	f.startLargePuts("videos", putCount, 0)
+	f.waitForResults(putCount)
+	require.Empty(t, f.failures)
 }

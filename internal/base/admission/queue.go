@@ -1,0 +1,285 @@
+package admission
+
+import "time"
+
+const (
+	// quantum is the cost that a flow may start in each round.
+	quantum = 4
+	// Once work of a standing flow has reached its deadline, the rest may wait for only 1/expiredFlowDivisor of its time.
+	// Otherwise a flood would leave a queue of the longest delay, which only spare capacity could shorten.
+	expiredFlowDivisor = 3
+	// SweepInterval is how often a Queue looks for work to shed. Its owner calls Serve at least that often
+	// while the queue is not empty.
+	SweepInterval = 10 * time.Millisecond
+	// MaxStandingWait is the wait at which a server sheds work of a standing queue. A Sender keeps the wait near
+	// queueTarget, so that concerns callers without credit and the onset of a flood.
+	MaxStandingWait = 250 * time.Millisecond
+)
+
+// Work describes a request to a Queue or a Sender.
+type Work struct {
+	Account uint32
+	// Lane separates work of one account that can be blocked independently, such as the writes of two ranges.
+	// Its two highest bits are ignored.
+	Lane  uint32
+	Class Class
+	// Cost is in units of one Get.
+	Cost int
+	// Deadline is the time after which the work must not start.
+	Deadline time.Duration
+}
+
+// getFlowKey identifies the flow of w: the work with the same account, lane and class.
+func (w Work) getFlowKey() uint64 { return uint64(w.Account)<<32 | uint64(w.Lane<<2) | uint64(w.Class) }
+
+// Verdict is a resource's answer to the offer of an item.
+type Verdict uint8
+
+// The values of Verdict.
+const (
+	// Started removes the item from the queue.
+	Started Verdict = iota
+	// FlowBlocked skips the item's flow until the next call of Serve.
+	FlowBlocked
+	// FlowPaused is like FlowBlocked, for a cause that is no load on the resource. Only deadlines end that backlog.
+	FlowPaused
+	// ResourceFull ends the call of Serve.
+	ResourceFull
+)
+
+// Queue holds the work that waits for one resource. It serves the classes in strict order, and the flows of a
+// class by deficit round robin, so only an account that asks for more than its share waits for long.
+//
+// While the queue is empty and the resource is free, the owner starts work without calling it.
+type Queue[T any] struct {
+	maxCost int
+	maxWait time.Duration
+	shed    func(item T, wait time.Duration)
+	// batchDelay is how long a Sender can hold work without overload, for larger packets or for the replies that raise
+	// its credit. That time does not count as a wait.
+	batchDelay time.Duration
+
+	flows map[uint64]*flow[T]
+	// rounds has each element of flows once, in the order of service. No flow is empty.
+	rounds [ClassCount]flowList[T]
+	cost   int
+	// itemCount is 0 exactly if flows is empty.
+	itemCount int
+	sweptAt   time.Duration
+	// removed has the entries that the current call of Serve is to shed.
+	removed []entry[T]
+	// lateness covers all flows. It shows an overload by many accounts, none of which has a backlog.
+	lateness lateness
+	// backloggedTime does not include the time since backloggedAt, when the queue last stopped being empty.
+	backloggedTime, backloggedAt time.Duration
+}
+
+// NewQueue returns an empty queue. It passes shed each item whose deadline has come, the oldest items of the heaviest
+// flows while the total exceeds maxCost, and those that have waited for maxWait in a standing queue.
+func NewQueue[T any](maxCost int, maxWait time.Duration, shed func(item T, wait time.Duration)) *Queue[T] {
+	return &Queue[T]{maxCost: maxCost, maxWait: maxWait, shed: shed, flows: map[uint64]*flow[T]{}}
+}
+
+// IsEmpty reports whether nothing waits.
+func (q *Queue[T]) IsEmpty() bool { return q.itemCount == 0 }
+
+// GetCost returns the total cost of the waiting work.
+func (q *Queue[T]) GetCost() int { return q.cost }
+
+// GetBackloggedTime returns for how long in total the queue has not been empty. Its rate of change is near 1 while the
+// resource is at its capacity, even if the excess waits at the senders.
+func (q *Queue[T]) GetBackloggedTime(now time.Duration) time.Duration {
+	if q.IsEmpty() {
+		return q.backloggedTime
+	}
+	return q.backloggedTime + now - q.backloggedAt
+}
+
+// Push adds item. It calls no callback, so a callback may call it.
+func (q *Queue[T]) Push(work Work, item T, now time.Duration) {
+	f := q.flows[work.getFlowKey()]
+	if f == nil {
+		f = &flow[T]{key: work.getFlowKey(), deficit: quantum}
+		q.flows[f.key] = f
+		q.rounds[work.Class].pushBack(f)
+	}
+	if q.IsEmpty() {
+		q.backloggedAt, q.lateness = now, lateness{}
+	}
+	f.recordDeadline(work.Deadline)
+	f.entries = append(f.entries, entry[T]{item, work.Cost, now, work.Deadline})
+	f.cost += work.Cost
+	q.cost += work.Cost
+	q.itemCount++
+}
+
+// Charge makes the flow of work, if it is waiting, pay for work.Cost that earlier items have turned out to have.
+func (q *Queue[T]) Charge(work Work) {
+	if f := q.flows[work.getFlowKey()]; f != nil {
+		f.deficit -= work.Cost
+	}
+}
+
+// Serve offers items to tryStart until each flow is empty or blocked, or the resource is full. It then sheds.
+// tryStart must not call Serve or Extract.
+func (q *Queue[T]) Serve(now time.Duration, tryStart func(item T, wait time.Duration) Verdict) {
+	for class := range q.rounds {
+		if !q.serveRound(&q.rounds[class], now, tryStart) {
+			break
+		}
+	}
+	if !q.IsEmpty() && (q.cost > q.maxCost || now-q.sweptAt >= SweepInterval) {
+		q.sweptAt = now
+		q.removeExcess(now)
+	}
+	removed := q.removed
+	q.removed = nil
+	for _, waiting := range removed {
+		q.shed(waiting.item, now-waiting.pushedAt)
+	}
+}
+
+// serveRound returns false if the resource is full.
+func (q *Queue[T]) serveRound(round *flowList[T], now time.Duration, tryStart func(T, time.Duration) Verdict) bool {
+	var blocked flowList[T]
+	defer round.prepend(&blocked)
+	for round.first != nil {
+		f := round.first
+		if f.deficit <= 0 {
+			f.deficit += quantum
+			if f.next == nil {
+				f.deficit = max(f.deficit, quantum)
+			}
+			round.pushBack(round.popFront())
+			continue
+		}
+		head := f.entries[0]
+		wait := max(0, now-head.pushedAt-q.batchDelay)
+		if now >= head.deadline {
+			q.removed, f.hasExpired = append(q.removed, head), f.lateness.isStanding
+		} else {
+			switch tryStart(head.item, wait) {
+			case ResourceFull:
+				return false
+			case FlowPaused:
+				f.wasPaused = true
+				fallthrough
+			case FlowBlocked:
+				blocked.pushBack(round.popFront())
+				continue
+			case Started:
+				f.deficit -= head.cost
+				if !f.wasPaused {
+					f.lateness.record(wait > queueTarget, now)
+					q.lateness.record(wait > queueTarget, now)
+				}
+			}
+		}
+		q.removeHead(f, now)
+		if len(f.entries) == 0 {
+			delete(q.flows, round.popFront().key)
+		}
+	}
+	return true
+}
+
+func (q *Queue[T]) removeHead(f *flow[T], now time.Duration) entry[T] {
+	head := f.entries[0]
+	f.entries[0], f.entries = entry[T]{}, f.entries[1:]
+	q.countRemoval(f, head.cost, now)
+	return head
+}
+
+func (q *Queue[T]) countRemoval(f *flow[T], cost int, now time.Duration) {
+	f.cost -= cost
+	q.cost -= cost
+	q.itemCount--
+	if q.IsEmpty() {
+		q.backloggedTime += now - q.backloggedAt
+	}
+}
+
+func (q *Queue[T]) removeExcess(now time.Duration) {
+	for class := len(q.rounds) - 1; class >= 0; class-- {
+		heaviestCost := 0
+		for f := q.rounds[class].first; f != nil; f = f.next {
+			if f.earlyDeadline != 0 && now >= f.earlyDeadline {
+				q.removeExpired(f, now)
+			}
+			for len(f.entries) > 0 && q.isOverdue(f, now) {
+				q.removed = append(q.removed, q.removeHead(f, now))
+			}
+			heaviestCost = max(heaviestCost, f.cost)
+		}
+		for level := heaviestCost; level > 0 && q.cost > q.maxCost; {
+			level = level * 3 / 4
+			for f := q.rounds[class].first; f != nil; f = f.next {
+				for f.cost > level && q.cost > q.maxCost {
+					q.removed = append(q.removed, q.removeHead(f, now))
+				}
+			}
+		}
+	}
+	q.dropEmptyFlows()
+}
+
+// removeExpired also finds the entries that are behind some with later deadlines.
+func (q *Queue[T]) removeExpired(f *flow[T], now time.Duration) {
+	q.removed = append(q.removed, q.removeEntries(f, now, func(waiting *entry[T]) bool { return now >= waiting.deadline })...)
+	f.latestDeadline, f.earlyDeadline = 0, 0
+	for index := range f.entries {
+		f.recordDeadline(f.entries[index].deadline)
+	}
+}
+
+func (q *Queue[T]) removeEntries(f *flow[T], now time.Duration, isSelected func(*entry[T]) bool) (removed []entry[T]) {
+	kept := f.entries[:0]
+	for index := range f.entries {
+		if waiting := &f.entries[index]; isSelected(waiting) {
+			removed = append(removed, *waiting)
+			q.countRemoval(f, waiting.cost, now)
+		} else {
+			kept = append(kept, *waiting)
+		}
+	}
+	clear(f.entries[len(kept):])
+	f.entries = kept
+	return removed
+}
+
+// isOverdue reports whether the oldest entry of f must be shed. A flow that is not served has no standing queue, so
+// work that waits for a leader or through a pause ends only at its deadline.
+func (q *Queue[T]) isOverdue(f *flow[T], now time.Duration) bool {
+	head := &f.entries[0]
+	f.hasExpired = f.lateness.isStanding && (f.hasExpired || now >= head.deadline)
+	wait, isHeavy := now-head.pushedAt-q.batchDelay, 2*f.cost*len(q.flows) >= q.cost && !f.wasPaused
+	return now >= head.deadline || f.hasExpired && wait >= (head.deadline-head.pushedAt)/expiredFlowDivisor ||
+		isHeavy && (f.lateness.isStanding || q.lateness.isStanding) && wait >= q.maxWait
+}
+
+// Extract removes and returns the items for which isSelected holds.
+func (q *Queue[T]) Extract(now time.Duration, isSelected func(item T) bool) (items []T) {
+	for class := range q.rounds {
+		for f := q.rounds[class].first; f != nil; f = f.next {
+			for _, removed := range q.removeEntries(f, now, func(waiting *entry[T]) bool { return isSelected(waiting.item) }) {
+				items = append(items, removed.item)
+			}
+		}
+	}
+	q.dropEmptyFlows()
+	return items
+}
+
+func (q *Queue[T]) dropEmptyFlows() {
+	for class := range q.rounds {
+		var kept flowList[T]
+		for round := &q.rounds[class]; round.first != nil; {
+			if f := round.popFront(); len(f.entries) > 0 {
+				kept.pushBack(f)
+			} else {
+				delete(q.flows, f.key)
+			}
+		}
+		q.rounds[class] = kept
+	}
+}

@@ -1,0 +1,330 @@
+package admission
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+const (
+	// packetCost is what a write to the connection costs besides its requests.
+	packetCost = 8
+	// A batch of fullBatchCost leaves without regard to the send interval. A flow with heavyFlowCost in flight is heavy.
+	fullBatchCost, heavyFlowCost = 16 * packetCost, 16
+	// A flow has a limit until it has not been late for flowLifetime, and at most maxFlowCount flows have one.
+	flowLifetime, maxFlowCount = time.Second, 1024
+	// The send interval is sendIntervalFactor times a packet's wait beyond packetWaitTarget, up to maxSendInterval.
+	packetWaitTarget, sendIntervalFactor, maxSendInterval = 20 * time.Millisecond, 3, 1500 * time.Millisecond
+	// A round trip includes up to ownIterationCount iterations of the sender's loop, which no credit can shorten.
+	ownIterationCount = 3
+	// replySmoothing is the inverse weight of a reply in Sender.replyBytes.
+	replySmoothing = 4
+	probeTimeout   = 2 * time.Second
+)
+
+// Caller is the part of rpc.Peer that a Sender needs.
+type Caller interface {
+	Call(request *wire.Message, timeout time.Duration, done func(reply *wire.Message))
+	GetPathRoundTrip() time.Duration
+	GetLoopLateness() time.Duration
+}
+
+// SenderConfig configures a Sender.
+type SenderConfig[T any] struct {
+	Loop event.Loop
+	Peer Caller
+	// MaxCost, MaxWait and Shed are the arguments of NewQueue.
+	MaxCost int
+	MaxWait time.Duration
+	Shed    func(item T, wait time.Duration)
+	// Send sends an item that has waited, and later passes ticket to Settle or Refund.
+	Send func(item T, ticket Ticket, wait time.Duration)
+	// IgnoresSendInterval makes the sender hold no request for the sake of larger packets.
+	IgnoresSendInterval bool
+}
+
+// Sender spends the credit of one outbound connection, and queues the requests for which there is none.
+//
+// The connection's credit bounds what the receiver has not read yet. It returns with the reply to any later request,
+// so a lost datagram or a request that waits for a leader holds none, and a timeout returns none. A flow that has waited
+// in a Queue of the receiver gets a limit of its own, which counts its requests until their replies.
+type Sender[T any] struct {
+	config SenderConfig[T]
+	queue  *Queue[waitingItem[T]]
+	// server runs serve at the end of an iteration, and timer after SweepInterval.
+	server, timer *event.Trigger
+
+	pipeline Pipeline
+	// spentCost and returnedCost are cumulative. Their difference is in flight.
+	spentCost, returnedCost int
+	// aloneCost is the spentCost of the last request whose latency shows the distance.
+	aloneCost int
+	// sentAt is the iteration of the latest packet, and returnedAt that of the latest return of credit.
+	sentAt, returnedAt time.Duration
+	// roundTrip is that of the latest reply, without the time for which the receiver has held it.
+	roundTrip time.Duration
+	// sendInterval is the least time between two packets. It follows packetWait, that of the packet from pacedPacketAt.
+	sendInterval, packetWait, pacedPacketAt time.Duration
+	isProbing                               bool
+	// replyBytes is the moving average of the size of a reply, by the kind of its request. That size costs credit too.
+	replyBytes [kindCount]int
+
+	flows       map[uint64]*flowCredit
+	flowSweeper *event.Trigger
+}
+
+type waitingItem[T any] struct {
+	work Work
+	item T
+}
+
+type flowCredit struct {
+	window window
+	// usedCost counts the requests since the flow has had this record.
+	usedCost int
+	lateAt   time.Duration
+}
+
+// Ticket is the credit that one request has spent.
+type Ticket struct {
+	passage Passage
+	sentAt  time.Duration
+	// spentCost is that of the Sender, including this request.
+	spentCost int
+	flowKey   uint64
+	workCost  int32
+	kind      uint8
+	flow      *flowCredit // nil if the flow had no limit
+}
+
+// IsHeavy reports whether the receiver is making the request's flow wait. The request should then not share a
+// message with those of other accounts.
+func (t *Ticket) IsHeavy() bool { return t.flow != nil && t.flow.usedCost >= heavyFlowCost }
+
+// NewSender returns a sender with the initial credit.
+func NewSender[T any](config SenderConfig[T]) *Sender[T] {
+	s := &Sender[T]{config: config, flows: map[uint64]*flowCredit{}}
+	s.queue = NewQueue(config.MaxCost, config.MaxWait, func(shed waitingItem[T], wait time.Duration) { config.Shed(shed.item, wait) })
+	s.server, s.timer = event.NewTrigger(config.Loop, s.serve), event.NewTrigger(config.Loop, s.serve)
+	s.flowSweeper = event.NewTrigger(config.Loop, s.sweepFlows)
+	return s
+}
+
+// IsEmpty reports whether no request waits.
+func (s *Sender[T]) IsEmpty() bool { return s.queue.IsEmpty() }
+
+// TrySpend reports whether work may be sent at once. If so, the caller later passes ticket to Settle or Refund.
+func (s *Sender[T]) TrySpend(work Work) (ticket Ticket, isSpent bool) {
+	if !s.queue.IsEmpty() || s.checkCredit(work) != Started {
+		return Ticket{}, false
+	}
+	return s.spend(work), true
+}
+
+// Enqueue passes item to Send or Shed, at the end of this iteration or later.
+func (s *Sender[T]) Enqueue(work Work, item T) {
+	s.queue.Push(work, waitingItem[T]{work, item}, s.config.Loop.Now())
+	s.server.Schedule()
+}
+
+// Extract removes and returns the waiting items for which isSelected holds.
+func (s *Sender[T]) Extract(isSelected func(item T) bool) (items []T) {
+	for _, waiting := range s.queue.Extract(s.config.Loop.Now(), func(waiting waitingItem[T]) bool { return isSelected(waiting.item) }) {
+		items = append(items, waiting.item)
+	}
+	return items
+}
+
+func (s *Sender[T]) getUsedCost() int { return s.spentCost - s.returnedCost }
+
+func (s *Sender[T]) findFlow(key uint64) *flowCredit {
+	if len(s.flows) == 0 {
+		return nil
+	}
+	return s.flows[key]
+}
+
+func (s *Sender[T]) checkCredit(work Work) Verdict {
+	if !s.hasCredit(work.Deadline) {
+		return ResourceFull
+	}
+	if f := s.findFlow(work.getFlowKey()); f != nil && float64(f.usedCost) >= f.window.limit {
+		return FlowBlocked
+	}
+	return Started
+}
+
+// hasCredit starts a packet only with credit for the whole backlog or half of the limit, so that packets stay large.
+func (s *Sender[T]) hasCredit(deadline time.Duration) bool {
+	now, limit, backlog := s.config.Loop.Now(), s.pipeline.GetLimit(), s.queue.GetCost()
+	freeCost := limit - s.getUsedCost()
+	if now == s.sentAt {
+		return freeCost > 0
+	}
+	isDue := now >= s.sentAt+s.sendInterval || min(backlog, freeCost) >= fullBatchCost || deadline <= s.sentAt+s.sendInterval+SweepInterval
+	return isDue && freeCost >= packetCost+min(backlog, limit/2)
+}
+
+func (s *Sender[T]) spend(work Work) Ticket {
+	now, cost := s.config.Loop.Now(), work.Cost+s.replyBytes[work.Lane%kindCount]/BytesPerCost
+	isIdle, isSmall := s.getUsedCost() == 0, cost == 1
+	if isIdle {
+		s.returnedAt = now
+	}
+	if now == s.sentAt && !isSmall {
+		s.aloneCost = 0 // The latency of a large packet shows the bandwidth.
+	}
+	if now != s.sentAt {
+		s.sentAt, cost = now, cost+packetCost
+	}
+	s.spentCost += cost
+	// With a backlog, the latency shows the queue that has caused it, unless the limit can fall no further.
+	if isIdle && isSmall && (s.queue.IsEmpty() || s.pipeline.GetLimit() <= minPipelineCost) {
+		s.aloneCost = s.spentCost
+	}
+	ticket := Ticket{
+		passage: Passage{Cost: int32(cost), UsedCost: int32(s.getUsedCost())},
+		sentAt:  now, spentCost: s.spentCost, flowKey: work.getFlowKey(), flow: s.findFlow(work.getFlowKey()), workCost: int32(work.Cost), kind: uint8(work.Lane % kindCount),
+	}
+	if ticket.flow != nil {
+		ticket.flow.usedCost += work.Cost
+	}
+	return ticket
+}
+
+// Refund ends a request that was not sent after all.
+func (s *Sender[T]) Refund(ticket *Ticket) {
+	if ticket.flow != nil {
+		ticket.flow.usedCost -= int(ticket.workCost)
+	}
+	if ticket.spentCost-int(ticket.passage.Cost) == s.returnedCost {
+		s.returnedCost = ticket.spentCost // Otherwise the next reply or probe returns it.
+	}
+	s.scheduleService()
+}
+
+// Settle ends a request with the grant of its reply.
+func (s *Sender[T]) Settle(ticket *Ticket, grant Grant) {
+	now := s.config.Loop.Now()
+	if grant.isDelivered {
+		if grant.heldTime > 0 || grant.isSuccess {
+			s.adjustPipeline(ticket, grant, now)
+		}
+		if grant.isSuccess {
+			s.replyBytes[ticket.kind] += (grant.replyBytes - s.replyBytes[ticket.kind]) / replySmoothing
+		}
+		s.returnCredit(ticket.spentCost)
+	} else if ticket.spentCost > s.returnedCost { // Nothing that was sent since has been answered either.
+		s.pipeline.RecordLatency(Passage{Cost: ticket.passage.Cost, UsedCost: ticket.passage.UsedCost}, s.getUsedCost(), now-ticket.sentAt, now)
+	}
+	if ticket.flow != nil {
+		ticket.flow.usedCost -= int(ticket.workCost)
+	}
+	if grant.queueWait > queueTarget || ticket.flow != nil && grant.isDelivered {
+		s.adjustFlow(ticket, grant.queueWait, now)
+	}
+	s.scheduleService()
+}
+
+func (s *Sender[T]) adjustPipeline(ticket *Ticket, grant Grant, now time.Duration) {
+	passage := ticket.passage
+	s.roundTrip = 0
+	if grant.heldTime > 0 { // The latency of version 4 includes its elections.
+		s.roundTrip = max(0, now-ticket.sentAt-grant.heldTime)
+	}
+	wait := max(0, s.roundTrip-s.config.Peer.GetPathRoundTrip()-ownIterationCount*s.config.Peer.GetLoopLateness())
+	if ticket.sentAt > s.pacedPacketAt && !s.config.IgnoresSendInterval {
+		s.pacedPacketAt = ticket.sentAt
+		s.adjustSendInterval(wait, grant.hasManySenders)
+	}
+	if grant.queueWait > queueTarget { // More credit would only lengthen that queue.
+		passage.Cost = 0
+	}
+	passage.IsAlone = ticket.spentCost == s.aloneCost && !grant.hasManySenders
+	s.pipeline.RecordLatency(passage, s.getUsedCost(), wait, now)
+	s.queue.batchDelay = s.sendInterval + 2*(s.pipeline.baseLatency+s.config.Peer.GetPathRoundTrip())
+}
+
+// adjustSendInterval takes the wait of a packet. A single long one shows only a pause.
+func (s *Sender[T]) adjustSendInterval(wait time.Duration, hasManySenders bool) {
+	if hasManySenders && min(wait, s.packetWait) > packetWaitTarget {
+		interval := min(sendIntervalFactor*(min(wait, s.packetWait)-packetWaitTarget), maxSendInterval)
+		s.sendInterval = (s.sendInterval + interval) / 2
+	} else {
+		s.sendInterval = 0
+	}
+	s.packetWait = wait
+}
+
+func (s *Sender[T]) adjustFlow(ticket *Ticket, wait, now time.Duration) {
+	f := ticket.flow
+	if f == nil {
+		if s.flows[ticket.flowKey] == nil && len(s.flows) < maxFlowCount {
+			s.flows[ticket.flowKey] = &flowCredit{window: window{limit: math.MaxInt32}, lateAt: now}
+			s.flowSweeper.ScheduleAfter(standingInterval)
+		}
+		return
+	}
+	f.window.adjust(int(ticket.workCost), f.usedCost+int(ticket.workCost), wait, queueTarget, now, 1)
+	if wait > queueTarget {
+		f.lateAt = now
+	}
+}
+
+func (s *Sender[T]) sweepFlows() {
+	now := s.config.Loop.Now()
+	maps.DeleteFunc(s.flows, func(_ uint64, f *flowCredit) bool {
+		isUnlimited := f.window.limit == math.MaxInt32
+		return now-f.lateAt >= flowLifetime && float64(2*f.usedCost) < f.window.limit || isUnlimited && f.usedCost == 0 && now-f.lateAt >= standingInterval
+	})
+	if len(s.flows) > 0 {
+		s.flowSweeper.ScheduleAfter(standingInterval)
+	}
+}
+
+func (s *Sender[T]) returnCredit(spentCost int) {
+	if spentCost > s.returnedCost {
+		s.returnedCost, s.returnedAt = spentCost, s.config.Loop.Now()
+	}
+}
+
+func (s *Sender[T]) scheduleService() {
+	if !s.queue.IsEmpty() {
+		s.server.Schedule()
+	}
+}
+
+func (s *Sender[T]) serve() {
+	now, isFull := s.config.Loop.Now(), false
+	s.queue.Serve(now, func(waiting waitingItem[T], wait time.Duration) Verdict {
+		verdict := s.checkCredit(waiting.work)
+		if verdict == Started {
+			s.config.Send(waiting.item, s.spend(waiting.work), wait)
+		}
+		isFull = verdict == ResourceFull
+		return verdict
+	})
+	if s.queue.IsEmpty() {
+		return
+	}
+	s.timer.ScheduleAfter(SweepInterval)
+	if isFull && !s.isProbing && s.getUsedCost() > 0 && now-s.returnedAt >= SweepInterval+2*s.roundTrip+s.sendInterval {
+		s.sendProbe()
+	}
+}
+
+// sendProbe learns whether the receiver has read the requests in flight, which may be lost or wait for a leader.
+func (s *Sender[T]) sendProbe() {
+	s.isProbing = true
+	spentCost := s.spentCost
+	s.config.Peer.Call(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, probeTimeout, func(reply *wire.Message) {
+		s.isProbing = false
+		if ReadGrant(reply).isDelivered {
+			s.returnCredit(spentCost)
+			s.scheduleService()
+		}
+	})
+}

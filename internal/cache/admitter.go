@@ -1,0 +1,154 @@
+package cache
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+const (
+	// An iteration starts iterationCost and half of what it has read. The rest waits in the queue, where a
+	// quiet account passes it. With a fixed budget, a flood would leave the loop time only for reading.
+	iterationCost = 1024
+	// An operation that is stallAge old waits for another node, and so counts only as memory.
+	stallAge = admission.MaxStandingWait
+	// maxQueueTime leaves an operation that starts half of maxAge.
+	maxQueueTime = maxAge / 2
+	// One request counts for at most 1/maxCostDivisor of Config.MaxInFlightCost.
+	maxCostDivisor = 4
+)
+
+type admissionStage uint8
+
+const (
+	stageQueued admissionStage = iota
+	// stageRunning holds a cost in admitter.runningCost, and stageStalled in admitter.stalled.
+	stageRunning
+	stageStalled
+)
+
+// admitter decides when a loop starts an operation.
+type admitter struct {
+	loop  event.Loop
+	queue *admission.Queue[*operation]
+	// server serves the queue at the end of this iteration, and timer in a later one.
+	server, timer *event.Trigger
+	isPosted      bool
+
+	runningCost, maxRunningCost int
+	// stalled shares the memory of the stalled operations among the pairs of a range and an account.
+	stalled *admission.FairBudget
+	// freeCost is what the iteration at iterationAt may still start, times two.
+	iterationAt time.Duration
+	freeCost    int
+}
+
+func newAdmitter(loop event.Loop, config *Config) *admitter {
+	a := &admitter{loop: loop, maxRunningCost: config.MaxInFlightCost, stalled: admission.NewFairBudget(max(config.MaxInFlightCost, defaultMaxInFlightCost))}
+	a.queue = admission.NewQueue(max(config.MaxInFlightCost, defaultMaxInFlightCost), admission.MaxStandingWait, func(o *operation, wait time.Duration) {
+		o.queueWait = max(wait, admission.MaxStandingWait)
+		o.shed(shedByCache)
+	})
+	a.server, a.timer = event.NewTrigger(loop, a.serveQueue), event.NewTrigger(loop, a.serveQueue)
+	return a
+}
+
+// capCost returns the part of a request's cost that counts against maxRunningCost. At its full cost, a large
+// request would fill a low limit by itself.
+func (a *admitter) capCost(cost int) int { return min(cost, max(1, a.maxRunningCost/maxCostDivisor)) }
+
+// submit starts o now or later, or sheds it.
+func (a *admitter) submit(o *operation) {
+	now := a.beginIteration()
+	a.freeCost += o.cost
+	if (a.queue.IsEmpty() || o.hopCount >= 2) && a.tryStart(o, 0) == admission.Started {
+		return
+	}
+	work := o.getWork(uint32(o.method.Kind))
+	work.Deadline = min(o.deadline, now+maxQueueTime)
+	a.queue.Push(work, o, now)
+	a.server.Schedule()
+}
+
+func (a *admitter) beginIteration() (now time.Duration) {
+	now = a.loop.Now()
+	if now != a.iterationAt {
+		a.iterationAt, a.freeCost = now, 2*iterationCost
+	}
+	return now
+}
+
+func (a *admitter) tryStart(o *operation, wait time.Duration) admission.Verdict {
+	switch {
+	case o.hopCount >= 2:
+		// Two caches have admitted it already. One of them may be this one, where it would wait for itself.
+	case a.freeCost <= 0 || a.runningCost >= a.maxRunningCost:
+		return admission.ResourceFull
+	case o.method.Class == admission.ClassBackground && 2*a.runningCost >= a.maxRunningCost:
+		return admission.ResourceFull
+	}
+	if o.deferredBytes > 0 && !o.client.TryReserve(o.deferredBytes) {
+		return admission.FlowBlocked
+	}
+	o.reservedBytes += o.deferredBytes
+	o.stage, o.queueWait = stageRunning, wait
+	a.freeCost -= 2 * o.cost
+	a.runningCost += a.capCost(o.cost)
+	o.worker.poller.add(o)
+	if g, isGet := o.task.(*get); isGet {
+		o.worker.entries.enqueueGet(g)
+	} else {
+		o.task.startAttempt()
+	}
+	return admission.Started
+}
+
+func (a *admitter) serveQueue() {
+	a.queue.Serve(a.beginIteration(), a.tryStart)
+	if a.queue.IsEmpty() {
+		return
+	}
+	a.timer.ScheduleAfter(admission.SweepInterval)
+	if a.freeCost <= 0 && !a.isPosted {
+		a.isPosted = true
+		a.loop.Post(func() {
+			a.isPosted = false
+			a.server.Schedule()
+		})
+	}
+}
+
+// tryStall moves the running o to stageStalled, unless its account has its share of that in its range.
+func (a *admitter) tryStall(o *operation) bool {
+	o.stallKey = o.account
+	if o.target != nil {
+		o.stallKey ^= admission.GetRangeLane(o.target.tag.RangeID, 0)
+	}
+	if !a.stalled.TryAcquire(o.stallKey, o.cost) {
+		return false
+	}
+	a.release(o)
+	o.stage = stageStalled
+	return true
+}
+
+// release returns what the admitted o holds.
+func (a *admitter) release(o *operation) {
+	if o.stage == stageStalled {
+		a.stalled.Release(o.stallKey, o.cost)
+	} else {
+		a.runningCost -= a.capCost(o.cost)
+	}
+	if !a.queue.IsEmpty() {
+		a.server.Schedule()
+	}
+}
+
+// failWaiting ends the operations that have not started.
+func (a *admitter) failWaiting(text string) {
+	for _, o := range a.queue.Extract(a.loop.Now(), func(*operation) bool { return true }) {
+		o.fail(wire.Code_CODE_UNAVAILABLE, text)
+	}
+}
