@@ -22,13 +22,13 @@ import (
 )
 
 type options struct {
-	binaryPath, serverCPUs   string
-	interfaces               []string
-	metadataSizes            []int
-	callerCount, clientCount int
-	listCallerCount          int
-	duration                 time.Duration
-	isGetOnly, isOverload    bool
+	binaryPath, serverCPUs      string
+	interfaces, floodOperations []string
+	metadataSizes               []int
+	callerCount, clientCount    int
+	listCallerCount             int
+	duration                    time.Duration
+	isGetOnly, isOverload       bool
 }
 
 func main() {
@@ -42,7 +42,8 @@ func main() {
 	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "pin all nodes to the CPUs in `LIST`, and the callers to the rest")
 	pflag.DurationVar(&o.duration, "duration", 3*time.Second, "measured interval of each operation")
 	pflag.BoolVar(&o.isGetOnly, "get-only", false, "measure no other operation than Get")
-	pflag.BoolVar(&o.isOverload, "overload", false, "instead offer four times the capacity for Put and for List, beside a quiet tenant")
+	pflag.BoolVar(&o.isOverload, "overload", false, "instead offer four times the capacity for each of --flood, beside a quiet tenant")
+	pflag.StringSliceVar(&o.floodOperations, "flood", []string{"get", "put", "list"}, "the operations of --overload")
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, o, os.Stdout)
@@ -57,6 +58,11 @@ func (o options) validate() error {
 	for _, name := range o.interfaces {
 		if target.Interfaces[name] == nil {
 			return fmt.Errorf("--interface has %q, expected native, client, grpc or json", name)
+		}
+	}
+	for _, name := range o.floodOperations {
+		if name != "get" && name != "put" && name != "list" {
+			return fmt.Errorf("--flood has %q, expected get, put or list", name)
 		}
 	}
 	for _, size := range o.metadataSizes {
@@ -102,7 +108,7 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) (err error) 
 	}
 	header, measure := "interface  bytes  operation  per second  server µs  caller µs  retried %", (*series).measureOperations
 	if o.isOverload {
-		header, measure = "interface  bytes  operation  capacity  served %  quiet failures  errors end (s)", (*series).measureOverload
+		header, measure = "interface  bytes  operation  capacity  offered  served %  quiet failures  if it shares  quiet p50 (ms)  errors end (s)", (*series).measureOverload
 	}
 	fmt.Fprintln(output, header)
 	for _, size := range o.metadataSizes {

@@ -39,14 +39,15 @@ func TestEveryOperationIsMeasuredOnEveryInterface(t *testing.T) {
 func TestEveryFloodIsMeasured(t *testing.T) {
 	o := newOptions()
 	o.interfaces, o.metadataSizes, o.isOverload = []string{"native"}, []int{64}, true
+	o.floodOperations = []string{"get", "put", "list"}
 	o.binaryPath = filepath.Join(t.TempDir(), "zephyr")
 	require.NoError(t, mutation.BuildBinary(t.Context(), o.binaryPath))
 	var output strings.Builder
 	if err := runBenchmark(t.Context(), o, &output); err != nil { // The limits depend on real speed.
 		require.ErrorIs(t, err, errOverloadRule)
 	}
-	for _, operation := range []string{"put", "list"} {
-		require.Regexp(t, fmt.Sprintf(`(?m)^native +64 +%s( +[\d.]+){4}$`, operation), output.String())
+	for _, operation := range o.floodOperations {
+		require.Regexp(t, fmt.Sprintf(`(?m)^native +64 +%s( +[\d.]+){7}$`, operation), output.String())
 	}
 }
 
@@ -54,6 +55,7 @@ func TestInvalidOptionsNameTheFlag(t *testing.T) {
 	for flag, change := range map[string]func(*options){
 		"--interface":      func(o *options) { o.interfaces = []string{"soap"} },
 		"--metadata-bytes": func(o *options) { o.metadataSizes = []int{8193} },
+		"--flood":          func(o *options) { o.floodOperations = []string{"scan"} },
 		"--callers":        func(o *options) { o.callerCount = 1 },
 		"--server-cpus":    func(o *options) { o.serverCPUs = "first" },
 	} {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,16 +18,17 @@ import (
 
 const (
 	overloadFactor = 4
-	// A flood passes if minGoodputShare of the capacity is served, no request of the quiet tenant fails, and
-	// no request fails later than maxRecoveryTime after it.
-	minGoodputShare = 0.7
-	maxRecoveryTime = 5 * time.Second
+	// A flood passes if minGoodputShare of the capacity is served from onsetTime on, no request of the quiet tenant
+	// fails, and no request fails later than maxRecoveryTime after it.
+	minGoodputShare            = 0.9
+	onsetTime, maxRecoveryTime = 2 * time.Second, 2 * time.Second
 	// A flood that serves over maxGoodputShare of the capacity is repeated with its goodput as that.
 	maxGoodputShare, maxFloodCount = 1.15, 3
 	// floodTimeout is the default of the Go client.
-	floodTimeout    = 5 * time.Second
-	quietRate       = 30
-	arrivalInterval = time.Millisecond
+	floodTimeout            = 5 * time.Second
+	quietRate               = 30
+	arrivalInterval         = time.Millisecond
+	maxArrivalsPerIteration = 512
 	// floodDurationFactor and recoveryDurationFactor multiply --duration.
 	floodDurationFactor, recoveryDurationFactor = 5, 3
 )
@@ -49,6 +52,17 @@ func (c *caller) overwriteKey(number int, done func(*wire.Error, error)) {
 	c.client.Put(request, floodTimeout, func(_ *wire.WriteReply, failure *wire.Error) { done(failure, nil) })
 }
 
+func (c *caller) readKey(number int, done func(*wire.Error, error)) {
+	keyNumber := c.getPreloadedKeyNumber(number)
+	c.client.Get(&zephyrv1.GetRequest{Bucket: c.bucket, Key: formatKey(keyNumber)}, floodTimeout, func(reply *wire.GetReply, failure *wire.Error) {
+		if failure != nil {
+			done(failure, nil)
+		} else {
+			done(nil, c.checkObject(keyNumber, reply.Value))
+		}
+	})
+}
+
 func (c *caller) listPage(number int, done func(*wire.Error, error)) {
 	keyNumber := c.getPreloadedKeyNumber(number)
 	request := &zephyrv1.ListRequest{Bucket: c.bucket, StartAfter: formatKey(keyNumber), MaxKeys: pageKeyCount}
@@ -63,14 +77,7 @@ func (c *caller) listPage(number int, done func(*wire.Error, error)) {
 }
 
 func (c *caller) sendQuietRequest(number int, done func(*wire.Error, error)) {
-	switch key := formatKey(c.getPreloadedKeyNumber(number)); number % 3 {
-	case 0:
-		c.overwriteKey(number, done)
-	case 1:
-		c.listPage(number, done)
-	default:
-		c.client.Get(&zephyrv1.GetRequest{Bucket: c.bucket, Key: key}, floodTimeout, func(_ *wire.GetReply, failure *wire.Error) { done(failure, nil) })
-	}
+	[]operation{(*caller).overwriteKey, (*caller).listPage, (*caller).readKey}[number%3](c, number, done)
 }
 
 // outcomes counts the requests of one tenant. It is safe for concurrent use.
@@ -79,12 +86,14 @@ type outcomes struct {
 	pending sync.WaitGroup
 
 	mutex sync.Mutex
-	// successCount has only the successes before countedUntil.
-	countedUntil               time.Time
-	successCount, failureCount int
-	lastFailureAt              time.Time
-	lastFailure                string
-	wrongAnswer                error
+	// successCount has only the successes between countedFrom and countedUntil, and sentCount the requests before the latter.
+	countedFrom, countedUntil             time.Time
+	sentCount, successCount, failureCount int
+	// latencies is filled by timeRequests.
+	latencies     []time.Duration
+	lastFailureAt time.Time
+	lastFailure   string
+	wrongAnswer   error
 }
 
 func (o *outcomes) record(failure *wire.Error, wrongAnswer error) {
@@ -93,11 +102,34 @@ func (o *outcomes) record(failure *wire.Error, wrongAnswer error) {
 	switch now := time.Now(); {
 	case failure != nil:
 		o.failureCount, o.lastFailureAt, o.lastFailure = o.failureCount+1, now, failure.Message
-	case now.Before(o.countedUntil):
+	case now.Before(o.countedUntil) && !now.Before(o.countedFrom):
 		o.successCount++
 	}
 	o.wrongAnswer = cmp.Or(o.wrongAnswer, wrongAnswer)
 	o.pending.Done()
+}
+
+// timeRequests returns send with a record of its latency.
+func (o *outcomes) timeRequests(send operation) operation {
+	return func(c *caller, number int, done func(*wire.Error, error)) {
+		sentAt := time.Now()
+		send(c, number, func(failure *wire.Error, wrongAnswer error) {
+			o.mutex.Lock()
+			if sentAt.Before(o.countedUntil) {
+				o.latencies = append(o.latencies, time.Since(sentAt))
+			}
+			o.mutex.Unlock()
+			done(failure, wrongAnswer)
+		})
+	}
+}
+
+func (o *outcomes) getMedianMilliseconds() float64 {
+	if len(o.latencies) == 0 {
+		return 0
+	}
+	slices.Sort(o.latencies)
+	return 1000 * o.latencies[len(o.latencies)/2].Seconds()
 }
 
 // offerLoad starts an open loop. By each time since its start, it has sent countArrivals requests, until duration.
@@ -109,10 +141,18 @@ func (o *outcomes) offerLoad(callers []*caller, clientCount int, send operation,
 		owner.loop.Post(func() {
 			event.Every(owner.loop, arrivalInterval, func() bool {
 				elapsed := min(time.Since(startedAt), duration)
-				for ; float64(sentCount*clientCount+clientIndex) < countArrivals(elapsed); sentCount++ {
+				// A generator that lacks CPU drops arrivals. Otherwise its iterations would grow without bound.
+				firstCount, dueCount := sentCount, int(math.Ceil((countArrivals(elapsed)-float64(clientIndex))/float64(clientCount)))
+				for ; sentCount < min(dueCount, firstCount+maxArrivalsPerIteration); sentCount++ {
 					o.pending.Add(1)
 					send(callers[clientIndex+sentCount%callersPerClient*clientCount], sentCount/callersPerClient, o.record)
 				}
+				o.mutex.Lock()
+				if time.Now().Before(o.countedUntil) {
+					o.sentCount += sentCount - firstCount
+				}
+				o.mutex.Unlock()
+				sentCount = max(sentCount, dueCount-maxArrivalsPerIteration)
 				if elapsed == duration {
 					o.pending.Done()
 				}
@@ -133,7 +173,7 @@ func measureCapacity(ctx context.Context, callers []*caller, send operation, dur
 	return float64(counts.okCount) / time.Since(startedAt).Seconds(), err
 }
 
-// measureOverload floods the cluster with each operation in turn. A quiet tenant has a client of its own.
+// measureOverload floods the cluster with each operation in turn. A quiet tenant has a client of its own, and also uses one of the flood.
 func (s *series) measureOverload(ctx context.Context, output io.Writer) (err error) {
 	quiet := &series{options: s.options, cluster: s.cluster, interfaceName: s.interfaceName, metadataBytes: len(metadataName) + 1}
 	quiet.callerCount, quiet.clientCount = 1, 1
@@ -147,7 +187,10 @@ func (s *series) measureOverload(ctx context.Context, output io.Writer) (err err
 		name        string
 		send        operation
 		callerCount int
-	}{{"put", (*caller).overwriteKey, s.callerCount}, {"list", (*caller).listPage, s.listCallerCount}} {
+	}{{"get", (*caller).readKey, s.callerCount}, {"put", (*caller).overwriteKey, s.callerCount}, {"list", (*caller).listPage, s.listCallerCount}} {
+		if !slices.Contains(s.floodOperations, flood.name) {
+			continue
+		}
 		// A shorter time would measure the memtables, and not the flushes and merges.
 		capacity, capacityErr := measureCapacity(ctx, s.callers[:min(flood.callerCount, len(s.callers))], flood.send, floodDurationFactor*s.duration)
 		if capacityErr != nil {
@@ -164,9 +207,10 @@ func (s *series) measureOverload(ctx context.Context, output io.Writer) (err err
 				break
 			}
 		}
-		fmt.Fprintf(output, "%-9s  %5d  %-9s  %8.0f  %8.0f  %14d  %14.1f\n",
-			s.interfaceName, s.metadataBytes, flood.name, result.capacity, 100*result.goodput/result.capacity, result.quietFailureCount, result.recoveryTime.Seconds())
-		if result.goodput < minGoodputShare*result.capacity || result.quietFailureCount > 0 || result.recoveryTime > maxRecoveryTime {
+		fmt.Fprintf(output, "%-9s  %5d  %-9s  %8.0f  %7.1f  %8.0f  %14d  %13d  %14.1f  %14.1f\n",
+			s.interfaceName, s.metadataBytes, flood.name, result.capacity, result.offered/result.capacity, 100*result.goodput/result.capacity,
+			result.quiet.failureCount, result.sharing.failureCount, result.quiet.getMedianMilliseconds(), result.recoveryTime.Seconds())
+		if result.goodput < minGoodputShare*result.capacity || result.quiet.failureCount+result.sharing.failureCount > 0 || result.recoveryTime > maxRecoveryTime {
 			err = errors.Join(err, fmt.Errorf("%w: %s, with the last failure %q", errOverloadRule, flood.name, result.lastFailure))
 		}
 	}
@@ -175,24 +219,33 @@ func (s *series) measureOverload(ctx context.Context, output io.Writer) (err err
 
 // floodResult has rates per second.
 type floodResult struct {
-	capacity, goodput float64
-	quietFailureCount int
-	recoveryTime      time.Duration
-	lastFailure       string
+	capacity, offered, goodput float64
+	// quiet is the quiet tenant's own client, and sharing its use of a client of the flood.
+	quiet, sharing *outcomes
+	recoveryTime   time.Duration
+	lastFailure    string
 }
 
 // runFlood offers overloadFactor times capacity, and then half of it.
 func (s *series) runFlood(ctx context.Context, quiet *series, send operation, capacity float64) (floodResult, error) {
 	floodDuration, totalDuration := floodDurationFactor*s.duration, (floodDurationFactor+recoveryDurationFactor)*s.duration
-	heavyOutcomes, quietOutcomes := &outcomes{countedUntil: time.Now().Add(floodDuration)}, &outcomes{}
-	heavyOutcomes.offerLoad(s.callers, s.clientCount, send, totalDuration, func(elapsed time.Duration) float64 {
+	onset, floodEnd := min(onsetTime, floodDuration/2), time.Now().Add(floodDuration)
+	heavy := &outcomes{countedFrom: time.Now().Add(onset), countedUntil: floodEnd}
+	heavy.offerLoad(s.callers, s.clientCount, send, totalDuration, func(elapsed time.Duration) float64 {
 		return capacity * (overloadFactor*min(elapsed, floodDuration).Seconds() + max(0, elapsed-floodDuration).Seconds()/2)
 	})
-	quietOutcomes.offerLoad(quiet.callers, 1, (*caller).sendQuietRequest, totalDuration, func(elapsed time.Duration) float64 { return quietRate * elapsed.Seconds() })
-	heavyOutcomes.pending.Wait()
-	quietOutcomes.pending.Wait()
-	return floodResult{
-		capacity: capacity, goodput: float64(heavyOutcomes.successCount) / floodDuration.Seconds(), quietFailureCount: quietOutcomes.failureCount,
-		recoveryTime: max(0, heavyOutcomes.lastFailureAt.Sub(heavyOutcomes.countedUntil)), lastFailure: cmp.Or(quietOutcomes.lastFailure, heavyOutcomes.lastFailure),
-	}, cmp.Or(heavyOutcomes.wrongAnswer, quietOutcomes.wrongAnswer, ctx.Err())
+	result := floodResult{capacity: capacity, quiet: &outcomes{countedUntil: floodEnd}, sharing: &outcomes{}}
+	sharingCaller := &caller{dataset: quiet.callers[0].dataset, loop: s.callers[0].loop, client: s.callers[0].client}
+	for c, counted := range map[*caller]*outcomes{quiet.callers[0]: result.quiet, sharingCaller: result.sharing} {
+		counted.offerLoad([]*caller{c}, 1, counted.timeRequests((*caller).sendQuietRequest), totalDuration,
+			func(elapsed time.Duration) float64 { return quietRate * elapsed.Seconds() })
+	}
+	err := ctx.Err()
+	for _, counted := range []*outcomes{result.quiet, result.sharing, heavy} {
+		counted.pending.Wait()
+		result.lastFailure, err = cmp.Or(result.lastFailure, counted.lastFailure), cmp.Or(err, counted.wrongAnswer)
+	}
+	result.offered, result.goodput = float64(heavy.sentCount)/floodDuration.Seconds(), float64(heavy.successCount)/(floodDuration-onset).Seconds()
+	result.recoveryTime = max(0, heavy.lastFailureAt.Sub(floodEnd))
+	return result, cmp.Or(err, ctx.Err())
 }
