@@ -93,7 +93,7 @@ func TestListWaitsForMaxPosition(t *testing.T) {
 
 func TestListCrossesBoundedNumberOfRangesPerPage(t *testing.T) {
 	h := newHarness(t, Config{})
-	for i := range maxRangesPerPage + 4 {
+	for i := range maxScansPerPage + 4 {
 		h.splitAt(fmt.Sprintf("key%02d", i), 1)
 	}
 	h.commitPut("z")

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -8,12 +10,14 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
-// write carries a Put or Delete to its range's leader. Every attempt has the same request hash, so
+// write carries an operation of package writeop to its range's leader. Every attempt has the same request hash, so
 // the leader applies at most one of them, and resending is always safe.
 type write struct {
 	operation
@@ -28,25 +32,30 @@ type write struct {
 
 func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, keys.GetBodySize(body), body.ReturnPrevious); put != nil {
-		e := &put.encoded
 		put.identify(body.RequestId, body.FirstSentAt)
-		e.Body = keys.AppendBody(pickLastBuffer(put.requestID, e.Body), body)
-		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = false, body.GetIfVersion(), body.IfAbsent, body.ReturnPrevious
-		e.EnqueuePrevious, e.AcknowledgesGarbage = body.EnqueuePrevious, false
-		hashPayload(e)
-		put.start()
+		writeop.EncodePut(&put.encoded, body)
+		put.startEncoded()
 	}
 }
 
 func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, 0, body.ReturnPrevious); deletion != nil {
-		e := &deletion.encoded
 		deletion.identify(body.RequestId, body.FirstSentAt)
-		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = true, body.GetIfVersion(), false, body.ReturnPrevious
-		e.EnqueuePrevious, e.AcknowledgesGarbage = body.EnqueuePrevious, false
-		hashPayload(e)
-		deletion.start()
+		writeop.EncodeDelete(&deletion.encoded, body)
+		deletion.startEncoded()
 	}
+}
+
+// startEncoded starts a write that has its identity and its operation, unless the cluster's version is too low for that.
+func (w *write) startEncoded() {
+	if version := writeop.GetMinVersion(&w.encoded); version > clusterversion.Oldest {
+		if refusal := clusterversion.Require(w.worker.loop.GetIdentity().ClusterVersion, version, "a field of the call "+w.method.Name); refusal != nil {
+			w.fail(refusal.Code, refusal.Message)
+			return
+		}
+	}
+	writeop.HashPayload(&w.encoded)
+	w.start()
 }
 
 // admitWrite returns a write with its key and account set, or nil if the request was refused.
@@ -66,7 +75,7 @@ func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyByte
 func (w *worker) newWrite(r request, accountName, bucket, key string, account uint32, cost int) *write {
 	admitted := w.writePool.take()
 	admitted.initialize(w, admitted, r, account, cost)
-	admitted.encoded.Key, admitted.encoded.Account = keys.Append(admitted.storage[:0], bucket, key), account
+	admitted.encoded = wire.Write{Key: keys.Append(admitted.storage[:0], bucket, key), Account: account, Body: admitted.encoded.Body}
 	admitted.accountName = append(getSpareCapacity(admitted.encoded.Key), accountName...)
 	admitted.keyHash = keys.Hash(admitted.encoded.Key)
 	return admitted
@@ -80,7 +89,8 @@ func (w *write) identify(requestID string, firstSentAt *timestamppb.Timestamp) {
 		requestID = generateRequestID(loop.Rand())
 	}
 	w.requestID = append(getSpareCapacity(w.accountName), requestID...)
-	hashRequest(&w.encoded, requestID)
+	w.encoded.Body = pickLastBuffer(w.requestID, w.encoded.Body)
+	writeop.HashRequest(&w.encoded, requestID)
 	if firstSentAt == nil {
 		w.encoded.FirstSentUnixMilliseconds = loop.WallTime().UnixMilli()
 	} else {
@@ -88,9 +98,13 @@ func (w *write) identify(requestID string, firstSentAt *timestamppb.Timestamp) {
 	}
 }
 
+func generateRequestID(random *rand.Rand) string {
+	return fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64())
+}
+
 // forwardTo implements task. An attempt through another cell has the same identity and payload hash.
 func (w *write) forwardTo(hop nextHop) {
-	w.forwardMessage(hop, decodeWrite(&w.encoded, string(w.accountName), string(w.requestID)), w.finish)
+	w.forwardMessage(hop, writeop.Decode(&w.encoded).BuildRequest(string(w.accountName), string(w.requestID)), w.finish)
 }
 
 // startAttempt implements task.
@@ -153,11 +167,7 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 		}
 		w.finish(w.worker.replies.buildWriteReply(result))
 	case wire.Code_CODE_FAILED_PRECONDITION:
-		if w.encoded.IfAbsent {
-			w.fail(result.Code, "if_absent is set and the key exists")
-		} else {
-			w.fail(result.Code, "if_version does not match the key's version, or the key does not exist")
-		}
+		w.fail(result.Code, writeop.Decode(&w.encoded).DescribeFailedCondition(result))
 	case wire.Code_CODE_INVALID_ARGUMENT:
 		w.fail(result.Code, "request_id was already used on this key with another payload")
 	case wire.Code_CODE_DEADLINE_EXCEEDED:
@@ -170,7 +180,7 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 		}
 	default:
 		w.recordUncertainAttempt()
-		w.retryLater("an earlier attempt is still in flight")
+		w.retryLater("an earlier attempt is still in flight, or the range is being upgraded")
 	}
 }
 
@@ -179,10 +189,7 @@ func (w *write) fillEntry(result *wire.WriteResult, tag routing.Tag, position ro
 	if tag == w.target.tag {
 		w.target.recordPosition(position)
 	}
-	value := w.worker.valueBuffer[:0]
-	if !w.encoded.IsDelete {
-		value = keys.AppendValue(value, result.Version, result.ModifiedUnixNanoseconds, w.encoded.Body)
-	}
+	value := writeop.Decode(&w.encoded).AppendFinalValue(w.worker.valueBuffer[:0], result)
 	w.worker.entries.store(w.encoded.Key, entrytable.Entry{Tag: tag, Position: position, Value: value})
 	w.worker.valueBuffer = value
 }

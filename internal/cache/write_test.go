@@ -11,7 +11,9 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 func refuseRequest(*wire.Message) *wire.Message {
@@ -127,13 +129,27 @@ func TestPayloadHashDependsOnlyOnPayload(t *testing.T) {
 	hashes := map[uint64]bool{}
 	variants := []*wire.Write{{}, {Body: body}, {IsDelete: true}, {IfAbsent: true}, {IfVersion: 1}, {ReturnPrevious: true}}
 	for _, write := range variants {
-		hashPayload(write)
+		writeop.HashPayload(write)
 		hashes[write.PayloadHash] = true
 	}
 	require.Len(t, hashes, len(variants))
 
 	first, second := &wire.Write{Key: []byte("bc")}, &wire.Write{Key: []byte("c")}
-	hashRequest(first, "a")
-	hashRequest(second, "ab")
+	writeop.HashRequest(first, "a")
+	writeop.HashRequest(second, "ab")
 	require.NotEqual(t, first.RequestHashLow, second.RequestHashLow)
+}
+
+// A leader of version 4 would ignore the arguments.
+func TestWriteWithArgumentsReachesNoStoreBeforeFinalization(t *testing.T) {
+	h := newHarness(t, Config{})
+	w := h.cache.workers[0]
+	registerHandler(&w.handlers, method.Put, func(r request, body *zephyrv1.PutRequest) {
+		put := w.admitWrite(r, "", body.Bucket, body.Key, 0, false)
+		put.encoded.Arguments = &wire.WriteArguments{}
+		put.startEncoded()
+	})
+	refused := h.requireCode(h.startPut("key"), wire.Code_CODE_INVALID_ARGUMENT)
+	require.Contains(t, refused.reply.GetError().Message, "zephyr upgrade finalize")
+	require.Empty(t, h.stores[0].writes)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 const (
@@ -83,8 +84,8 @@ func (w *writer) addToBatch(pending *write, ticket admission.Ticket) {
 		batch = w.openBatch(pending.target, pending.store, owner)
 	}
 	batch.waiters = append(batch.waiters, writeHandle{pending, pending.attempt, ticket})
-	batch.sizeBytes += writeOverheadBytes + len(pending.encoded.Key) + len(pending.encoded.Body)
-	if admission.CopiesPrevious(&pending.encoded) {
+	batch.sizeBytes += writeOverheadBytes + writeop.CountBytes(&pending.encoded)
+	if writeop.Decode(&pending.encoded).GetCost().CopiesPrevious {
 		batch.previousCount++
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/intmap"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 const (
@@ -176,7 +177,7 @@ func (p *proposer) admitWrites(r *localReplica, batch *writeBatch, hasWaited boo
 	for _, write := range batch.admitted {
 		cost += getRunningCost(write)
 		p.throttle.chargeWrite(write)
-		if admission.CopiesPrevious(write) {
+		if writeop.Decode(write).GetCost().CopiesPrevious {
 			batch.copyCount++
 		}
 	}

@@ -31,7 +31,7 @@ type writeBatch struct {
 	admitted   []*wire.Write
 	passage    admission.Passage
 	admittedAt time.Duration
-	// copyCount counts the admitted writes for which admission.CopiesPrevious holds.
+	// copyCount counts the admitted writes with writeop.Cost.CopiesPrevious.
 	copyCount int
 	// reservedIndex is the log index for which the witnesses have recorded the writes in advance, or 0.
 	reservedIndex uint64

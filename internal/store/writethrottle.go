@@ -6,6 +6,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 const (
@@ -75,17 +76,17 @@ func (t *writeThrottle) checkTokens(cost int, wait, now time.Duration) admission
 // chargeWrite charges the expected record of write, with a previous value as large as the new one.
 func (t *writeThrottle) chargeWrite(write *wire.Write) {
 	byteCount := dedup.RecordBytes
-	if write.ReturnPrevious {
+	if writeop.Decode(write).GetCost().ReturnsPrevious {
 		byteCount = dedup.GetRecordSize(len(write.Body))
 	}
 	t.chargeRecordBytes(byteCount)
-	t.merges.Charge(len(write.Key) + len(write.Body) + writeOverheadBytes)
+	t.merges.Charge(writeop.CountBytes(write) + writeOverheadBytes)
 }
 
 // correctCharge replaces the estimate of chargeWrite with the size of the write's result. While records are
 // throttled, it returns for how many ordinary writes the previous value counts.
 func (t *writeThrottle) correctCharge(write *wire.Write, result *wire.WriteResult) (extraCost int) {
-	if !write.ReturnPrevious {
+	if !writeop.Decode(write).GetCost().ReturnsPrevious {
 		return 0
 	}
 	recordBytes := dedup.GetRecordSize(len(result.Previous))

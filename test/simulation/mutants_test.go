@@ -110,13 +110,13 @@ var mutants = []mutant{
 	{"blocked-leader-stays", scenariosPackage, replace("store/replica", "\tl.transferIfGateIsBlocked()\n", "")},
 	{"system-range-takes-witnesses", scenariosPackage, replace("store/replica", "!routing.IsSystem(d) && len(witnesses)", "len(witnesses)")},
 	{"write-through-under-routed-tag", scenariosPackage, replace("cache", "w.fillEntry(result, tag, position)", "w.fillEntry(result, w.target.tag, position)")},
-	{"list-checks-only-first-range", scenariosPackage, replace("cache", "keys.Hash(l.scan.Prefix)) != nil {\n\t\tl.startCheck()\n", `keys.Hash(l.scan.Prefix)) != nil {
-		if l.rangeCount > 0 {
-			l.check.bounds[0], l.check.bounds[1] = 1, 1
-			l.evaluate()
+	{"list-checks-only-first-range", scenariosPackage, replace("cache", "p.plan.routingHash) != nil {\n\t\tp.startCheck()\n", `p.plan.routingHash) != nil {
+		if p.scanCount > 0 {
+			p.check.bounds[0], p.check.bounds[1] = 1, 1
+			p.evaluate()
 			return
 		}
-		l.startCheck()
+		p.startCheck()
 	`)},
 
 	{"repeated-write-is-reported-as-shed", "internal/client/clientcore", replace("client/clientcore", "o.isOutcomeUnknown = o.isWrite() // One copy", "// One copy")},

@@ -1,11 +1,9 @@
 package admission
 
-import wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-
 // BytesPerCost is the size of a write that adds the cost of one Get.
 const BytesPerCost = 1 << 10
 
-// MaxCopyingWrites bounds the writes for which CopiesPrevious holds, in one request to a store and in
+// MaxCopyingWrites bounds the writes with writeop.Cost.CopiesPrevious, in one request to a store and in
 // one log entry. An entry is applied atomically, and the size of such a write says nothing about the
 // size of its effect. A response with that many of the largest values also fits a frame.
 const MaxCopyingWrites = 64
@@ -15,9 +13,6 @@ func GetPageCost(maxItems int) int { return 4 + maxItems/16 }
 
 // GetWriteCost returns the cost, in units of one Get, of a write whose key and body have byteCount bytes.
 func GetWriteCost(byteCount int) int { return 1 + byteCount/BytesPerCost }
-
-// CopiesPrevious reports whether applying write stores a copy of the value that it replaces.
-func CopiesPrevious(write *wire.Write) bool { return write.ReturnPrevious || write.EnqueuePrevious }
 
 // FindMajorityAccount returns the account that has most of count items, if there is one, and otherwise that of some item.
 // A request with the items of several accounts waits in a Queue as the work of that account.
