@@ -85,6 +85,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Backup, restore and salvage](backup.md)
 - [An exact salvage](exact-salvage.md)
 - [Status without a controller, drain orders, and the removal of a cell](operations-in-outages.md)
+- [Rolling upgrades, and cluster-wide settings](rolling-upgrades.md)
 - [An operator's PKI, probes and DNS names](own-pki-and-kubernetes.md)
 
 ## Tests, benchmarks and reviews
