@@ -146,6 +146,10 @@ func TestRollingUpgradeWithRollbacksFailsNoCall(t *testing.T) {
 	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), "cluster version 4, ready for version 5")
 	require.Regexp(t, `(?m)^`+machines[0][0]+` .* 5$`, c.runClientCommand("status").requireSuccess(t))
 
+	stoppedName := machines[5][0]
+	require.NoError(t, c.Terminate(stoppedName))
+	c.runClientCommand("upgrade", "finalize").requireFailure(t, 4, stoppedName+" does not answer")
+	c.restartNode(stoppedName)
 	c.runClientCommand("upgrade", "finalize").requireSuccess(t)
 	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), "cluster version 5, finalized")
 	c.runClientCommand("settings", "set", "dead-timeout", "1m").requireSuccess(t)

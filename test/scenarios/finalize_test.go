@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,39 @@ func TestStoreWithoutControllerPersistsTheVersionBeforeItsEntries(t *testing.T) 
 	follower.CutPower()
 	follower.Start()
 	require.Equal(t, clusterversion.V5, follower.Process.GetIdentity().ClusterVersion)
+}
+
+func TestFixturesKeepEveryKeyThroughFinalization(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, fixturePath := range paths {
+		t.Run(filepath.Base(fixturePath), func(t *testing.T) {
+			s := newScenarioWithoutBootstrap(t, simulation.Options{InitialVersion: clusterversion.Oldest})
+			expected := s.restoreFixture(fixturePath)
+			s.RunFor(fixtureAge)
+			s.StartAll()
+			require.NoError(t, s.WaitUntilConsistent())
+			require.Error(t, s.CheckUpgrade())
+			require.NoError(t, s.FinalizeUpgrade())
+			for _, n := range s.Nodes {
+				n.CutPower()
+			}
+			s.StartAll()
+			require.NoError(t, s.WaitUntilConsistent())
+			require.NoError(t, s.CheckUpgrade())
+			require.EqualExportedValues(t, expected, s.listObjects())
+		})
+	}
+}
+
+func TestFinalizationRefusesAnUncheckedCell(t *testing.T) {
+	s := newScenario(t, simulation.Options{CellCount: 2, InitialVersion: clusterversion.V4})
+	s.observeMessages(func(packet *simloop.Packet) bool {
+		if finalize := packet.Message.GetControl().GetFinalizeUpgrade(); finalize != nil {
+			finalize.CheckedCells = []uint32{1}
+		}
+		return false
+	})
+	require.Contains(t, s.Call(s.Operator.FinalizeUpgrade).GetError().GetMessage(), "the nodes of cell 2 have not been checked")
 }

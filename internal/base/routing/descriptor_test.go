@@ -42,6 +42,7 @@ func TestCanMergeNeedsSettledNeighboursOnSameStores(t *testing.T) {
 	for name, modify := range map[string]func(right *wire.Descriptor){
 		"other boundary": func(right *wire.Descriptor) { right.RangeId = 9 },
 		"other cell":     func(right *wire.Descriptor) { right.Cell = 2 },
+		"other version":  func(right *wire.Descriptor) { right.StateMachineVersion = 5 },
 		"other store":    func(right *wire.Descriptor) { right.Replicas[0].Store.Id = 4 },
 		"learner":        func(right *wire.Descriptor) { right.Replicas[0].Role = wire.ReplicaRole_REPLICA_ROLE_LEARNER },
 		"frozen":         func(right *wire.Descriptor) { right.FrozenFor = &wire.MergeIntent{} },

@@ -76,6 +76,8 @@ func DecodeCommand(command *wire.Command, entry raft.Entry) (*wire.Command, erro
 // neither a key nor the tag.
 func newAnnouncement(rangeID uint64, position routing.Position, command *wire.Command) *wire.Announcement {
 	raisesFloor := command.GetImport() != nil || command.GetChange() != nil && command.Change.Range.WitnessEpoch != command.WitnessEpoch
+	// A new leader may find an entry of a later release in its log, which may write any key.
+	raisesFloor = raisesFloor || command.CheckKnownFields() != nil
 	if !raisesFloor && len(command.GetWrites()) == 0 {
 		return nil
 	}
