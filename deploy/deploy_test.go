@@ -41,7 +41,7 @@ func TestEveryAlertHasOperationsSection(t *testing.T) {
 }
 
 // TestUnitsRunClusterThatExportsUsedMetrics follows docs/getting-started.md, with three loopback
-// addresses in place of machines and the units' command lines in place of systemd.
+// addresses in place of machines and the units' command lines in place of systemd. A fourth has only a cache.
 func TestUnitsRunClusterThatExportsUsedMetrics(t *testing.T) {
 	require.True(t, json.Valid([]byte(readFile(t, dashboardPath))))
 	d, subnet := newDeployment(t), newSubnet()
@@ -50,10 +50,12 @@ func TestUnitsRunClusterThatExportsUsedMetrics(t *testing.T) {
 	d.runCommand("certs", "--dir=authority", "--roles=admin,client", "--out=operator")
 	for _, host := range hosts {
 		d.runCommand("certs", "--dir=authority", "--roles=node", "--hosts="+host, "--out="+host+"/etc/zephyr/certs")
-		for role := range httpPortsByRole {
-			d.startUnit(role, host, stores)
-		}
+		d.startUnit("store", host, stores)
+		d.startUnit("witness", host, stores)
 	}
+	cacheHost := subnet + "4"
+	d.runCommand("certs", "--dir=authority", "--roles=node", "--hosts="+cacheHost, "--out="+cacheHost+"/etc/zephyr/certs")
+	d.startUnit("cache", cacheHost, stores)
 	d.runCommand("init", "--certs-dir=operator", "--stores="+stores)
 	httpClient, err := adminclient.NewHTTPClientForRole(d.getPath("operator"), certs.RoleClient)
 	require.NoError(t, err)
@@ -76,6 +78,7 @@ func TestUnitsRunClusterThatExportsUsedMetrics(t *testing.T) {
 	}, waitTimeout, pollInterval)
 	d.runCommand("put", "clips/a.mp4", "--size=42", "--timeout=1m", "--certs-dir=operator", "--endpoint="+hosts[0]+":7400")
 	require.Contains(t, d.runCommand("list", "clips", "--timeout=1m", "--certs-dir=operator", "--endpoint="+hosts[1]+":7400"), "a.mp4")
+	require.Contains(t, d.runCommand("list", "clips", "--timeout=1m", "--certs-dir=operator", "--endpoint="+cacheHost+":7400"), "a.mp4")
 }
 
 // deployment has the binary, and for each host a subdirectory that stands for its file system.

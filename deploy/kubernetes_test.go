@@ -68,7 +68,7 @@ func newKubernetes(t *testing.T) *kubernetes {
 	if output, err := k.newCommand("version").CombinedOutput(); err != nil {
 		t.Skipf("cannot mount /etc/hosts in a user namespace: %v: %s", err, output)
 	}
-	for _, role := range []string{"store", "witness", "cache"} {
+	for _, role := range []string{"store", "witness"} {
 		replicaCount, container := readManifest(t, role)
 		for index := range replicaCount {
 			k.pods = append(k.pods, &pod{container: container, name: fmt.Sprint(role, "-", index)})
@@ -150,7 +150,7 @@ func TestPodsSurviveLateAndChangingDNSRecords(t *testing.T) {
 	subnet := newSubnet()
 	getAddress := func(index int) string { return fmt.Sprint(subnet, 1+index) }
 	runOnCache := func(index int, arguments ...string) string {
-		return k.waitForCommand(append(arguments, "--certs-dir=certs", fmt.Sprintf("--endpoint=cache-%d%s:7400", index, podDomain))...)
+		return k.waitForCommand(append(arguments, "--certs-dir=certs", fmt.Sprintf("--endpoint=store-%d%s:7400", index, podDomain))...)
 	}
 	requireService := func(key string) {
 		k.publishNames()

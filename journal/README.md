@@ -46,6 +46,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [The event loop and the cost of the client edge](event-loop.md)
 - [One batching policy](batching.md)
 - [Where threads run](scheduling.md)
+- [A cache in its store's process](colocation.md)
 - [Garbage collection pacing](gc-pacing.md)
 - [The cache's request path](cache-request-path.md)
 - [The cache's entry table](cache-entry-table.md)

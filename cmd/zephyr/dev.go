@@ -13,7 +13,8 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine",
-		Long: `Run a cluster on loopback, one process per node.
+		Long: `Run a cluster on loopback. Each store shares its process with a cache, unless
+--caches asks for caches in processes of their own.
 
 When the cluster serves, dev writes DIR/cluster.json and prints a line that
 starts with "ready". Logs go to DIR/logs. A node that dies is not restarted;

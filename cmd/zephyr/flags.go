@@ -63,12 +63,12 @@ func (l *cpuList) Type() string   { return "list" }
 
 // addClusterSizeFlags adds the node counts of a local cluster to command.
 func addClusterSizeFlags(command *cobra.Command, options *localcluster.Options) {
-	options.Cells, options.Stores, options.Witnesses, options.Caches = 1, 3, 3, 2
+	options.Cells, options.Stores, options.Witnesses = 1, 3, 3
 	flags := command.Flags()
 	flags.Var((*positiveCount)(&options.Cells), "cells", "number of cells")
 	flags.Var((*positiveCount)(&options.Stores), "stores", "stores per cell, at least 3")
 	flags.Var((*positiveCount)(&options.Witnesses), "witnesses", "witnesses per cell, at least 3")
-	flags.Var((*positiveCount)(&options.Caches), "caches", "caches per cell")
+	flags.Var((*positiveCount)(&options.Caches), "caches", "caches per cell in processes of their own (default: one in the process of each store)")
 }
 
 // endpointFlags are the flags of every command that calls a cache.

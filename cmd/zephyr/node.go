@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -31,7 +32,8 @@ func newStoreCommand() *cobra.Command {
 	command.Long = `Run a store, which holds range replicas on disk.
 
 The first stores of a cell wait for "zephyr init". Later ones register through
---join.` + signalHelp
+--join. With --cache-listen and --cache-http-listen, the process also runs a
+cache, which reads the store's replicas directly. That is the recommended layout.` + signalHelp
 	flags := command.Flags()
 	flags.Var((*byteSize)(&config.Store.MaxRangeBytes), "max-range-size", "size on disk at which a range splits (default 16GiB)")
 	flags.BoolVar(&config.Store.DisableLoadSplits, "no-load-splits", false, "split ranges only by size and by command")
@@ -43,6 +45,15 @@ The first stores of a cell wait for "zephyr init". Later ones register through
 	flags.DurationVar(&config.Store.SplitPinDuration, "split-pin", 0, "how long a split by command is exempt from merges (default 1h)")
 	flags.DurationVar(&config.Store.WitnessLease, "witness-lease", 0,
 		"length of a witness's lease, the same on all stores; for tests (default 10s)")
+
+	cache := &config.ColocatedCache
+	flags.StringVar(&cache.ListenAddress, "cache-listen", "", "also run a cache, with the native protocol on `HOST:PORT`")
+	flags.StringVar(&cache.HTTPListenAddress, "cache-http-listen", "", "`HOST:PORT` of the cache's HTTP server")
+	flags.StringVar(&cache.AdvertisedAddress, "cache-advertise", "",
+		"`HOST:PORT` at which others reach --cache-listen (default: like --advertise for --listen)")
+	flags.StringVar(&cache.Name, "cache-name", "", "the cache's name in status and logs (default: cache@ADDRESS)")
+	flags.Var((*byteSize)(&cache.MemoryBytes), "cache-memory", "the cache's part of --memory (default: three eighths)")
+	addCacheFlags(flags, "cache-", &config.Cache, "pinned to half of the usable CPUs")
 	return command
 }
 
@@ -59,13 +70,17 @@ func newCacheCommand() *cobra.Command {
 	command, config := newNodeCommand(wire.NodeRole_NODE_ROLE_CACHE, 7400)
 	command.Short = "Run a cache, which serves clients"
 	command.Long = command.Short + "." + signalHelp
-	flags := command.Flags()
-	flags.Var((*positiveCount)(&config.Cache.ThreadCount), "threads", "number of event loops (default: one per usable CPU, up to half of the machine's and one per 32 MiB of --memory)")
-	flags.BoolVar(&config.Cache.DisableDatagrams, "no-datagrams", false, "serve clients only over TCP, which costs more CPU")
-	flags.Int64Var(&config.Cache.MaxEntries, "max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --memory)")
-	flags.Var((*positiveCount)(&config.Cache.MaxInFlightCost), "max-in-flight",
-		"requests per thread at which the cache sheds, in units of one Get (default 32768)")
+	addCacheFlags(command.Flags(), "", &config.Cache, "one per usable CPU, up to half of the machine's and one per 32 MiB of --memory")
 	return command
+}
+
+// addCacheFlags adds the settings of a cache, whose names start with prefix.
+func addCacheFlags(flags *pflag.FlagSet, prefix string, config *node.CacheConfig, defaultThreads string) {
+	flags.Var((*positiveCount)(&config.ThreadCount), prefix+"threads", "number of the cache's event loops (default: "+defaultThreads+")")
+	flags.BoolVar(&config.DisableDatagrams, prefix+"no-datagrams", false, "serve clients only over TCP, which costs more CPU")
+	flags.Int64Var(&config.MaxEntries, prefix+"max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --"+prefix+"memory)")
+	flags.Var((*positiveCount)(&config.MaxInFlightCost), prefix+"max-in-flight",
+		"requests per thread at which the cache sheds, in units of one Get (default 32768)")
 }
 
 // newNodeCommand returns a command with the flags that all roles share. The native port defaults
@@ -92,7 +107,7 @@ func newNodeCommand(role wire.NodeRole, httpPort int) (*cobra.Command, *node.Con
 	flags.StringVar(&config.Name, "name", "", "name in status and logs (default: ROLE@ADDRESS)")
 	flags.StringVar(&config.Zone, "zone", "", "failure zone; in a cell of three or more, none gets a majority of a range")
 	flags.StringVar(&config.Machine, "machine", "", "machine; a range is spread over machines (default: the host name)")
-	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "limit on the memory of the node (default: half of the machine's or cgroup's)")
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "limit on the memory of the process (default: half of the machine's or cgroup's)")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "let an admin partition this node, for tests")
 	var logLevel slog.Level
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")

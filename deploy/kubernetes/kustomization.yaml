@@ -6,7 +6,6 @@ resources:
   - services.yaml
   - store.yaml
   - witness.yaml
-  - cache.yaml
   - init.yaml
 images:
   - name: zephyr

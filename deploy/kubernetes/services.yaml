@@ -18,6 +18,6 @@ metadata:
 spec:
   selector:
     app.kubernetes.io/name: zephyr
-    app.kubernetes.io/component: cache
+    app.kubernetes.io/component: store
   ports:
-    - {name: https, port: 7400, targetPort: https}
+    - {name: https, port: 7400, targetPort: cache-https}

@@ -48,8 +48,11 @@ spec:
             - --http-listen=0.0.0.0:7410
             - --advertise=$(POD_NAME).nodes.zephyr.svc:7411
             - --join=store-0.nodes.zephyr.svc:7411,store-1.nodes.zephyr.svc:7411,store-2.nodes.zephyr.svc:7411
+            - --cache-name=$(POD_NAME)-cache
+            - --cache-listen=0.0.0.0:7401
+            - --cache-http-listen=0.0.0.0:7400
             - --certs-dir=/certs
-            - --memory=4GiB
+            - --memory=8GiB
             - --log-format=json
           env:
             - name: POD_NAME
@@ -61,6 +64,9 @@ spec:
           ports:
             - {name: https, containerPort: 7410}
             - {name: native, containerPort: 7411}
+            - {name: cache-https, containerPort: 7400}
+            - {name: cache-native, containerPort: 7401}
+            - {name: cache-datagrams, containerPort: 7401, protocol: UDP}
           # A store answers no probe until it has opened its disk.
           startupProbe:
             httpGet: {scheme: HTTPS, port: https, path: /healthz}
@@ -75,8 +81,8 @@ spec:
             periodSeconds: 5
             timeoutSeconds: 3
           resources:
-            requests: {cpu: 4, memory: 8Gi}
-            limits: {memory: 8Gi}
+            requests: {cpu: 8, memory: 12Gi}
+            limits: {memory: 12Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

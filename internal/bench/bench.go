@@ -184,7 +184,7 @@ func (b *benchmark) preload(ctx context.Context) error {
 	if err := b.cluster.emptyCaches(ctx); err != nil {
 		return fmt.Errorf("restart the caches: %w", err)
 	}
-	return nil
+	return b.waitUntilSettled(ctx)
 }
 
 // splitKeySpace acts only in generator 0, which has the admin client. The others wait until it has

@@ -145,7 +145,7 @@ func (c *cluster) startLocal(ctx context.Context, options *Options) (err error) 
 	return nil
 }
 
-// emptyCaches restarts the caches of the local cluster.
+// emptyCaches restarts the caches of the local cluster, and so the stores in their processes.
 func (c *cluster) emptyCaches(ctx context.Context) error {
 	var group errgroup.Group
 	for _, node := range c.local.Nodes() {

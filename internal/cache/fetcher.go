@@ -67,6 +67,7 @@ type fetcher struct {
 	// only for requests that arrived before it was sent.
 	fills       intmap.Map[*fetch]
 	hedgeCredit int
+	local       localReader
 
 	flusher   *event.Trigger
 	open      []*readBatch
@@ -87,6 +88,9 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 	if fill := f.fills.Get(r.keyHash); fill != nil && fill.target == r.target && bytes.Equal(fill.key, r.key) {
 		f.worker.stats.joinedFills.Add(1)
 		fill.addWaiter(r)
+		return
+	}
+	if f.local.tryStart(r, minPosition) {
 		return
 	}
 	var (
@@ -111,16 +115,22 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 		}
 		ticket, isSpent = store.sender.TrySpend(work)
 	}
-	started := f.newFetch(r, store, minPosition)
-	if r.scan == nil {
-		f.fills.Set(r.keyHash, started)
-	}
-	f.hedgeCredit = min(f.hedgeCredit+work.Cost, maxHedgeCredit)
+	started := f.beginFetch(r, store, minPosition)
 	if isSpent {
 		f.enqueueFetch(started, store, ticket)
 	} else {
 		f.awaitCredit(started)
 	}
+}
+
+// beginFetch returns a fetch for r that other reads may join, and that has no call yet.
+func (f *fetcher) beginFetch(r *read, store *storeClient, minPosition routing.Position) *fetch {
+	started := f.newFetch(r, store, minPosition)
+	if r.scan == nil {
+		f.fills.Set(r.keyHash, started)
+	}
+	f.hedgeCredit = min(f.hedgeCredit+started.work.Cost, maxHedgeCredit)
+	return started
 }
 
 // startFallback makes r wait for a ReadIndex read at the leader.
@@ -156,13 +166,7 @@ func (f *fetcher) awaitCredit(pending *fetch) {
 
 // resumeFetch ends the wait of awaitCredit. ticket is nil if the fetch is shed.
 func (f *fetcher) resumeFetch(pending *fetch, ticket *admission.Ticket, wait time.Duration) {
-	isAwaited := false
-	for _, waiter := range pending.waiters {
-		if waiter.isCurrent() {
-			waiter.read.queueWait += wait
-			isAwaited = true
-		}
-	}
+	isAwaited := pending.recordQueueWait(wait)
 	if ticket != nil && isAwaited {
 		pending.callCount--
 		f.enqueueFetch(pending, pending.store, *ticket)
@@ -183,6 +187,17 @@ func (f *fetcher) newFetch(r *read, store *storeClient, minPosition routing.Posi
 	}
 	started.addWaiter(r)
 	return started
+}
+
+// recordQueueWait adds wait to the reads that still wait for p, and reports whether there are any.
+func (p *fetch) recordQueueWait(wait time.Duration) (isAwaited bool) {
+	for _, waiter := range p.waiters {
+		if waiter.isCurrent() {
+			waiter.read.queueWait += wait
+			isAwaited = true
+		}
+	}
+	return isAwaited
 }
 
 func (p *fetch) addWaiter(r *read) {

@@ -21,6 +21,7 @@ var (
 	forwardsMetric  = describeMetric("forwards_total", "Attempts forwarded to another cell.")
 	joinedMetric    = describeMetric("joined_fills_total", "Reads that waited for a fill that was already in flight.")
 	hedgesMetric    = describeMetric("hedged_fetches_total", "Fetches that were sent to a second replica.")
+	localMetric     = describeMetric("local_reads_total", "Lookups and scans in the replicas of the store in the cache's process.")
 	entriesMetric   = describeMetric("entries", "Entries in the table.")
 	bytesMetric     = describeMetric("bytes", "Resident memory of the entry table.")
 	evictionsMetric = describeMetric("evictions_total", "Entries evicted from the table.")
@@ -61,6 +62,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter(forwardsMetric, func(s *stats) *counter { return &s.forwards })
 	emitCounter(joinedMetric, func(s *stats) *counter { return &s.joinedFills })
 	emitCounter(hedgesMetric, func(s *stats) *counter { return &s.hedgedFetches })
+	emitCounter(localMetric, func(s *stats) *counter { return &s.localReads })
 
 	if c.cache.entries != nil {
 		usage := c.cache.entries.GetUsage()

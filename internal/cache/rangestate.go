@@ -30,6 +30,8 @@ type rangeState struct {
 	knownPosition routing.Position
 	// quorumLostAt is when a check first found no quorum, or 0 if the last one found a quorum.
 	quorumLostAt time.Duration
+	// Until lagPenaltyEnd, no read waits for the replica in this process.
+	lagPenaltyEnd time.Duration
 	// mismatchCount counts the errors since the last success that showed route to be wrong.
 	mismatchCount int
 	isUsed        bool // since the last sweep

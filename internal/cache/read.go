@@ -67,9 +67,11 @@ type readAttempt struct {
 	// fetch is the fetch that the read waits for, or nil.
 	fetch *fetch
 	// isFallback means that fetch uses ReadIndex, and that the check is abandoned.
-	isFallback  bool
-	hedgeIndex  uint8
-	inheritance inheritance
+	isFallback bool
+	// hasFailedLocally sends the remaining fetches of the attempt to the stores as messages.
+	hasFailedLocally bool
+	hedgeIndex       uint8
+	inheritance      inheritance
 }
 
 // readHandle refers to one attempt of a read.
@@ -152,6 +154,9 @@ func (r *read) offerCandidate(offer candidate) {
 func (r *read) handleFetchFailure(failed *fetch, failure *wire.Error) {
 	r.fetch = nil
 	switch {
+	case failure == errNoLocalResult:
+		r.hasFailedLocally = true
+		r.worker.fetcher.startFetch(r, r.check.getBarrier())
 	case failure == errNoCredit:
 		r.shed(shedByStoreLimit)
 	case failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED:

@@ -89,7 +89,7 @@ type stats struct {
 	fallbacks [len(fallbackReasonNames)]counter
 	shed      [len(shedReasons)]counter
 
-	retries, forwards, joinedFills, hedgedFetches counter
+	retries, forwards, joinedFills, hedgedFetches, localReads counter
 
 	// These leave out what other caches have forwarded, so that a sum over caches counts a request once.
 	clientReplies [method.MaxCount]counter

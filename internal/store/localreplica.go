@@ -53,7 +53,8 @@ func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, 
 	if isFirstStart {
 		previous = s.replicas.claimRecoveredLog(raftlog.GetGroupID(state.Range, s.self.Id))
 	}
-	r := &localReplica{executor: s.executor, published: s.reads.source.AddReplica(state)}
+	owner := readpath.Owner{ClusterID: s.loop.GetIdentity().ClusterID, StoreID: s.self.Id}
+	r := &localReplica{executor: s.executor, published: s.reads.source.AddReplica(owner, state)}
 	actions := r.Start(s.replicaEnvironment, s.self.Id, state, previous, fence)
 	if r.apply.queuedIndex, r.lacksKeys = r.GetApplied().Index(), state.LacksKeys; r.lacksKeys {
 		r.apply.phase = applyEnded

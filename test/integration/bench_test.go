@@ -63,7 +63,7 @@ func TestBenchSpreadsKeysOverRanges(t *testing.T) {
 		require.Equal(t, 12, result.ActiveRangeCount)
 		require.Equal(t, report.NamedLimits["loaded-fleet"], result.Limits)
 		require.Equal(t, cellCount, result.Cluster.CellCount)
-		require.Equal(t, map[string]int{"store": 3 * cellCount, "witness": 3 * cellCount, "cache": 2 * cellCount}, result.Cluster.NodeCounts)
+		require.Equal(t, map[string]int{"store": 3 * cellCount, "witness": 3 * cellCount, "cache": 3 * cellCount}, result.Cluster.NodeCounts)
 		require.Len(t, result.Cluster.Versions, 1)
 		require.Len(t, result.Cluster.Versions, 1)
 		require.Positive(t, result.NetworkBytesPerOperation)

@@ -85,7 +85,7 @@ func TestDevStopsItsNodesAndResumes(t *testing.T) {
 	directory := t.TempDir()
 	t.Cleanup(func() { printLogsOnFailure(t, directory) })
 	dev := startDev(t, directory)
-	require.Len(t, dev.nodes, 8)
+	require.Len(t, dev.nodes, 9)
 	written := dev.runClientCommand(t, "put", "clips/a.mp4", "--size", "7").requireSuccess(t)
 	runZephyr(t, "dev", "--dir", directory, "--port", "0").requireFailure(t, 1, "locked by another running cluster")
 	_, port, err := net.SplitHostPort(dev.endpoint)
@@ -96,7 +96,7 @@ func TestDevStopsItsNodesAndResumes(t *testing.T) {
 		status, content, err := sendHTTP(t, nil, http.MethodGet, node.HTTPAddress, adminclient.MetricsPath, "")
 		require.NoError(t, err)
 		require.Equal(t, http.StatusOK, status, content)
-		require.Contains(t, content, "\nzephyr_process_cpu_seconds_total ")
+		require.Equal(t, node.Host == "", strings.Contains(content, "\nzephyr_process_cpu_seconds_total "), node.Name)
 		for line := range strings.Lines(content) {
 			require.Regexp(t, "^(#|zephyr_)", line)
 		}
@@ -106,8 +106,8 @@ func TestDevStopsItsNodesAndResumes(t *testing.T) {
 	require.NoError(t, dev.Wait())
 	waitUntilExited(t, dev.nodes...)
 
-	dev = startDev(t, directory, "--caches", "3")
-	require.Len(t, dev.nodes, 9)
+	dev = startDev(t, directory, "--caches", "1")
+	require.Len(t, dev.nodes, 10)
 	require.Equal(t, written, dev.runClientCommand(t, "get", "clips/a.mp4").requireSuccess(t))
 	require.NoError(t, dev.Process.Kill())
 	waitUntilExited(t, dev.nodes...)
@@ -120,7 +120,7 @@ func TestCommandInClusterJSONRestartsNodeOnEmptiedDirectory(t *testing.T) {
 	dev := startDev(t, directory)
 	written := dev.runClientCommand(t, "put", "clips/a.mp4").requireSuccess(t)
 	for _, node := range dev.nodes {
-		if !strings.HasSuffix(node.Name, "-1") {
+		if !strings.HasSuffix(node.Name, "-1") || node.Host != "" {
 			continue
 		}
 		require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))

@@ -69,11 +69,22 @@ func TestHistoryIsLinearizableAcrossPausesAndPartitions(t *testing.T) {
 
 func TestRollingRestartCausesNoClientError(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Options{TLS: true})
+	restartEachProcessUnderLoad(t, startCluster(t, localcluster.Options{TLS: true}))
+}
+
+func TestRollingRestartOfColocatedCachesCausesNoClientError(t *testing.T) {
+	t.Parallel()
+	restartEachProcessUnderLoad(t, startCluster(t, localcluster.Options{TLS: true, ColocatesCaches: true}))
+}
+
+func restartEachProcessUnderLoad(t *testing.T, cluster *testCluster) {
 	cluster.splitRange(loadBucket, formatLoadKey(loadKeyCount/2))
 	first, second := newClientExecutor(cluster.dialClient()), newClientExecutor(cluster.dialClient())
 	load := startLoad(t, []executor{first, first, first, second, second, second})
 	for _, node := range cluster.Nodes() {
+		if node.Host != "" {
+			continue
+		}
 		require.NoError(t, cluster.Terminate(node.Name))
 		load.waitForProgress()
 		cluster.restartNode(node.Name)

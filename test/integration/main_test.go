@@ -4,6 +4,7 @@ package integration
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -60,9 +61,13 @@ type testCluster struct {
 	admin zephyrv1connect.AdminServiceClient
 }
 
-// startCluster starts a cluster that lasts until the test ends. A node that crashes fails the test.
+// startCluster starts a cluster that lasts until the test ends. A node that crashes fails the test. Unless
+// options.ColocatesCaches is set, the caches have their own processes, so that a fault hits one node.
 func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 	t.Helper()
+	if !options.ColocatesCaches {
+		options.Caches = cmp.Or(options.Caches, 2)
+	}
 	if options.Binary == "" {
 		options.Binary = binaryPath
 	}
@@ -72,7 +77,9 @@ func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 		options.ExtraArguments = map[string][]string{}
 	}
 	for _, role := range []string{localcluster.RoleStore, localcluster.RoleWitness, localcluster.RoleCache} {
-		options.ExtraArguments[role] = append([]string{"--memory=256MiB"}, options.ExtraArguments[role]...)
+		if role != localcluster.RoleCache || !options.ColocatesCaches {
+			options.ExtraArguments[role] = append([]string{"--memory=256MiB"}, options.ExtraArguments[role]...)
+		}
 	}
 	options.ExtraArguments[localcluster.RoleCache] = append(options.ExtraArguments[localcluster.RoleCache], "--threads=2")
 	t.Cleanup(func() { printLogsOnFailure(t, options.Directory) })

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,11 +33,21 @@ const (
 // stores small ranges and the smallest memtables, and make caches evict and shed.
 var nodeArguments = map[string][]string{
 	localcluster.RoleStore: {
-		"--memory=64MiB", "--dead-timeout=" + deadTimeout.String(), "--witness-lease=1500ms",
+		"--dead-timeout=" + deadTimeout.String(), "--witness-lease=1500ms",
 		"--merge-delay=1s", "--merge-max-rate=100000", "--split-pin=5s", "--max-range-size=2MiB",
 	},
 	localcluster.RoleWitness: {"--memory=32MiB"},
 	localcluster.RoleCache:   {"--memory=64MiB", "--threads=2", "--max-entries=500", "--max-in-flight=100"},
+}
+
+// listNodeArguments gives each store and each cache 64 MiB.
+func listNodeArguments(colocatesCaches bool) map[string][]string {
+	arguments, storeMemory := maps.Clone(nodeArguments), "--memory=64MiB"
+	if colocatesCaches {
+		storeMemory = "--memory=128MiB"
+	}
+	arguments[localcluster.RoleStore] = append([]string{storeMemory}, arguments[localcluster.RoleStore]...)
+	return arguments
 }
 
 // environment is a running cluster, its clients and the records that they share.
@@ -47,6 +59,8 @@ type environment struct {
 	nativeClients                  []*client.Client
 	nativeEndpoints, httpEndpoints []endpoint
 	admins                         []zephyrv1connect.AdminServiceClient
+	// colocatedEndpoints are the caches in stores' processes, which fail with their stores. httpEndpoints and admins have the others.
+	colocatedEndpoints []endpoint
 
 	// Imported keys have their own ledger, because they outnumber those of the lanes.
 	ledger, importLedger ledger
@@ -58,10 +72,11 @@ type environment struct {
 // startEnvironment starts cells that have spare stores and a spare witness, for repairs and drains.
 // Without TLS the native clients would send no datagrams.
 func startEnvironment(ctx context.Context, config runConfig, runReport *report) (*environment, error) {
+	colocatesCaches := config.previousBinaryPath == "" // The previous release has only separate caches.
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Binary: cmp.Or(config.previousBinaryPath, config.binaryPath), Directory: filepath.Join(runReport.directory, "cluster"),
-		Cells: cellCount, Stores: 5, Witnesses: 4, Caches: 2, TLS: true, EnableFaults: true, ExtraArguments: nodeArguments,
-		OnExit: runReport.addCrash,
+		Cells: cellCount, Stores: 5, Witnesses: 4, Caches: 2, TLS: true, EnableFaults: true,
+		ColocatesCaches: colocatesCaches, ExtraArguments: listNodeArguments(colocatesCaches), OnExit: runReport.addCrash,
 	})
 	if err != nil {
 		return nil, err
@@ -74,8 +89,10 @@ func startEnvironment(ctx context.Context, config runConfig, runReport *report) 
 		Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig(), MaxIdleConnsPerHost: 256},
 	}}
 	for _, node := range cluster.Nodes() {
-		if node.Role == localcluster.RoleCache {
-			e.httpEndpoints = append(e.httpEndpoints, httpEndpoint{name: node.Name, address: node.HTTPAddress, client: e.httpClient})
+		if target := (httpEndpoint{name: node.Name, address: node.HTTPAddress, client: e.httpClient}); node.Host != "" {
+			e.colocatedEndpoints = append(e.colocatedEndpoints, target)
+		} else if node.Role == localcluster.RoleCache {
+			e.httpEndpoints = append(e.httpEndpoints, target)
 			e.admins = append(e.admins, zephyrv1connect.NewAdminServiceClient(e.httpClient, "https://"+node.HTTPAddress))
 		}
 	}
@@ -102,6 +119,19 @@ func (e *environment) Close() (err error) {
 	}
 	e.httpClient.CloseIdleConnections()
 	return errors.Join(err, e.cluster.Stop())
+}
+
+// pickHTTPEndpoint picks both kinds of caches equally often.
+func (e *environment) pickHTTPEndpoint(random *rand.Rand) endpoint {
+	if len(e.colocatedEndpoints) > 0 && random.IntN(2) == 0 {
+		return pickElement(random, e.colocatedEndpoints)
+	}
+	return pickElement(random, e.httpEndpoints)
+}
+
+// listProcessOwners returns one node of each process.
+func (e *environment) listProcessOwners() []localcluster.Node {
+	return slices.DeleteFunc(e.cluster.Nodes(), func(node localcluster.Node) bool { return node.Host != "" })
 }
 
 // pickAdmin uses an unseeded generator, because the number of polls depends on timing.

@@ -97,9 +97,9 @@ func (i *injector) pickUserRange() *zephyrv1.RangeStatus {
 	return pickElement(i.random, i.buildSettledProbes()).target
 }
 
-// pickNodes returns the names of the nodes of a cell that have role, in random order.
+// pickNodes returns the names of the nodes of a cell that have role and own their process, in random order.
 func (i *injector) pickNodes(cell uint32, role string) (names []string) {
-	for _, node := range shuffleCopy(i.random, i.cluster.Nodes()) {
+	for _, node := range shuffleCopy(i.random, i.listProcessOwners()) {
 		if node.Cell == int(cell) && node.Role == role {
 			names = append(names, node.Name)
 		}
@@ -151,7 +151,7 @@ func (i *injector) crashStoresRepeatedly() (err error) {
 }
 
 func (i *injector) killAllNodes() error {
-	nodes := shuffleCopy(i.random, i.cluster.Nodes())
+	nodes := shuffleCopy(i.random, i.listProcessOwners())
 	var kills, restarts errgroup.Group
 	for _, node := range nodes {
 		kills.Go(func() error { return i.cluster.Kill(node.Name) })

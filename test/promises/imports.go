@@ -116,7 +116,7 @@ func (e *environment) watchImport(job importJob, random *rand.Rand) (stop func()
 	var reads []read
 	readKeys := func() {
 		for _, index := range indexes {
-			for _, target := range slices.Concat(e.httpEndpoints, e.nativeEndpoints) {
+			for _, target := range slices.Concat(e.httpEndpoints, e.colocatedEndpoints, e.nativeEndpoints) {
 				reads = append(reads, read{job.getKey(index), callGet(target, readTimeout, job.bucket, job.getKey(index))})
 			}
 		}

@@ -52,7 +52,7 @@ func (e *environment) auditRandomKeys(ctx context.Context, random *rand.Rand, so
 	for ; ctx.Err() == nil; time.Sleep(auditInterval) {
 		if entries := source.getEntries(); len(entries) > 0 {
 			entry := pickElement(random, entries)
-			if audit := callGet(pickElement(random, e.httpEndpoints), readTimeout, entry.bucket, entry.key); !audit.code.isRetryable() {
+			if audit := callGet(e.pickHTTPEndpoint(random), readTimeout, entry.bucket, entry.key); !audit.code.isRetryable() {
 				e.report.addFindings(entry.checkRead(audit)...)
 				e.report.addCount(groupOperations, "audit", 1)
 			}

@@ -13,10 +13,10 @@ import (
 const scrapeInterval = 2 * time.Second
 
 // requiredMetrics must each be positive on some node of their role. Otherwise the run has read only
-// memtables, or has used only TCP.
+// memtables, has used only TCP, or has made no local read.
 var requiredMetrics = map[string][]string{
 	localcluster.RoleStore: {"store_flushed_bytes_total", "store_compacted_bytes_total", "store_file_reads_total"},
-	localcluster.RoleCache: {"transport_sent_datagrams_total"},
+	localcluster.RoleCache: {"transport_sent_datagrams_total", "cache_local_reads_total"},
 }
 
 // sampleMetrics counts the scrapes in which each of requiredMetrics is positive, until ctx ends. A

@@ -23,6 +23,9 @@ var mutants = []struct {
 		Location: "internal/cache", Original: "	r.target.quorumLostAt = 0\n",
 		Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
 	}},
+	{"local reads pass any barrier", []promise{promiseLinearizability}, mutation.Mutation{
+		Location: "internal/cache", Original: "\t\tf.worker.stats.localReads.Add(1)", Replacement: "result.position += 1 << 20",
+	}},
 	{"requests are not looked up", []promise{promiseAtMostOnce}, mutation.Mutation{
 		Location: "internal/store/dedup", Original: "\tcase r == nil:\n", Replacement: "case true:\n",
 	}},

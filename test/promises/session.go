@@ -36,7 +36,7 @@ func (s *session) repeatOperation(ctx context.Context, runOperation func()) {
 
 func (s *session) pickEndpoint() endpoint {
 	if s.random.Float64() < s.lane.httpShare {
-		return pickElement(s.random, s.lane.httpEndpoints)
+		return s.lane.pickHTTPEndpoint(s.random)
 	}
 	return pickElement(s.random, s.lane.nativeEndpoints)
 }

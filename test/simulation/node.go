@@ -51,7 +51,9 @@ type Node struct {
 	// release frees what a crashed run holds outside the Go heap.
 	release func()
 	// store is the current or the last run of a store, and nil for another role.
-	store       *store.Store
+	store *store.Store
+	// cache is the same for a cache.
+	cache       *cache.Cache
 	isDestroyed bool
 	// hasRestarted means that the current or the last run has started with an ID.
 	hasRestarted bool
@@ -257,12 +259,20 @@ func (n *Node) startCache() error {
 	if err != nil {
 		return err
 	}
+	if n.host != nil {
+		c.AttachStore(n.host.store.GetReadSource())
+	}
 	for i, handler := range c.Handlers() {
 		simulatedLoops[i].PaceIntake(cmp.Or(n.cluster.options.CacheIntake, batching.CacheIntake))
 		simulatedLoops[i].Listen(rpc.Serve(handler))
 	}
-	n.isReady, n.drain, n.release = c.IsReady, c.Drain, c.Close
+	n.isReady, n.drain, n.release, n.cache = c.IsReady, c.Drain, c.Close, c
 	return nil
+}
+
+// ReplaceAttachedStore makes a running cache in a store's process read the replicas of successor instead.
+func (n *Node) ReplaceAttachedStore(successor *Node) {
+	n.cache.DetachStore(func() { n.cache.AttachStore(successor.store.GetReadSource()) })
 }
 
 func (n *Node) getJoinAddresses() []string {

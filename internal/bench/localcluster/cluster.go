@@ -1,4 +1,4 @@
-// Package localcluster runs a cluster on loopback, one process per node, and injects faults into
+// Package localcluster runs a cluster of processes on loopback, and injects faults into
 // it. `zephyr dev`, `zephyr bench --local` and the integration tests use it.
 //
 // A cluster's directory holds:
@@ -6,12 +6,13 @@
 //	layout.json    names and addresses, from which the cluster resumes
 //	cluster.json   the running nodes, for scripts
 //	data/NAME/     data directories
-//	logs/NAME.log  output
+//	logs/NAME.log  output of each process
 //	certs/         the authority and the certificates, with TLS
 //	saved/NAME/    copies made by SaveDisk
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -36,6 +35,8 @@ type Node struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
 	Cell int    `json:"cell"`
+	// Host names the store in whose process a cache runs. The two have the same PID and Command.
+	Host string `json:"host,omitempty"`
 	// PID is the ID of the node's latest process, which may have exited.
 	PID         int    `json:"pid"`
 	Address     string `json:"address"`
@@ -46,7 +47,10 @@ type Node struct {
 	Command []string `json:"command"`
 }
 
-// member is a node and its current state.
+// GetProcessName returns the name of the node that owns the process of n.
+func (n Node) GetProcessName() string { return cmp.Or(n.Host, n.Name) }
+
+// member is a node and its current state. The members of one process have the same process and isPaused.
 type member struct {
 	Node
 	// process is the latest run. It is never nil.
@@ -99,8 +103,13 @@ func (c *Cluster) CertificateDirectory() string {
 	return c.getPath("certs")
 }
 
-// GetLogPath returns the file that holds the output of the named node.
-func (c *Cluster) GetLogPath(name string) string { return c.getPath("logs", name+".log") }
+// GetLogPath returns the file that holds the output of the named node, or "" if there is no such node.
+func (c *Cluster) GetLogPath(name string) string {
+	if m, err := c.copyMember(name); err == nil {
+		return m.process.logPath
+	}
+	return ""
+}
 
 // GetCPUTime returns the CPU time that all nodes have used, those that have exited included.
 func (c *Cluster) GetCPUTime() (total time.Duration) {
@@ -112,7 +121,8 @@ func (c *Cluster) GetCPUTime() (total time.Duration) {
 	return total
 }
 
-// AddNode starts a new node in an existing cell, and returns it once it is ready.
+// AddNode starts a new node in an existing cell, and returns it once it is ready. A store gets a cache if those
+// of its cell have one, and a new cache has its own process.
 func (c *Cluster) AddNode(ctx context.Context, role string, cell int) (Node, error) {
 	node, err := c.startNewNode(role, cell)
 	if err != nil {
@@ -130,17 +140,23 @@ func (c *Cluster) startNewNode(role string, cell int) (Node, error) {
 	if cell < 1 || cell > c.layout.countCells() {
 		return Node{}, fmt.Errorf("cell is %d, expected 1 to %d", cell, c.layout.countCells())
 	}
-	added, err := c.layout.addNode(role, cell, &c.ports)
-	if err != nil {
+	firstIndex := len(c.layout.Nodes)
+	if err := c.layout.addNode(role, cell, "", &c.ports); err != nil {
 		return Node{}, err
+	}
+	added := c.layout.Nodes[firstIndex]
+	if role == RoleStore && c.layout.countCaches(cell, true) > 0 {
+		if err := c.layout.addNode(RoleCache, cell, added.Name, &c.ports); err != nil {
+			return Node{}, err
+		}
 	}
 	if err := c.saveLayout(); err != nil {
 		return Node{}, err
 	}
-	if err := c.addMember(added); err != nil {
+	if err := c.addMembers(c.layout.Nodes[firstIndex:]); err != nil {
 		return Node{}, err
 	}
-	return c.members[len(c.members)-1].Node, c.writeManifest()
+	return c.members[firstIndex].Node, c.writeManifest()
 }
 
 // Stop ends all nodes and keeps their data. It is idempotent.
@@ -164,38 +180,60 @@ func (c *Cluster) Stop() error {
 	return errors.Join(c.launcher.close(), c.directoryLock.Close())
 }
 
-func (c *Cluster) addMember(p placement) error {
-	m := &member{Node: Node{
-		Name: p.Name, Role: p.Role, Cell: p.Cell, Address: p.Address, HTTPAddress: p.HTTPAddress,
-		DataDirectory: c.getPath("data", p.Name),
-	}}
-	m.Command = c.buildCommand(m.Node)
-	if err := c.launchMember(m); err != nil {
-		return err
+// addMembers starts placements, which include the hosts of their caches.
+func (c *Cluster) addMembers(placements []placement) error {
+	firstIndex := len(c.members)
+	for _, p := range placements {
+		node := Node{
+			Name: p.Name, Role: p.Role, Cell: p.Cell, Host: p.Host, Address: p.Address, HTTPAddress: p.HTTPAddress,
+			DataDirectory: c.getPath("data", p.Name),
+		}
+		node.Command = c.buildCommand(c.layout.findNode(node.GetProcessName()))
+		c.members = append(c.members, &member{Node: node})
 	}
-	c.members = append(c.members, m)
+	for _, m := range c.members[firstIndex:] {
+		if m.process != nil {
+			continue
+		}
+		if err := c.launchProcess(m); err != nil {
+			c.members = slices.DeleteFunc(c.members, func(m *member) bool { return m.process == nil })
+			return err
+		}
+	}
 	return nil
 }
 
-func (c *Cluster) launchMember(m *member) error {
+// listProcessMembers returns the members in the process of m, its owner first.
+func (c *Cluster) listProcessMembers(m *member) []*member {
+	return slices.DeleteFunc(slices.Clone(c.members), func(other *member) bool { return other.GetProcessName() != m.GetProcessName() })
+}
+
+// launchProcess starts the process of target.
+func (c *Cluster) launchProcess(target *member) error {
 	if c.isStopped {
 		return errors.New("the cluster is stopped")
 	}
-	if err := os.MkdirAll(m.DataDirectory, 0o700); err != nil {
-		return err
+	members := c.listProcessMembers(target)
+	for _, m := range members {
+		if err := os.MkdirAll(m.DataDirectory, 0o700); err != nil {
+			return err
+		}
 	}
+	owner := members[0]
 	environment := os.Environ()
 	if c.resources.isOversubscribed {
 		// The runtime's memory and threads grow with GOMAXPROCS. A value from the user wins.
 		environment = slices.Insert(environment, 0, "GOMAXPROCS=4")
 	}
-	process, err := startProcess(c.launcher, m.Node, c.resources.cpusByName[m.Name], environment, c.GetLogPath(m.Name))
+	process, err := startProcess(c.launcher, owner.Node, c.resources.cpusByName[owner.Name], environment, c.getPath("logs", owner.Name+".log"))
 	if err != nil {
 		return err
 	}
-	m.process, m.PID, m.isPaused = process, process.command.Process.Pid, false
+	for _, m := range members {
+		m.process, m.PID, m.isPaused = process, process.command.Process.Pid, false
+	}
 	c.processes = append(c.processes, process)
-	if onExit, node := c.options.OnExit, m.Node; onExit != nil {
+	if onExit, node := c.options.OnExit, owner.Node; onExit != nil {
 		go func() {
 			if <-process.exited; !process.isExitExpected.Load() {
 				onExit(node, process.getExitError())
@@ -203,40 +241,6 @@ func (c *Cluster) launchMember(m *member) error {
 		}()
 	}
 	return nil
-}
-
-func (c *Cluster) buildCommand(node Node) []string {
-	command := []string{
-		c.options.Binary, node.Role,
-		"--name", node.Name,
-		"--cell", strconv.Itoa(node.Cell),
-		"--listen", node.Address,
-		"--http-listen", node.HTTPAddress,
-		"--join", strings.Join(c.layout.getAddresses(RoleStore, node.Cell), ","),
-		// Each process stands for a machine of its own.
-		"--machine", node.Name,
-		"--memory", fmt.Sprintf("%dMiB", c.resources.getMemoryMiB(node.Role)),
-	}
-	if node.Role == RoleCache && c.resources.cpusByName[node.Name] == nil {
-		command = append(command, "--threads", strconv.Itoa(c.resources.threadsPerCache))
-	}
-	if node.Role == RoleCache {
-		if c.resources.entriesPerCache != 0 {
-			command = append(command, "--max-entries", strconv.FormatInt(c.resources.entriesPerCache, 10))
-		}
-	} else {
-		command = append(command, "--data-dir", node.DataDirectory)
-	}
-	if node.Role == RoleStore && c.options.DisableLoadSplits {
-		command = append(command, "--no-load-splits")
-	}
-	if c.options.TLS {
-		command = append(command, "--certs-dir", c.CertificateDirectory())
-	}
-	if c.options.EnableFaults {
-		command = append(command, "--enable-fault-injection")
-	}
-	return append(command, c.options.ExtraArguments[node.Role]...)
 }
 
 // useMember calls use with the named member, under the mutex.

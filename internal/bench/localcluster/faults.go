@@ -15,7 +15,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
-// Kill ends the named node with SIGKILL, and returns once it has exited.
+// Kill ends the named node with SIGKILL, and returns once it has exited. Like all faults but partitions, it acts
+// on every node of the process.
 func (c *Cluster) Kill(name string) error {
 	m, err := c.copyMember(name)
 	if err == nil {
@@ -40,36 +41,42 @@ func (c *Cluster) Terminate(name string) error {
 // listens, because readiness can depend on nodes that are still down: see WaitUntilReady. The
 // node's partitions take effect again at that point.
 func (c *Cluster) Restart(ctx context.Context, name string) error {
+	var members []*member
 	if err := c.useMember(name, func(m *member) error {
 		m.process.stop(syscall.SIGKILL)
-		if err := c.launchMember(m); err != nil {
+		if err := c.launchProcess(m); err != nil {
 			return err
 		}
+		members = c.listProcessMembers(m)
 		return c.writeManifest()
 	}); err != nil {
 		return err
 	}
-	if err := c.waitUntilOK(ctx, name, adminclient.HealthPath); err != nil {
-		return err
+	for _, m := range members {
+		if err := c.waitUntilOK(ctx, m.Name, adminclient.HealthPath); err != nil {
+			return err
+		}
+		if err := c.useMember(m.Name, c.sendPartition); err != nil {
+			return err
+		}
 	}
-	return c.useMember(name, c.sendPartition)
+	return nil
 }
 
 // Pause stops the named node with SIGSTOP.
-func (c *Cluster) Pause(name string) error {
-	return c.useMember(name, func(m *member) error {
-		m.isPaused = true
-		m.process.sendSignal(syscall.SIGSTOP)
-		return nil
-	})
-}
+func (c *Cluster) Pause(name string) error { return c.setPaused(name, true, syscall.SIGSTOP) }
 
 // Resume undoes Pause.
-func (c *Cluster) Resume(name string) error {
-	return c.useMember(name, func(m *member) error {
-		m.isPaused = false
-		m.process.sendSignal(syscall.SIGCONT)
-		return c.sendPartition(m)
+func (c *Cluster) Resume(name string) error { return c.setPaused(name, false, syscall.SIGCONT) }
+
+func (c *Cluster) setPaused(name string, isPaused bool, signal syscall.Signal) error {
+	return c.useMember(name, func(target *member) (err error) {
+		target.process.sendSignal(signal)
+		for _, m := range c.listProcessMembers(target) {
+			m.isPaused = isPaused
+			err = errors.Join(err, c.sendPartition(m))
+		}
+		return err
 	})
 }
 

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type placement struct {
 	Cell        int    `json:"cell"`
 	Address     string `json:"address"`
 	HTTPAddress string `json:"http_address"`
+	// Host is that of Node. It precedes this node in the layout.
+	Host string `json:"host,omitempty"`
 }
 
 // loadLayout returns an empty layout if path does not exist.
@@ -41,30 +44,60 @@ func loadLayout(path string) (*layout, error) {
 }
 
 // grow adds nodes until each cell has the counts in options.
-func (l *layout) grow(options *Options, ports *portAllocator) error {
-	counts := map[string]int{RoleStore: options.Stores, RoleWitness: options.Witnesses, RoleCache: options.Caches}
-	for cell := 1; cell <= options.Cells; cell++ {
-		for _, role := range []string{RoleStore, RoleWitness, RoleCache} {
-			for range counts[role] - len(l.getAddresses(role, cell)) {
-				if _, err := l.addNode(role, cell, ports); err != nil {
-					return err
-				}
-			}
+func (l *layout) grow(options *Options, ports *portAllocator) (err error) {
+	addNodes := func(role string, cell, count int) {
+		for range count {
+			err = cmp.Or(err, l.addNode(role, cell, "", ports))
 		}
 	}
+	for cell := 1; cell <= options.Cells; cell++ {
+		// A resumed cell keeps its kind of caches.
+		hasGuests := options.ColocatesCaches || l.countCaches(cell, true) > 0 || options.Caches == 0 && l.countCaches(cell, false) == 0
+		addNodes(RoleStore, cell, options.Stores-len(l.getAddresses(RoleStore, cell)))
+		addNodes(RoleWitness, cell, options.Witnesses-len(l.getAddresses(RoleWitness, cell)))
+		for _, node := range l.Nodes {
+			if _, hasGuest := l.findGuest(node.Name); hasGuests && !hasGuest && node.Role == RoleStore && node.Cell == cell {
+				err = cmp.Or(err, l.addNode(RoleCache, cell, node.Name, ports))
+			}
+		}
+		addNodes(RoleCache, cell, options.Caches-l.countCaches(cell, false))
+	}
+	return err
+}
+
+func (l *layout) addNode(role string, cell int, host string, ports *portAllocator) (err error) {
+	added := placement{Name: fmt.Sprintf("%s-%d", role, l.countNodes(role)+1), Role: role, Cell: cell, Host: host}
+	if added.Address, err = ports.allocate(); err != nil {
+		return err
+	}
+	if added.HTTPAddress, err = ports.allocate(); err != nil {
+		return err
+	}
+	l.Nodes = append(l.Nodes, added)
 	return nil
 }
 
-func (l *layout) addNode(role string, cell int, ports *portAllocator) (added placement, err error) {
-	added = placement{Name: fmt.Sprintf("%s-%d", role, l.countNodes(role)+1), Role: role, Cell: cell}
-	if added.Address, err = ports.allocate(); err != nil {
-		return added, err
+// findNode requires that the layout has name.
+func (l *layout) findNode(name string) placement {
+	return l.Nodes[slices.IndexFunc(l.Nodes, func(node placement) bool { return node.Name == name })]
+}
+
+// findGuest returns the cache in the process of the named store.
+func (l *layout) findGuest(hostName string) (_ placement, isFound bool) {
+	if index := slices.IndexFunc(l.Nodes, func(node placement) bool { return node.Host == hostName }); index >= 0 {
+		return l.Nodes[index], true
 	}
-	if added.HTTPAddress, err = ports.allocate(); err != nil {
-		return added, err
+	return placement{}, false
+}
+
+// countCaches counts those of cell that run in a store's process, or else the others. Cell 0 stands for all.
+func (l *layout) countCaches(cell int, hasHost bool) (count int) {
+	for _, node := range l.Nodes {
+		if node.Role == RoleCache && (cell == 0 || node.Cell == cell) && (node.Host != "") == hasHost {
+			count++
+		}
 	}
-	l.Nodes = append(l.Nodes, added)
-	return added, nil
+	return count
 }
 
 // getAddresses returns the native addresses of the nodes with role in cell, oldest first.

@@ -54,17 +54,22 @@ func TestResumedLayoutKeepsAddressesAndGrows(t *testing.T) {
 		return cluster.layout.Nodes
 	}
 	const firstCacheIndex = 7
-	first := prepare(Options{Stores: 4, Port: 7001})
-	require.Equal(t, placement{"cache-1", RoleCache, 1, first[firstCacheIndex].Address, "127.0.0.1:7001"}, first[firstCacheIndex])
+	first := prepare(Options{Stores: 4, Caches: 2, Port: 7001})
+	require.Equal(t, placement{"cache-1", RoleCache, 1, first[firstCacheIndex].Address, "127.0.0.1:7001", ""}, first[firstCacheIndex])
 
 	resumed := prepare(Options{Cells: 2, Port: 7002})
 	first[firstCacheIndex].HTTPAddress = "127.0.0.1:7002"
 	require.Equal(t, first, resumed[:len(first)])
-	require.Len(t, resumed, len(first)+8)
+	require.Len(t, resumed, len(first)+9)
+	require.Equal(t, []string{"cache-5", "store-7"}, []string{resumed[len(resumed)-1].Name, resumed[len(resumed)-1].Host})
+
+	grown := prepare(Options{Cells: 2, Stores: 4, Port: 7002})[len(resumed):]
+	require.Len(t, grown, 2)
+	require.Equal(t, grown[0].Name, grown[1].Host)
 }
 
 func TestResourcesAreDividedAmongNodes(t *testing.T) {
-	options := Options{ServerCPUs: []int{0, 1, 2, 3, 4, 5, 6, 7, 20, 21, 22, 23}, ServerMemoryBytes: 1 << 30, CacheEntries: 1000}
+	options := Options{Caches: 2, ServerCPUs: []int{0, 1, 2, 3, 4, 5, 6, 7, 20, 21, 22, 23}, ServerMemoryBytes: 1 << 30, CacheEntries: 1000}
 	options.applyDefaultCounts()
 	var nodes layout
 	var ports portAllocator
@@ -89,6 +94,21 @@ func TestResourcesAreDividedAmongNodes(t *testing.T) {
 		totalMiB += divided.getMemoryMiB(node.Role)
 	}
 	require.Less(t, totalMiB<<20, options.ServerMemoryBytes)
+}
+
+func TestColocatedStoresDivideTheCPUs(t *testing.T) {
+	options := Options{}
+	options.applyDefaultCounts()
+	var nodes layout
+	var ports portAllocator
+	defer ports.close()
+	require.NoError(t, nodes.grow(&options, &ports))
+	cpus := []int{0, 1, 2, 3, 4, 5, 6, 7, 20, 21, 22, 23}
+	require.Equal(t, map[string][]int{
+		"store-1": {0, 1, 2, 3}, "store-2": {4, 5, 6, 7}, "store-3": {20, 21, 22, 23},
+		"witness-1": {2, 3}, "witness-2": {6, 7}, "witness-3": {22, 23},
+	}, assignCPUs(cpus, &nodes, 2))
+	require.Nil(t, assignCPUs(cpus[:5], &nodes, 1))
 }
 
 func TestLauncherPinsBeforeExec(t *testing.T) {

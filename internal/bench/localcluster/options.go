@@ -30,9 +30,12 @@ type Options struct {
 	Directory string
 	// Port is the HTTP port of the first cache. All other ports are chosen automatically.
 	Port int
-	// Cells defaults to 1. Stores, Witnesses and Caches count per cell, and default to 3, 3 and 2.
+	// Cells defaults to 1. Stores, Witnesses and Caches count per cell, and the first two default to 3. Caches
+	// have processes of their own. Without them, each store's process has a cache.
 	// A resumed cluster keeps all its nodes, and grows if the counts are higher.
 	Cells, Stores, Witnesses, Caches int
+	// ColocatesCaches gives each store's process a cache, even beside Caches.
+	ColocatesCaches bool
 	// TLS turns on mutual TLS, with an authority of the cluster's own.
 	TLS bool
 	// ServerCPUs are the CPUs that the nodes divide among them.
@@ -45,7 +48,8 @@ type Options struct {
 	DisableLoadSplits bool
 	// EnableFaults allows Isolate, Partition and Heal.
 	EnableFaults bool
-	// ExtraArguments are appended to the command of each node, by role.
+	// ExtraArguments are appended to the command of each node, by role. The flags of a cache in a store's
+	// process get the prefix "cache-".
 	ExtraArguments map[string][]string
 	// OnExit, if set, is called on its own goroutine when a node exits without being told to.
 	OnExit func(node Node, err error)
@@ -65,14 +69,14 @@ func (o Options) Validate() error {
 		return fmt.Errorf("stores is %d, expected at least %d", o.Stores, founderCount)
 	case o.Witnesses < routing.WitnessCount:
 		return fmt.Errorf("witnesses is %d, expected at least %d", o.Witnesses, routing.WitnessCount)
-	case o.Caches < 1:
-		return fmt.Errorf("caches is %d, expected at least 1", o.Caches)
+	case o.Caches < 0:
+		return fmt.Errorf("caches is %d, expected at least 0", o.Caches)
 	}
 	return nil
 }
 
 func (o *Options) applyDefaultCounts() {
-	o.Cells, o.Caches = cmp.Or(o.Cells, 1), cmp.Or(o.Caches, 2)
+	o.Cells = cmp.Or(o.Cells, 1)
 	o.Stores, o.Witnesses = cmp.Or(o.Stores, founderCount), cmp.Or(o.Witnesses, routing.WitnessCount)
 }
 

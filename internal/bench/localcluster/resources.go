@@ -70,6 +70,9 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 // store gets one, the witnesses get their own, and the stores share any others. Loops that share all their
 // CPUs often queue behind each other while one is idle (journal/beyond-memory.md).
 func assignCPUs(cpus []int, layout *layout, cpusPerCache int) map[string][]int {
+	if layout.countCaches(0, true) > 0 {
+		return assignColocatedCPUs(cpus, layout)
+	}
 	cacheCPUCount, storeCount := layout.countNodes(RoleCache)*cpusPerCache, layout.countNodes(RoleStore)
 	if 2*cacheCPUCount > len(cpus) {
 		return nil
@@ -92,6 +95,26 @@ func assignCPUs(cpus []int, layout *layout, cpusPerCache int) map[string][]int {
 			assigned[node.Name] = remaining[witnessStart:]
 		default:
 			assigned[node.Name] = append([]int{remaining[index]}, remaining[storeCount:witnessStart]...)
+		}
+	}
+	return assigned
+}
+
+// assignColocatedCPUs divides cpus among the stores. Each witness shares those of a store that its cache leaves.
+func assignColocatedCPUs(cpus []int, layout *layout) map[string][]int {
+	storeCount := layout.countNodes(RoleStore)
+	if len(cpus) < storeCount*minCPUsPerStore || layout.countCaches(0, false) > 0 {
+		return nil
+	}
+	assigned, counts := map[string][]int{}, map[string]int{}
+	for _, node := range layout.Nodes {
+		index := counts[node.Role] % storeCount
+		counts[node.Role]++
+		switch share := cpus[index*len(cpus)/storeCount : (index+1)*len(cpus)/storeCount]; node.Role {
+		case RoleStore:
+			assigned[node.Name] = share
+		case RoleWitness:
+			assigned[node.Name] = share[len(share)/2:]
 		}
 	}
 	return assigned

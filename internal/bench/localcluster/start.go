@@ -66,10 +66,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := os.MkdirAll(c.getPath("logs"), 0o755); err != nil {
 		return err
 	}
-	for _, node := range c.layout.Nodes {
-		if err := c.addMember(node); err != nil {
-			return err
-		}
+	if err := c.addMembers(c.layout.Nodes); err != nil {
+		return err
 	}
 	for _, node := range c.layout.Nodes {
 		if err := c.waitUntilOK(ctx, node.Name, adminclient.HealthPath); err != nil {

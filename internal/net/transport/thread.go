@@ -19,26 +19,26 @@ const (
 	backgroundNiceness = 4
 )
 
-// PinLoops pins each loop to a CPU, and lowers the priority of the process's other threads, if the
-// process has exactly one CPU per loop. It must not be called on a loop. After an error the loops still
-// work, with a longer tail latency.
+// Pin restricts a loop to some CPUs.
+type Pin struct {
+	Loop *Loop
+	CPUs []int
+}
+
+// PinLoops gives each loop a thread of its own on its CPUs, and lowers the priority of the process's other
+// threads. It must not be called on a loop. After an error the loops still work, with a longer tail latency.
 //
 // On a busy machine the kernel often queues one loop behind another while some CPU is idle, for a
 // whole iteration. Loops on different CPUs meet only workers and the garbage collector, which they
-// preempt by their priority and short time slice. Fewer loops than CPUs stay unpinned, because other
-// processes would choose the same CPUs. journal/scheduling.md has the measurements.
-func PinLoops(loops []*Loop) error {
-	cpus, err := cpuset.GetAllowed()
-	if len(cpus) != len(loops) {
-		return err
-	}
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(loops)) // A pinned loop keeps its processor.
-	threadIDs := make([]int, len(loops))
-	for index, loop := range loops {
-		loop.Run(func() {
+// preempt by their priority and short time slice. journal/scheduling.md has the measurements.
+func PinLoops(pins []Pin) (err error) {
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(pins)) // A pinned loop keeps its processor.
+	threadIDs := make([]int, len(pins))
+	for index, pin := range pins {
+		pin.Loop.Run(func() {
 			runtime.LockOSThread() // never unlocked, so the thread ends with the loop
-			loop.poller.hasOwnThread, threadIDs[index] = true, unix.Gettid()
-			err = cmp.Or(err, cpuset.PinThread(cpus[index]), requestShortTimeSlice())
+			pin.Loop.poller.hasOwnThread, threadIDs[index] = true, unix.Gettid()
+			err = cmp.Or(err, cpuset.PinThread(pin.CPUs...), requestShortTimeSlice())
 		})
 	}
 	return cmp.Or(err, cpuset.LowerPriority(backgroundNiceness, threadIDs))

@@ -24,33 +24,24 @@ func getThreadSettings(t *testing.T) (settings threadSettings) {
 	return settings
 }
 
-func TestLoopsArePinnedAndPrioritizedOnlyIfTheyFillTheCPUs(t *testing.T) {
+func TestLoopsArePinnedAndPrioritized(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	cpus, err := cpuset.GetAllowed()
 	require.NoError(t, err)
-	for _, loopCount := range []int{len(cpus), len(cpus) + 1} {
-		original, loops := getThreadSettings(t), make([]*Loop, loopCount)
-		for index := range loops {
-			loops[index] = startLoop(t, LoopConfig{})
-		}
-		require.NoError(t, PinLoops(loops))
+	original, pins := getThreadSettings(t), make([]Pin, len(cpus))
+	for index := range pins {
+		pins[index] = Pin{startLoop(t, LoopConfig{}), cpus[index : index+1]}
+	}
+	require.NoError(t, PinLoops(pins))
 
-		for index, loop := range loops {
-			expected := original
-			if loopCount == len(cpus) {
-				expected.cpus.Zero()
-				expected.cpus.Set(cpus[index])
-			}
-			loop.Run(func() { assert.Equal(t, expected, getThreadSettings(t)) })
-		}
-		background := original
-		if loopCount == len(cpus) {
-			background.niceness = min(original.niceness+backgroundNiceness, 19)
-		}
-		require.Equal(t, background, getThreadSettings(t))
-		for range 20 { // A loop that waits in a raw system call must let a collection run.
-			loops[0].Run(func() {})
-			runtime.GC()
-		}
+	for _, pin := range pins {
+		expected := threadSettings{niceness: original.niceness}
+		expected.cpus.Set(pin.CPUs[0])
+		pin.Loop.Run(func() { assert.Equal(t, expected, getThreadSettings(t)) })
+	}
+	require.Equal(t, threadSettings{original.cpus, min(original.niceness+backgroundNiceness, 19)}, getThreadSettings(t))
+	for range 20 { // A loop that waits in a raw system call must let a collection run.
+		pins[0].Loop.Run(func() {})
+		runtime.GC()
 	}
 }

@@ -55,6 +55,9 @@ func (c *Config) getBudgetBytes() budgetShares {
 // getBudgetDescriptors leaves the rest of descriptorLimit to files and other nodes. A native handshake
 // briefly has two descriptors.
 func (c *Config) getBudgetDescriptors(descriptorLimit int) budgetShares {
+	if c.isGuest || c.hasColocatedCache() { // The storage engine may take half of the limit.
+		descriptorLimit = descriptorLimit / 8 * 3
+	}
 	if c.servesClients() {
 		return budgetShares{descriptorLimit / 16, descriptorLimit / 16, descriptorLimit / 8 * 5}
 	}
@@ -63,8 +66,16 @@ func (c *Config) getBudgetDescriptors(descriptorLimit int) budgetShares {
 
 // getPoolBytes returns what each loop of a cache may keep for reuse, as buffers and as operations.
 func (c *Config) getPoolBytes() (bufferBytes, operationBytes int) {
-	byteCount := min(int(c.MemoryBytes)/poolDivisor/c.Cache.ThreadCount, maxPoolBytes)
+	byteCount := min(int(c.MemoryBytes)/poolDivisor/c.getCacheThreadCount(), maxPoolBytes)
 	return byteCount / 4, byteCount - byteCount/4
+}
+
+// getCodeBytes counts the binary once per process.
+func (c *Config) getCodeBytes() int64 {
+	if c.isGuest {
+		return 0
+	}
+	return codeBytes
 }
 
 // getRuntimeBytes returns the memory of the Go runtime: what it may keep on the heap and the
@@ -79,7 +90,7 @@ func (c *Config) getRuntimeBytes() int64 {
 	if c.servesClients() {
 		byteCount += c.MemoryBytes / poolDivisor
 	}
-	return max(byteCount, c.MemoryBytes/4-codeBytes)
+	return max(byteCount, c.MemoryBytes/4-c.getCodeBytes())
 }
 
 // getTableBytes returns the size of a cache's or witness's table, or the memory of a store's engine.
@@ -88,7 +99,7 @@ func (c *Config) getTableBytes() int64 {
 	if c.Role == wire.NodeRole_NODE_ROLE_WITNESS {
 		minBytes = c.MemoryBytes / 4
 	}
-	return max(c.MemoryBytes-codeBytes-c.getRuntimeBytes(), minBytes)
+	return max(c.MemoryBytes-c.getCodeBytes()-c.getRuntimeBytes(), minBytes)
 }
 
 func (n *node) applyBudgets() error {

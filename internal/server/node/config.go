@@ -15,7 +15,6 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/cgroup"
-	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/control/member"
@@ -26,7 +25,9 @@ var usableCPUCount = runtime.GOMAXPROCS(0)
 
 const (
 	minMemoryBytes = 16 << 20
-	maxThreadCount = 256
+	// minColocatedMemoryBytes leaves a store and its cache minMemoryBytes each.
+	minColocatedMemoryBytes = 3 * minMemoryBytes
+	maxThreadCount          = 256
 )
 
 // Config configures a node. A zero value means the default, unless the field is required.
@@ -50,7 +51,7 @@ type Config struct {
 	// plaintext, and only on loopback unless IsInsecure is set.
 	CertificateDirectory string
 	IsInsecure           bool
-	// MemoryBytes sizes the node's tables and caches. It defaults to half of the usable memory.
+	// MemoryBytes bounds the memory of the process. It defaults to half of the usable memory.
 	MemoryBytes int64
 	// EnableFaultInjection lets an admin partition the node through its HTTP port.
 	EnableFaultInjection bool
@@ -58,9 +59,14 @@ type Config struct {
 	Store   StoreConfig
 	Witness WitnessConfig
 	Cache   CacheConfig
+	// ColocatedCache adds a cache to the process of a store.
+	ColocatedCache ColocatedCacheConfig
 
 	// Logger is required.
 	Logger *slog.Logger
+
+	// isGuest marks the cache in the process of a store.
+	isGuest bool
 }
 
 // StoreConfig holds the settings of a store, and of the controllers while it runs them.
@@ -109,7 +115,7 @@ func (c *Config) Validate() error {
 	case c.IsInsecure && c.CertificateDirectory != "":
 		return errors.New("--insecure and --certs-dir are mutually exclusive")
 	case c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBytes:
-		return fmt.Errorf("--memory is %d bytes, expected at least %d MiB", c.MemoryBytes, minMemoryBytes>>20)
+		return fmt.Errorf("%s is %d bytes, expected at least %d MiB", c.getFlagName("--memory"), c.MemoryBytes, minMemoryBytes>>20)
 	case c.Store.DeadTimeout != 0 && c.Store.DeadTimeout < controller.MinDeadTimeout:
 		return fmt.Errorf("--dead-timeout is %v, expected at least %v: a shorter one revokes healthy witnesses",
 			c.Store.DeadTimeout, controller.MinDeadTimeout)
@@ -123,8 +129,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--witness-lease is %v, expected at least 1s", c.Store.WitnessLease)
 	case c.Witness.MaxSlotsPerRange < 0:
 		return fmt.Errorf("--slots-per-range is %d, expected a positive number", c.Witness.MaxSlotsPerRange)
-	case c.Cache.ThreadCount < 0 || c.Cache.ThreadCount > maxThreadCount:
-		return fmt.Errorf("--threads is %d, expected 1 to %d", c.Cache.ThreadCount, maxThreadCount)
+	case c.servesClients() && (c.Cache.ThreadCount < 0 || c.Cache.ThreadCount > maxThreadCount):
+		return fmt.Errorf("%s is %d, expected 1 to %d", c.getFlagName("--threads"), c.Cache.ThreadCount, maxThreadCount)
 	}
 	for _, text := range append([]string{c.Name, c.Zone, c.Machine, c.getAdvertisedAddress()}, c.JoinAddresses...) {
 		if !utf8.ValidString(text) {
@@ -132,17 +138,17 @@ func (c *Config) Validate() error {
 		}
 	}
 	err := cmp.Or(
-		c.validateAddress("--listen", c.ListenAddress),
-		c.validateAddress("--http-listen", c.HTTPListenAddress),
-		c.validateAddress("--advertise", c.getAdvertisedAddress()),
+		c.validateAddress(c.getFlagName("--listen"), c.ListenAddress),
+		c.validateAddress(c.getFlagName("--http-listen"), c.HTTPListenAddress),
+		c.validateAddress(c.getFlagName("--advertise"), c.getAdvertisedAddress()),
 	)
 	for _, address := range c.JoinAddresses {
 		err = cmp.Or(err, c.validateAddress("--join", address))
 	}
 	if host, _, _ := net.SplitHostPort(c.getAdvertisedAddress()); err == nil && isWildcard(host) {
-		return fmt.Errorf("other nodes cannot connect to %s; set --advertise to this machine's HOST:PORT", c.getAdvertisedAddress())
+		return fmt.Errorf("other nodes cannot connect to %s; set %s to this machine's HOST:PORT", c.getAdvertisedAddress(), c.getFlagName("--advertise"))
 	}
-	return err
+	return cmp.Or(err, c.validateColocatedCache())
 }
 
 func (c *Config) validateAddress(flag, address string) error {
@@ -159,18 +165,6 @@ func (c *Config) validateAddress(flag, address string) error {
 	return nil
 }
 
-// getDefaultThreadCount leaves half of the machine to the kernel, which needs as much CPU for a cache's
-// packets as the cache does. Further loops would only divide the batches to stores and witnesses.
-// Each loop also has about 2 MiB of buffers that no budget covers.
-func getDefaultThreadCount(memoryBytes int64) int {
-	const memoryBytesPerThread = 32 << 20
-	threadCount := min(usableCPUCount, maxThreadCount, max(1, int(memoryBytes/memoryBytesPerThread)))
-	if online, err := cpuset.GetOnline(); err == nil {
-		return min(threadCount, (len(online)+1)/2)
-	}
-	return threadCount
-}
-
 func (c *Config) applyDefaults() (err error) {
 	c.Name = cmp.Or(c.Name, member.FormatRole(c.Role)+"@"+c.getAdvertisedAddress())
 	if c.Machine == "" {
@@ -185,8 +179,7 @@ func (c *Config) applyDefaults() (err error) {
 		}
 		c.MemoryBytes = max(usableBytes/2, minMemoryBytes)
 	}
-	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, getDefaultThreadCount(c.MemoryBytes))
-	return nil
+	return c.validateColocatedCache() // The cache's part may exceed the default.
 }
 
 // describeNode returns what the node tells its controller about itself.

@@ -70,7 +70,7 @@ type node struct {
 func newNode(process *Process, config *Config) *node {
 	return &node{environment: environment{
 		process: process, config: config, description: config.describeNode(), logger: config.Logger.With("node", config.Name),
-		metrics: newRegistry(), routes: http.NewServeMux(), adminRoutes: http.NewServeMux(),
+		metrics: newRegistry(config), routes: http.NewServeMux(), adminRoutes: http.NewServeMux(),
 	}}
 }
 
@@ -129,7 +129,7 @@ func (n *node) startLoops() error {
 	}
 	loopCount := 1
 	if n.config.Role == wire.NodeRole_NODE_ROLE_CACHE {
-		loopCount, config.Intake = n.config.Cache.ThreadCount, batching.CacheIntake
+		loopCount, config.Intake = n.config.getCacheThreadCount(), batching.CacheIntake
 		config.PoolBytes, _ = n.config.getPoolBytes()
 	}
 	for range loopCount {
@@ -174,10 +174,14 @@ func (n *node) closeTransport() {
 	}
 }
 
-// newRegistry returns a registry with the metrics of the process, the Go runtime and the build.
-func newRegistry() *prometheus.Registry {
+// newRegistry returns a registry with the metrics of the build. One node of a process also has those of the process
+// and the Go runtime, so that a sum counts them once.
+func newRegistry(config *Config) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	prometheus.WrapRegistererWithPrefix("zephyr_", registry).MustRegister(
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), collectors.NewBuildInfoCollector())
+	prefixed := prometheus.WrapRegistererWithPrefix("zephyr_", registry)
+	prefixed.MustRegister(collectors.NewBuildInfoCollector())
+	if !config.isGuest {
+		prefixed.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	}
 	return registry
 }

@@ -17,7 +17,8 @@ const (
 	closeTimeout = 10 * time.Second
 )
 
-// Process runs nodes. Each has its own ports, loops and metrics, and they share the heap and the threads.
+// Process runs one node, or a store and a cache. Each has its own ports, loops and metrics, and they share the
+// heap and the workers' threads.
 type Process struct {
 	memoryLimiter memoryLimiter
 	// fatalErrors has space for the first error that a node cannot survive.
@@ -36,7 +37,9 @@ func Start(config Config) (*Process, error) {
 		return nil, err
 	}
 	p := &Process{fatalErrors: make(chan error, 1)}
-	p.nodes = []*node{newNode(p, &config)}
+	for _, nodeConfig := range config.listNodeConfigs() {
+		p.nodes = append(p.nodes, newNode(p, nodeConfig))
+	}
 	p.configureHeap(config.MemoryBytes)
 	// The ports come first, so that a failed start binds no new data directory to a bad address.
 	err := p.runSteps((*node).loadCertificates, (*node).openPorts, (*node).applyBudgets, (*node).startLoops, (*node).offerDatagrams)
@@ -47,6 +50,10 @@ func Start(config Config) (*Process, error) {
 	if err != nil {
 		p.closeTransports()
 		return nil, err
+	}
+	if config.hasColocatedCache() {
+		host, guest := p.nodes[0], p.nodes[1]
+		host.loops[0].Run(func() { host.service.(*storeService).attachCache(guest.service.(cacheService).Cache) })
 	}
 	for _, n := range p.nodes {
 		n.serve()

@@ -11,6 +11,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/placement"
@@ -26,6 +27,8 @@ type storeService struct {
 	store *store.Store
 	// onClosed is set if Close was called while store was nil.
 	onClosed func()
+	// cache is the one in this process, or nil. It is attached to store.
+	cache *cache.Cache
 }
 
 func openStoreService(env *environment) (service, error) {
@@ -85,7 +88,16 @@ func (s *storeService) openStore() (err error) {
 		return fmt.Errorf("open the store in %s: %w", s.config.DataDirectory, err)
 	}
 	s.storeMetrics.Store(registry)
+	s.attachCache(s.cache)
 	return nil
+}
+
+// attachCache lets attached, unless it is nil, read the current store and its successors.
+func (s *storeService) attachCache(attached *cache.Cache) {
+	s.cache = attached
+	if attached != nil && s.store != nil {
+		attached.AttachStore(s.store.GetReadSource())
+	}
 }
 
 func (s *storeService) handleFatal(cause error) {
@@ -110,7 +122,11 @@ func (s *storeService) closeStore(done func()) {
 	closing := s.store
 	s.store = nil
 	s.storeMetrics.Store(nil)
-	closing.Close(done)
+	if s.cache == nil {
+		closing.Close(done)
+		return
+	}
+	s.cache.DetachStore(func() { s.loops[0].Post(func() { closing.Close(done) }) })
 }
 
 func (s *storeService) Handlers() []event.Handler { return []event.Handler{s} }

@@ -5,23 +5,64 @@ import (
 	"runtime"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
-// The Go scheduler would leave a store's loop behind a flush or a merge for up to 10 ms. With a
-// processor for each of them the kernel decides, and it prefers a thread that has slept.
-const minStoreProcessorCount = 8
+const (
+	// The Go scheduler would leave a store's loop behind a flush or a merge for up to 10 ms. With a
+	// processor for each of them the kernel decides, and it prefers a thread that has slept.
+	minStoreProcessorCount = 8
+	// Each loop of a cache has about 2 MiB of buffers that no budget covers.
+	memoryBytesPerThread = 32 << 20
+)
+
+// getCacheThreadCount returns the number of a cache's loops. The default leaves half of the machine to the kernel,
+// which needs as much CPU for a cache's packets as the cache does, or half of the process's CPUs to its store.
+// Further loops would only divide the batches to stores and witnesses.
+func (c *Config) getCacheThreadCount() int {
+	if c.Cache.ThreadCount > 0 {
+		return c.Cache.ThreadCount
+	}
+	threadCount := min(usableCPUCount, maxThreadCount, int(c.MemoryBytes/memoryBytesPerThread))
+	if c.isGuest {
+		threadCount = min(threadCount, usableCPUCount/2)
+	} else if online, err := cpuset.GetOnline(); err == nil {
+		threadCount = min(threadCount, (len(online)+1)/2)
+	}
+	return max(threadCount, 1)
+}
 
 func (p *Process) configureThreads() {
-	switch n := p.nodes[0]; n.config.Role {
-	case wire.NodeRole_NODE_ROLE_CACHE:
-		if err := transport.PinLoops(n.loops); err != nil {
-			n.logger.Warn("cannot pin the event loops, which raises the tail latency", "error", err)
-		}
-	case wire.NodeRole_NODE_ROLE_STORE:
-		if runtime.GOMAXPROCS(0) < minStoreProcessorCount && os.Getenv("GOMAXPROCS") == "" {
-			runtime.GOMAXPROCS(minStoreProcessorCount)
-		}
-	default:
+	first, last := p.nodes[0], p.nodes[len(p.nodes)-1]
+	if first.config.Role == wire.NodeRole_NODE_ROLE_STORE && runtime.GOMAXPROCS(0) < minStoreProcessorCount && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(minStoreProcessorCount)
 	}
+	if last.config.Role != wire.NodeRole_NODE_ROLE_CACHE {
+		return
+	}
+	cpus, err := cpuset.GetAllowed()
+	if pins := listPins(cpus, first, last); len(pins) > 0 {
+		err = transport.PinLoops(pins)
+	}
+	if err != nil {
+		last.logger.Warn("cannot pin the event loops, which raises the tail latency", "error", err)
+	}
+}
+
+// listPins gives each loop of cache one of cpus, if the process seems to own them all. Otherwise it returns
+// nothing, because other processes would choose the same CPUs. owner is cache or its store.
+func listPins(cpus []int, owner, cache *node) (pins []transport.Pin) {
+	loopCount := len(cache.loops)
+	switch {
+	case owner == cache && loopCount == len(cpus):
+	case owner != cache && loopCount == len(cpus)/2 && cache.config.Cache.ThreadCount == 0:
+		pins = append(pins, transport.Pin{Loop: owner.loops[0], CPUs: cpus[loopCount:]})
+	default:
+		return nil
+	}
+	for index, loop := range cache.loops {
+		pins = append(pins, transport.Pin{Loop: loop, CPUs: cpus[index : index+1]})
+	}
+	return pins
 }

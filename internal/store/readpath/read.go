@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -18,7 +19,7 @@ const maxPooledBytes = 16 << 10
 var (
 	// ErrMismatch means that no readable replica has the request's tag and keys.
 	ErrMismatch = errors.New("no replica matches the request")
-	// ErrLagging means that the replica had not applied the request's position at the deadline.
+	// ErrLagging means that the replica had not applied the request's position at Read.WaitDeadline.
 	ErrLagging = errors.New("the replica has not applied the position")
 	// ErrShed means that the read was refused, or expired in the queue, because of load.
 	ErrShed = errors.New("the store's read queue is full")
@@ -36,6 +37,10 @@ type readState struct {
 	Call rpc.IncomingCall
 	// MinIndex is the result of the ReadIndex round, if the request asked for one.
 	MinIndex uint64
+	// WaitDeadline ends the wait for a position. It starts as the deadline of Call.
+	WaitDeadline time.Duration
+	// Context belongs to the caller.
+	Context any
 
 	// Response is valid if Err is nil. Its position is the applied position from before the read. The data may be
 	// newer, which is safe: it is committed, and a lower position only makes a cache reject it sooner.
@@ -76,7 +81,7 @@ func NewRead(replica *Replica, request *wire.ReadRequest, call rpc.IncomingCall,
 		key = memory.copyData(key)
 		memory.request.Keys, memory.lookups = append(memory.request.Keys, key), append(memory.lookups, storage.Lookup{Key: key})
 	}
-	item.readState = readState{Request: &memory.request, Call: call, replica: replica, onDone: onDone}
+	item.readState = readState{Request: &memory.request, Call: call, WaitDeadline: call.Deadline, replica: replica, onDone: onDone}
 	return item
 }
 

@@ -61,11 +61,12 @@ func (r *Reader) TryStart(item *Read) bool {
 	switch {
 	case r.isClosed || !item.replica.isReadable.Load() || d.WitnessEpoch > request.WitnessEpoch:
 		r.fail(item, ErrMismatch)
-	case item.Call.Deadline <= r.loop.Now():
+	case d.WitnessEpoch < request.WitnessEpoch || uint64(applied) < request.MinPosition || applied.Index() < item.MinIndex:
+		if r.loop.Now() < item.WaitDeadline {
+			return false
+		}
 		item.Response.Position = uint64(applied)
 		r.fail(item, ErrLagging)
-	case d.WitnessEpoch < request.WitnessEpoch || uint64(applied) < request.MinPosition || applied.Index() < item.MinIndex:
-		return false
 	case d.FrozenFor != nil || routing.IsSystem(d) ||
 		slices.ContainsFunc(GetKeys(request), func(key []byte) bool { return !routing.ContainsKey(d, key) }):
 		r.fail(item, ErrMismatch)

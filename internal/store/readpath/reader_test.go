@@ -97,7 +97,7 @@ func newFixture(t *testing.T) *fixture {
 		CountShed: func(int) {}, Reads: counter, Errors: counter, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.descriptor = &wire.Descriptor{RangeId: testRangeID, WitnessEpoch: testEpoch, StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}
-	f.replica, f.reader = source.AddReplica(f.buildState(10)), source.NewReader(f.loop)
+	f.replica, f.reader = source.AddReplica(Owner{}, f.buildState(10)), source.NewReader(f.loop)
 	f.replica.SetReadable(true)
 	f.commit(t, storage.Write{Key: testKey, Value: encodeValue(1)})
 	return f

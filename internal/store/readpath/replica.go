@@ -12,6 +12,7 @@ import (
 // Replica is what readers know of one local replica. Only the store's loop changes it, and any loop may read it.
 type Replica struct {
 	rangeID    uint64
+	owner      Owner
 	state      atomic.Pointer[appliedState]
 	isReadable atomic.Bool
 
@@ -20,6 +21,15 @@ type Replica struct {
 	waitLists     []*waitList
 	waitListCount atomic.Int32
 }
+
+// Owner identifies the store of a replica.
+type Owner struct {
+	ClusterID uint64
+	StoreID   uint32
+}
+
+// GetOwner returns the argument of Source.AddReplica.
+func (r *Replica) GetOwner() Owner { return r.owner }
 
 // appliedState is replaced when the descriptor changes, so position is always one at which descriptor was current.
 type appliedState struct {

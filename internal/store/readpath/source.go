@@ -52,8 +52,8 @@ func NewSource(config Config) *Source {
 
 // AddReplica publishes a replica with the applied state, which is not readable yet. It replaces an earlier
 // one of the range, which must have stopped.
-func (s *Source) AddReplica(state *wire.RangeState) *Replica {
-	added := &Replica{rangeID: state.Range.RangeId}
+func (s *Source) AddReplica(owner Owner, state *wire.RangeState) *Replica {
+	added := &Replica{rangeID: state.Range.RangeId, owner: owner}
 	added.PublishApplied(state)
 	s.replicas.Store(added.rangeID, added)
 	return added
