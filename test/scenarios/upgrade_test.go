@@ -3,14 +3,13 @@ package scenarios
 import (
 	"archive/zip"
 	"bytes"
-	"errors"
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -105,16 +104,10 @@ func (s *scenario) restoreFixture(fixturePath string) []*zephyrv1.Object {
 	archive, err := zip.OpenReader(fixturePath)
 	require.NoError(s.t, err)
 	defer archive.Close()
+	images, err := simulation.ReadFixtureDisks(archive)
+	require.NoError(s.t, err)
 	for _, n := range s.Nodes {
-		image := vfs.NewCrashableMem()
-		for _, entry := range archive.File {
-			if filePath, isOwn := strings.CutPrefix(entry.Name, n.Name); isOwn {
-				content, err := fs.ReadFile(archive, entry.Name)
-				require.NoError(s.t, err)
-				s.writeFile(image, filePath, content)
-			}
-		}
-		n.RestoreDisk(image)
+		n.RestoreDisk(cmp.Or(images[n.Name], vfs.NewCrashableMem()))
 	}
 	content, err := fs.ReadFile(archive, fixtureObjectsFile)
 	require.NoError(s.t, err)
@@ -122,17 +115,6 @@ func (s *scenario) restoreFixture(fixturePath string) []*zephyrv1.Object {
 	require.NoError(s.t, protojson.Unmarshal(content, expected))
 	require.NotEmpty(s.t, expected.Objects)
 	return expected.Objects
-}
-
-func (s *scenario) writeFile(image vfs.FS, filePath string, content []byte) {
-	require.NoError(s.t, image.MkdirAll(path.Dir(filePath), 0o750))
-	file, err := image.Create(filePath, vfs.WriteCategoryUnspecified)
-	require.NoError(s.t, err)
-	_, err = file.Write(content)
-	require.NoError(s.t, errors.Join(err, file.Close()))
-	for directory := path.Dir(filePath); directory != "/"; directory = path.Dir(directory) {
-		s.syncDirectory(image, directory)
-	}
 }
 
 func TestWriteFixture(t *testing.T) {

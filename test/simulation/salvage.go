@@ -36,11 +36,11 @@ func (c *Cluster) SalvageStores(files *backuptest.Repository, stores ...*Node) (
 	for _, store := range stores {
 		images = append(images, store.SaveDisk())
 	}
-	return SalvageImages(files, c.id, images)
+	return SalvageImages(files, images)
 }
 
-// SalvageImages runs one salvage of the images of stores' disks. clusterID is the operator's word, or 0.
-func SalvageImages(files *backuptest.Repository, clusterID uint64, images []*vfs.MemFS) (*Salvaged, error) {
+// SalvageImages runs one salvage of the images of stores' disks. The operator states the cluster's ID.
+func SalvageImages(files *backuptest.Repository, images []*vfs.MemFS) (*Salvaged, error) {
 	fs, ctx := vfs.NewMem(), context.Background()
 	config := salvage.Config{
 		FS: fs, ClusterID: clusterID, TemporaryDirectory: "/temporary", LinkFile: fs.Link, EngineMemoryBytes: 1 << 20,

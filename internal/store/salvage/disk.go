@@ -32,10 +32,11 @@ type disk struct {
 	// damage is nil if the log and the range records are whole, and belong together.
 	damage error
 	// damagedSpans are the spans of engine that have failed to read.
-	damagedSpans []damagedSpan
+	damagedSpans []storedSpan
 }
 
-type damagedSpan struct {
+// storedSpan is a span of an engine.
+type storedSpan struct {
 	storage.Span
 	// state is that of the replica with these keys, or nil if it is unknown.
 	state *wire.RangeState
@@ -107,7 +108,7 @@ func (d *disk) visitRecords(span storage.Span, state *wire.RangeState, visit fun
 		if isDamage {
 			// The iterator may report a file before it has returned the lower keys of other files.
 			skipped := damage.Span.Intersect(span)
-			damaged, d.damagedSpans = append(damaged, skipped), append(d.damagedSpans, damagedSpan{skipped, state})
+			damaged, d.damagedSpans = append(damaged, skipped), append(d.damagedSpans, storedSpan{skipped, state})
 			pending = append(pending, storage.Span{Start: nextKey, End: skipped.Start}, storage.Span{Start: storage.GetMaxKey(nextKey, skipped.End), End: span.End})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/unproven"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -120,13 +121,34 @@ func (u *unprovenWrites) addDisk(ctx context.Context, fs vfs.FS, d *disk) error 
 		}
 		return u.addWrite(ownerKey, write, sortTime, [2]uint64{1 + write.Version, xxh3.HashSeed(value, xxh3.Hash(key))})
 	}
-	if d.engine != nil && d.lacksRangeRecords {
-		span := storage.Span{Start: []byte(keys.UserStart), End: storage.AllKeys.End}
-		if _, err := d.visitRecords(span, nil, func(key, value []byte) error { return addRecord(key, value, false, nil) }); err != nil {
+	for _, span := range u.listUnexportedSpans(d) {
+		if _, err := d.visitRecords(span.Span, span.state, func(key, value []byte) error { return addRecord(key, value, false, span.state) }); err != nil {
 			return err
 		}
 	}
 	return d.visitTableFiles(fs, addRecord)
+}
+
+// listUnexportedSpans returns the spans in the engine of d that may have readable records which the backup lacks.
+func (u *unprovenWrites) listUnexportedSpans(d *disk) (spans []storedSpan) {
+	if d.engine == nil {
+		return nil
+	}
+	if d.lacksRangeRecords {
+		return []storedSpan{{Span: storage.Span{Start: []byte(keys.UserStart), End: storage.AllKeys.End}}}
+	}
+	for _, damaged := range d.damagedSpans { // Damage in one keyspace keeps the same keys of the others from being exported.
+		owners := apply.GetOwnerSpan(damaged.Span)
+		for _, keyspace := range keys.Keyspaces {
+			spans = append(spans, storedSpan{storage.Span{Start: keyspace.GetBound(owners.Start), End: keyspace.GetBound(owners.End)}, damaged.state})
+		}
+	}
+	for _, part := range u.manifest.Parts {
+		if part.LacksGarbage {
+			spans = append(spans, storedSpan{Span: backup.GetEngineSpan(part, keys.Garbage)})
+		}
+	}
+	return spans
 }
 
 // visitTableFiles visits the intact pages of the original files, within damagedSpans. It visits all those of the
@@ -140,7 +162,7 @@ func (d *disk) visitTableFiles(fs vfs.FS, visit func(key, value []byte, isDelete
 	}
 	directory := filepath.Join(d.path, upgrade.StateDirectoryName)
 	files, err := lsm.ListTableFiles(fs, directory)
-	if err == nil && d.damage != nil {
+	if err == nil { // Disk format 1 takes a truncated manifest for an older one.
 		err = upgrade.VisitIntactRecords(fs, directory, visitUnlisted)
 	}
 	for index := 0; index < len(files) && err == nil; index++ {
@@ -150,12 +172,12 @@ func (d *disk) visitTableFiles(fs vfs.FS, visit func(key, value []byte, isDelete
 			continue
 		}
 		fileSpan := storage.Span{Start: file.Metadata.FirstKey, End: slices.Concat(file.Metadata.LastKey, []byte{0})}
-		spans := slices.DeleteFunc(slices.Clone(d.damagedSpans), func(span damagedSpan) bool { return !span.Overlaps(fileSpan) })
+		spans := slices.DeleteFunc(slices.Clone(d.damagedSpans), func(span storedSpan) bool { return !span.Overlaps(fileSpan) })
 		if len(spans) == 0 {
 			continue
 		}
 		err = table.VisitIntactPages(fs, file.Path, file.Metadata, func(key, value []byte, isDelete bool) error {
-			if index := slices.IndexFunc(spans, func(span damagedSpan) bool { return span.Contains(key) }); index >= 0 {
+			if index := slices.IndexFunc(spans, func(span storedSpan) bool { return span.Contains(key) }); index >= 0 {
 				return visit(key, value, isDelete, spans[index].state)
 			}
 			return nil
