@@ -217,7 +217,15 @@ func (o *oracle) getPrevious(id entryID) (_ entryID, isKnown bool) {
 
 // listAncestors returns ends, and all entries that precede one of them.
 func (o *oracle) listAncestors(ends map[entryID]bool) map[entryID]bool {
-	ancestors := map[entryID]bool{}
+	ancestors, ends := map[entryID]bool{}, maps.Clone(ends)
+	for end := range maps.Clone(ends) { // A fixture may lack some entries of a term.
+		for id := (entryID{end.rangeID, end.position - 1}); id.position.Index() > 0 && !ends[id]; id.position-- {
+			if o.entries[id] != nil {
+				ends[id] = true
+				break
+			}
+		}
+	}
 	for id := range ends {
 		for isKnown := true; isKnown && !ancestors[id]; id, isKnown = o.getPrevious(id) {
 			ancestors[id] = true
