@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/storage/table"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -74,12 +75,12 @@ type givenDisk struct {
 // addDamage damages one random file or directory. older is an earlier image of the same store, or nil.
 func (d *givenDisk) addDamage(random *rand.Rand, older *storeImage) error {
 	var paths []string
-	kind, isRollback := pick(random, "table", "table", "range records", "range records", "manifest", "segment", "segment", "identity", "state", "log", "disk"), false
+	kind, isRollback := pick(random, "table", "keyspace", "keyspace", "keyspace", "manifest", "segment", "segment", "identity", "state", "log", "disk"), false
 	switch kind {
 	case "table":
 		paths = listFiles(d.fs, "state", isTable)
-	case "range records":
-		prefix := []byte{0, pick[byte](random, 'a', 'd', 't', 'c')}
+	case "keyspace": // Range records, garbage records or objects.
+		prefix := []byte(pick(random, "\x00a", "\x00d", "\x00t", "\x00c", keys.Garbage.Start, keys.Garbage.Start, simulation.Bucket))
 		paths = slices.DeleteFunc(listFiles(d.fs, "state", isTable), func(tablePath string) bool {
 			var lastKey []byte
 			visitTable(d.fs, tablePath, func(key, _ []byte) { lastKey = bytes.Clone(key) })

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
@@ -36,7 +37,7 @@ var (
 	trialCount     = flag.Int("fixture-trials", 30, "number of salvages of each fixture")
 )
 
-const trialsPerCapture = 5
+const trialsPerCapture = 6
 
 // storeImage is the disk of a store at one time.
 type storeImage struct {
@@ -181,15 +182,18 @@ func checkSeed(seed uint64, counts *counts) error {
 		},
 		Start: func(c *simulation.Cluster) {
 			cluster = c
-			// The captures follow a change or an import, the isolation of a store, and nothing in particular.
+			// The captures follow a change or an import, the partition of a leader from its followers, and nothing in particular.
 			c.After(drawDelay(time.Second), func() { awaitsAdminEntry = true })
 			c.After(drawDelay(time.Second), func() {
-				isolated := pick(random, c.GetNodes(0, simulation.RoleStore)...)
-				c.SetIsolated(isolated, true)
-				c.After(drawDelay(pick(random, 300*time.Millisecond, 2*time.Second)), func() {
-					h.captureDisks(c)
-					c.SetIsolated(isolated, false)
-				})
+				leader := c.FindNode(c.Ranges.Find(keys.Encode(simulation.Bucket, "key0")).GetLeaderStoreId())
+				if leader == nil {
+					return
+				}
+				for _, peer := range c.GetNodes(0, simulation.RoleStore) {
+					c.SetPartition(leader.Address, peer.Address, true)
+					c.After(2*time.Second, func() { c.SetPartition(leader.Address, peer.Address, false) })
+				}
+				c.After(drawDelay(2*time.Second), func() { h.captureDisks(c) })
 			})
 			c.After(drawDelay(4*time.Second), func() { h.captureDisks(c) })
 		},
