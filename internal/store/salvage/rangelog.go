@@ -68,7 +68,7 @@ func (l *rangeLog) addEntry(entry raftlog.IntactEntry) {
 	}
 	if replica.IsAdminEntry(entry.Entry) {
 		// The base of a change is an applied descriptor, even if the change never commits.
-		if command, _ := replica.DecodeCommand(&wire.Command{}, entry.Entry); command.Change != nil {
+		if command, _ := replica.DecodeCommand(&wire.Command{}, entry.Entry); command.GetChange() != nil {
 			l.addGeneration(command.WitnessEpoch, command.Change.BaseGeneration)
 		}
 	}
