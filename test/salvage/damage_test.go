@@ -132,7 +132,9 @@ func visitTable(fs vfs.FS, tablePath string, visit func(key, value []byte)) {
 
 // listReadableRecords returns those of the undamaged image's records that a table file still has.
 func (d *givenDisk) listReadableRecords() map[string]string {
-	isChanged := func(tablePath string) bool { return !bytes.Equal(readFile(d.fs, tablePath), readFile(d.image, tablePath)) }
+	isChanged := func(tablePath string) bool {
+		return !bytes.Equal(readFile(d.fs, tablePath), readFile(d.image, tablePath))
+	}
 	if !slices.ContainsFunc(listFiles(d.image, "state", isTable), isChanged) {
 		return d.records
 	}

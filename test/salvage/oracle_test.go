@@ -35,7 +35,9 @@ type entryID struct {
 	position routing.Position
 }
 
-func (id entryID) String() string { return fmt.Sprintf("entry %s of range %d", id.position, id.rangeID) }
+func (id entryID) String() string {
+	return fmt.Sprintf("entry %s of range %d", id.position, id.rangeID)
+}
 
 func getStateID(state *wire.RangeState) entryID {
 	return entryID{state.Range.RangeId, routing.Position(state.AppliedPosition)}
