@@ -29,8 +29,53 @@ most are those being written, so their objects are in memtables and have no page
 | Pages end at 32 KiB decoded, and are encoded in one batch | 171 to 197; 8 and 64 KiB are the same |
 | A cache keyed by a hash of the records, on a hit | 30, and 240 on a miss |
 
-The cache needs no invalidation, and takes 1/128 of a store's memory, up to 64 MiB. In one profile of each build at 200,000 operations/s, it took
+That cache, which the next section replaces, needed no invalidation, and took 1/128 of a store's memory, up to 64 MiB. In one profile of each build at 200,000 operations/s, it took
 the writer from 0.72 to 0.43 µs per operation, and whole scans from 1.42 to 1.31, which is 6% of the servers' CPU.
+
+## Reusing a page up to the first write
+
+The hash of the records later had to become SHA-256, and was then a fifth of a scan. A hit still read, merged and copied every record.
+
+**Roofline.** A LIST of `main` has 264 objects in 22.7 KB. Copying those from memory takes 2 to 3 µs. About 40 of the objects follow a write that no earlier page had, mostly in the small directories of `state` and `web`, and cost
+300 ns each to read and encode. Most scans need their seeks too, about 10 µs of cache misses. So the floor with this encoding is near 25 µs.
+
+| Way to know that a chunk is current | Why not |
+| --- | --- |
+| An ordered index of the cached spans, searched for each write | By estimate 300 ns per write on each replica, which is 10 µs per LIST. |
+| A fingerprint of each record's position in its memtable or file | It still walks all keys, and each flush changes it. |
+| A counter per directory | The directories that are listed most get several puts between two LISTs. |
+| **The lowest key written in each watched directory** | Chosen. A directory that grows at its end, or whose first page is a small part of it, stays valid below that key. |
+
+The engine reports each batch to a table of 64-byte slots, and a cached page has checkpoints from which a scan can continue. A whole hit opens no view. A page is admitted at its second scan.
+
+`BenchmarkScansOfMain` gives one store all writes of `main` and a third of its LISTs, from an empty cache. Three alternating runs on a shared Xeon, in µs per scan:
+
+| | All | `lake` | `logs` | `state` | `web` |
+| --- | --- | --- | --- | --- | --- |
+| Hash of the records | 88, 91, 85 | 161, 167, 157 | 81, 82, 77 | 53, 55, 50 | 53, 55, 51 |
+| Lowest written key | 47, 50, 45 | 58, 61, 56 | 55, 60, 54 | 39, 42, 38 | 37, 41, 37 |
+
+The table costs about 150 ns per write in a profile, or 5 µs per LIST, which the rows above leave out. The bytes per page are unchanged.
+
+`BenchmarkScanPage` repeats one page, in µs before and after, as medians of three. A page ends at 256 KiB, so it has 245 objects of 1 KB, or 33 of 8 KB.
+
+| Metadata, `max_keys` | Unchanged, in a file | Unchanged, in a memtable | First key written each time |
+| --- | --- | --- | --- |
+| 32 bytes, 10 | 9.6, 0.5 | 9.0, 0.5 | 9.5, 8.8 |
+| 32 bytes, 1,000 | 33, 1.7 | 181, 1.6 | 321, 341 |
+| 1 KB, 10 | 19, 0.5 | 13, 0.6 | 47, 28 |
+| 1 KB, 1,000 | 54, 4.6 | 259, 4.3 | 318, 242 |
+| 8 KB, 10 | 90, 1.8 | 5.6, 3.2 | 12, 16 |
+| 8 KB, 1,000 | 305, 4.7 | 17, 8.4 | 20, 32 |
+
+The last column is the cost: a page that is never reused is copied into the cache for nothing, and a write near its start discards the chunks after it, which the hash kept.
+
+Single runs on a machine whose speed varied by 40%, as the ratio of a scan to a write, which was 44:
+
+- A quarter of the memory gave 49, so the cache now takes 1/64 of a store's memory, up to 256 MiB.
+- Chunks of 10 KiB instead of 32 gave 45. Refusing pages of fewer than 16 items changed nothing, so none is refused.
+- Sending all LISTs of a directory to one store gave 38. That is 0.1 µs per operation, and would put a hot directory on one cache, so clients still choose at random.
+- The first version cached only first pages. A repeated later page in a memtable then took 332 µs instead of 190. Watches now share a directory's slot, and it takes 1.7.
 
 ## Copying a stored page
 

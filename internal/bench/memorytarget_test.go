@@ -213,7 +213,7 @@ func encodeInChunks(bucket string, page *zephyrv1.ListResponse) []byte {
 	items, _ := (&zephyrv1.ListResponse{CommonPrefixes: page.CommonPrefixes}).MarshalVT()
 	var writer listing.Writer
 	for objects := range slices.Chunk(page.Objects, 3) {
-		writer.Reset(nil, nil)
+		writer.Reset(nil)
 		for _, object := range objects {
 			stored := object.CloneVT()
 			stored.Key = ""

@@ -71,6 +71,8 @@ type Engine interface {
 	// TryNewView is like NewView, for an event loop. The call and the view's iterators fail with ErrWouldBlock
 	// where they would wait for the disk or for a commit.
 	TryNewView(span Span) (View, error)
+	// GetPrefixWatches returns the table to which the engine reports its changes.
+	GetPrefixWatches() *PrefixWatches
 
 	// NewIngestion starts to stage the future content of spans in files. They ascend and are disjoint.
 	NewIngestion(spans ...Span) Ingestion

@@ -56,6 +56,6 @@ func getMaxPageBytes(memoryBytes int64) int64 { return min(memoryBytes/32, 256<<
 func getMaxLookupBytes(memoryBytes int64) int64 { return min(max(memoryBytes/32, 4<<20), 128<<20) }
 
 // getPageCacheBytes limits the encoded LIST pages that are kept for the next scan.
-func getPageCacheBytes(memoryBytes int64) int64 { return min(memoryBytes/128, 64<<20) }
+func getPageCacheBytes(memoryBytes int64) int64 { return min(memoryBytes/64, 256<<20) }
 
 func getMemTableBytes(engineBytes int64) int64 { return min(max(engineBytes/10, 2<<20), 256<<20) }

@@ -37,8 +37,8 @@ var layers = [][]string{
 	{"internal/store/writeop"},
 	{"internal/net/method"},
 	{"internal/base/admission"},
-	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/strictbase64", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror", "internal/storage"},
-	{"internal/base/clusterversion", "internal/base/bytesize"},
+	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/strictbase64", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/storage/diskerror", "internal/storage"},
+	{"internal/base/clusterversion", "internal/base/bytesize", "internal/base/prefetch"},
 	{"gen"},
 	{"internal/base/knownfields"},
 }

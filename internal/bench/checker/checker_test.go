@@ -163,7 +163,7 @@ func (s script) listPreloaded(depth, maxKeys int) func() {
 
 func encodeChunks(objects ...*zephyrv1.Object) []byte {
 	var writer listing.Writer
-	writer.Reset(nil, nil)
+	writer.Reset(nil)
 	for _, object := range objects {
 		stored := object.CloneVT()
 		stored.Key = ""

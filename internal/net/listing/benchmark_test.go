@@ -30,19 +30,15 @@ func BenchmarkWriter(b *testing.B) {
 		storageKeys[index] = keys.Encode("lake", fmt.Sprintf("warehouse/db/events/dt=000042/part-%09d-%x.parquet", index, drawBytes(16)))
 		values[index] = keys.AppendValue(nil, uint64(1e6+7*index), 18e17+int64(index)*1234567, body)
 	}
-	for name, cache := range map[string]*PageCache{"uncached": nil, "cached": NewPageCache(32 << 20)} {
-		b.Run(name, func(b *testing.B) {
-			var writer Writer
-			var items []byte
-			for b.Loop() {
-				writer.Reset(items, cache)
-				for index := range objectCount {
-					writer.AddObject(storageKeys[index], values[index])
-				}
-				items = writer.Finish()
-			}
-			b.ReportMetric(float64(len(items))/objectCount, "B/object")
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*objectCount), "ns/object")
-		})
+	var writer Writer
+	var items []byte
+	for b.Loop() {
+		writer.Reset(items)
+		for index := range objectCount {
+			writer.AddObject(storageKeys[index], values[index])
+		}
+		items = writer.Finish()
 	}
+	b.ReportMetric(float64(len(items))/objectCount, "B/object")
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*objectCount), "ns/object")
 }

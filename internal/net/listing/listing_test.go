@@ -1,7 +1,6 @@
 package listing
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"testing"
 
@@ -27,7 +26,7 @@ func TestLargeObjectIsNotPutInAPage(t *testing.T) {
 	value, err := object.MarshalVT()
 	require.NoError(t, err)
 	var writer Writer
-	writer.Reset(nil, nil)
+	writer.Reset(nil)
 	writer.AddObject(keys.Encode("bucket", "key"), value)
 
 	object.Key = "key"
@@ -41,7 +40,7 @@ func TestConcatenatedItemsDecodeToTheirObjectsAndPrefixes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var items []byte
 		expected := &zephyrv1.ListResponse{}
-		writer.Reset(nil, nil)
+		writer.Reset(nil)
 		for index := range rapid.IntRange(0, 100).Draw(t, "item_count") {
 			key := fmt.Sprintf("%03d\x00%s", index, rapid.String().Draw(t, "suffix"))
 			object := &zephyrv1.Object{Version: rapid.Uint64().Draw(t, "version"), Location: make([]byte, rapid.IntRange(0, 2*targetPageBytes).Draw(t, "bytes"))}
@@ -54,7 +53,7 @@ func TestConcatenatedItemsDecodeToTheirObjectsAndPrefixes(t *testing.T) {
 				continue
 			case 8:
 				items = append(items, writer.Finish()...)
-				writer.Reset(nil, nil)
+				writer.Reset(nil)
 				continue
 			case 9:
 				writer.AddPage(encodePage(keys.Encode("bucket", key), value, false))
@@ -92,25 +91,4 @@ func TestSummaryOmitsLocationAndUserMetadata(t *testing.T) {
 	require.NoError(t, summary.UnmarshalVT(AppendSummary(nil, value)))
 	object.Location, object.UserMetadata = nil, nil
 	require.True(t, proto.Equal(object, summary))
-}
-
-func TestCachedPageIsUsedOnlyForEqualRecords(t *testing.T) {
-	cache := NewPageCache(1) // All pages share one slot.
-	encode := func(cache *PageCache, changedIndex int) (items []byte, isEncoded bool) {
-		var writer Writer
-		writer.Reset(nil, cache)
-		for index := range 100 {
-			value := sha256.Sum256(fmt.Append(nil, index, index == changedIndex))
-			writer.AddObject(keys.Encode("bucket", fmt.Sprint(1000+index)), value[:])
-		}
-		return writer.Finish(), writer.encodedPage != nil
-	}
-	for changedIndex := range 100 {
-		expected, _ := encode(nil, changedIndex)
-		for _, isFirst := range []bool{true, false} {
-			actual, isEncoded := encode(cache, changedIndex)
-			require.Equal(t, expected, actual)
-			require.Equal(t, isFirst, isEncoded)
-		}
-	}
 }

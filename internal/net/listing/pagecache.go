@@ -1,53 +1,250 @@
 package listing
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
+	"bytes"
 	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 const (
-	// Only pages within these sizes are cached. A smaller one would displace one that saves more.
-	minCachedPageBytes = 2 << 10
-	maxCachedPageBytes = 20 << 10
+	// bytesPerEntry is about the mean size of the pages that are worth caching.
+	bytesPerEntry = 8 << 10
+	// Checkpoints are at least minStepItems or minStepBytes apart, except at the end of a page. A scan does not
+	// continue after a shorter step, or a growing directory would get a chunk for each object.
+	minStepItems, minStepBytes = 24, 4 << 10
+	// maxEvictionSteps bounds the entries that one scan examines to make room.
+	maxEvictionSteps = 256
 )
 
-// PageCache remembers the encoding of recently listed records. The directories that are listed most
-// are those being written, whose records are in memtables and have no stored page to copy. A page is
-// found by the SHA-256 of its records, so nothing is ever invalidated. It is safe for concurrent use.
+// PageCache has the encoded pages that are listed repeatedly. A write in its directory invalidates only
+// the part of a page from its key on, which [storage.PrefixWatches] tells. So a scan copies the rest without
+// reading any record, and a directory that grows at its end is encoded once. journal/list-pages.md has the
+// measurements. It is safe for concurrent use, never waits, and serves one engine.
 type PageCache struct {
-	slots []cachedPage
+	entries []CachedPage
+	// maxBytes limits usedBytes, the capacity of all entries' buffers.
+	maxBytes  int64
+	usedBytes atomic.Int64
+	// clockHand counts the entries that eviction has examined.
+	clockHand atomic.Uint64
 }
 
-// cachedPage is overwritten in place, because most pages are never used again.
-type cachedPage struct {
-	mutex   sync.Mutex
-	hash    [sha256.Size]byte
-	encoded []byte
+// Query describes a page of a listing.
+type Query struct {
+	Watches                      *storage.PrefixWatches
+	Prefix, PrefixEnd, Delimiter []byte
+	IsSummary                    bool
+	// Start has Prefix.
+	Start []byte
+	// The page ends at the key End, with MaxItems items, or with the item that reaches MaxDecodedBytes.
+	End                       []byte
+	MaxItems, MaxDecodedBytes int
 }
 
-// NewPageCache returns a cache of about maxBytes at most.
+// Progress describes the items of a page so far.
+type Progress struct {
+	ItemCount, DecodedBytes int
+	// NextKey is the lowest key that the items do not cover.
+	NextKey []byte
+}
+
+// CachedPage is an entry of a PageCache.
+type CachedPage struct {
+	// isUsed is set by a hit, and protects the entry once.
+	isUsed atomic.Bool
+
+	// mutex guards the fields below.
+	mutex sync.RWMutex
+	// candidate is the hash of the last query that has missed the entry. Its repetition may take the entry.
+	candidate uint64
+	// keys starts with the query's start and delimiter, and is empty in a free entry. The checkpoints' keys follow.
+	keys                                       []byte
+	startLength, prefixLength, delimiterLength int
+	isSummary                                  bool
+	// items and checkpoints were valid when watch was renewed.
+	watch       storage.PrefixWatch
+	items       []byte
+	checkpoints []checkpoint
+	// chargedBytes is the entry's share of PageCache.usedBytes.
+	chargedBytes int
+}
+
+// checkpoint is the Progress of a prefix of the items, whose length is itemsEnd.
+type checkpoint struct {
+	itemsEnd, itemCount, decodedBytes int32
+	// CachedPage.keys[keyStart:keyEnd] is the next key.
+	keyStart, keyEnd int32
+}
+
+// NewPageCache returns a cache that keeps about maxBytes at most.
 func NewPageCache(maxBytes int64) *PageCache {
-	return &PageCache{slots: make([]cachedPage, max(1, maxBytes/maxCachedPageBytes))}
+	entryCount := max(1, maxBytes/bytesPerEntry)
+	return &PageCache{entries: make([]CachedPage, entryCount), maxBytes: maxBytes - entryCount*int64(unsafe.Sizeof(CachedPage{}))}
 }
 
-// appendPage appends a field with the encoding of records to items. c may be nil.
-func (c *PageCache) appendPage(items, records []byte, encode func() []byte) []byte {
-	if c == nil || len(records) < minCachedPageBytes {
-		return appendBytesField(items, PagesField, encode())
+func (c *PageCache) findEntry(query *Query) (entry *CachedPage, hash uint64) {
+	hash = xxh3.HashSeed(query.Start, uint64(len(query.Prefix))<<32|uint64(len(query.Delimiter)))
+	return &c.entries[hash%uint64(len(c.entries))], hash
+}
+
+func (p *CachedPage) hasQuery(query *Query) bool {
+	return p.isSummary == query.IsSummary && len(p.keys) > 0 && p.prefixLength == len(query.Prefix) &&
+		bytes.Equal(p.keys[:p.startLength], query.Start) && bytes.Equal(p.keys[p.startLength:][:p.delimiterLength], query.Delimiter)
+}
+
+func (p *CachedPage) getNextKey(c checkpoint) []byte { return p.keys[c.keyStart:c.keyEnd] }
+
+// countUsable returns the number of checkpoints within the limits of query that cover no key from unchangedEnd on.
+func (p *CachedPage) countUsable(query *Query, unchangedEnd []byte) int {
+	count, end := len(p.checkpoints), storage.GetMinKey(query.End, unchangedEnd)
+	for count > 0 && (int(p.checkpoints[count-1].itemCount) > query.MaxItems || bytes.Compare(p.getNextKey(p.checkpoints[count-1]), end) > 0) {
+		count--
 	}
-	hash := sha256.Sum256(records)
-	cached := &c.slots[binary.BigEndian.Uint64(hash[:])%uint64(len(c.slots))]
-	cached.mutex.Lock()
-	defer cached.mutex.Unlock()
-	if cached.hash == hash {
-		return appendBytesField(items, PagesField, cached.encoded)
+	// A full page resumes directly after its last item, unless the listing ends with it.
+	if count > 1 && int(p.checkpoints[count-2].itemCount) == query.MaxItems && !bytes.Equal(p.getNextKey(p.checkpoints[count-1]), query.PrefixEnd) {
+		count--
 	}
-	encoded := encode()
-	if len(encoded) >= minCachedPageBytes && len(encoded) <= maxCachedPageBytes {
-		cached.hash = hash
-		cached.encoded = append(slices.Grow(cached.encoded[:0], maxCachedPageBytes), encoded...)
+	return count
+}
+
+// copyItems fills w, which is empty, and progress up to c.
+func (p *CachedPage) copyItems(w *Writer, c checkpoint, progress *Progress) {
+	w.items = append(w.items, p.items[:c.itemsEnd]...)
+	*progress = Progress{int(c.itemCount), int(c.decodedBytes), append(progress.NextKey[:0], p.getNextKey(c)...)}
+	if !p.isUsed.Load() {
+		p.isUsed.Store(true)
 	}
-	return appendBytesField(items, PagesField, encoded)
+}
+
+// TryCopyPage adds the whole page of query to w, which is empty, and sets progress. Otherwise it changes neither.
+func (c *PageCache) TryCopyPage(query *Query, w *Writer, progress *Progress) bool {
+	p, _ := c.findEntry(query)
+	if !p.mutex.TryRLock() {
+		return false
+	}
+	defer p.mutex.RUnlock()
+	if !p.hasQuery(query) {
+		return false
+	}
+	w.unchangedEnd = query.Watches.AppendUnchangedEnd(&p.watch, w.unchangedEnd[:0], query.Prefix)
+	count := p.countUsable(query, w.unchangedEnd)
+	if count == 0 {
+		return false
+	}
+	last := p.checkpoints[count-1]
+	if int(last.itemCount) < query.MaxItems && int(last.decodedBytes) < query.MaxDecodedBytes && !bytes.Equal(p.getNextKey(last), query.End) {
+		return false
+	}
+	p.copyItems(w, last, progress)
+	return true
+}
+
+// BeginUpdate returns the entry that takes the page of query, or nil. The scan then opens its view, calls Resume,
+// calls AddCheckpoint after each step, and calls EndUpdate whatever happens.
+func (c *PageCache) BeginUpdate(query *Query, w *Writer) *CachedPage {
+	p, hash := c.findEntry(query)
+	if !p.mutex.TryLock() {
+		return nil
+	}
+	if !p.hasQuery(query) {
+		if p.candidate != hash || p.isUsed.Load() {
+			p.isUsed.Store(p.isUsed.Load() && p.candidate != hash)
+			p.candidate = hash
+			p.mutex.Unlock()
+			return nil
+		}
+		p.keys = append(append(p.keys[:0], query.Start...), query.Delimiter...)
+		p.startLength, p.prefixLength, p.delimiterLength = len(query.Start), len(query.Prefix), len(query.Delimiter)
+		p.isSummary, p.watch = query.IsSummary, storage.PrefixWatch{}
+	}
+	w.unchangedEnd = query.Watches.RenewWatch(&p.watch, w.unchangedEnd[:0], query.Prefix)
+	p.truncate(p.countUsable(query, w.unchangedEnd))
+	return p
+}
+
+// getCheckpoint returns the state after count checkpoints.
+func (p *CachedPage) getCheckpoint(count int) checkpoint {
+	if count == 0 {
+		return checkpoint{keyEnd: int32(p.startLength + p.delimiterLength)}
+	}
+	return p.checkpoints[count-1]
+}
+
+func (p *CachedPage) truncate(count int) {
+	last := p.getCheckpoint(count)
+	p.checkpoints, p.items, p.keys = p.checkpoints[:count], p.items[:last.itemsEnd], p.keys[:last.keyEnd]
+}
+
+func isShortStep(from checkpoint, itemCount, itemsEnd int) bool {
+	return itemCount-int(from.itemCount) < minStepItems && itemsEnd-int(from.itemsEnd) < minStepBytes
+}
+
+// Resume adds the cached items that equal those of the scan's view to w, which is empty, and advances progress.
+func (p *CachedPage) Resume(query *Query, w *Writer, progress *Progress) {
+	// The view may have batches that followed BeginUpdate.
+	w.unchangedEnd = query.Watches.AppendUnchangedEnd(&p.watch, w.unchangedEnd[:0], query.Prefix)
+	count := p.countUsable(query, w.unchangedEnd)
+	for count > 0 && isShortStep(p.getCheckpoint(count-1), int(p.checkpoints[count-1].itemCount), int(p.checkpoints[count-1].itemsEnd)) {
+		count--
+	}
+	if p.truncate(count); count > 0 {
+		p.copyItems(w, p.checkpoints[count-1], progress)
+	}
+}
+
+// AddCheckpoint lets a later scan continue at progress, unless w has yet to encode some of its items. It skips a
+// short step unless isFinal is set. p may be nil.
+func (p *CachedPage) AddCheckpoint(w *Writer, progress *Progress, isFinal bool) {
+	if p == nil || w.recordCount > 0 {
+		return
+	}
+	last := p.getCheckpoint(len(p.checkpoints))
+	if isFinal || !isShortStep(last, progress.ItemCount, len(w.items)) {
+		p.keys = append(p.keys, progress.NextKey...)
+		p.checkpoints = append(p.checkpoints, checkpoint{int32(len(w.items)), int32(progress.ItemCount), int32(progress.DecodedBytes), last.keyEnd, int32(len(p.keys))})
+	}
+}
+
+// EndUpdate stores the items of w up to the last checkpoint, if there is room, and releases p.
+func (c *PageCache) EndUpdate(p *CachedPage, w *Writer) {
+	defer p.mutex.Unlock()
+	itemsEnd, capacity := int(p.getCheckpoint(len(p.checkpoints)).itemsEnd), cap(p.items)
+	if itemsEnd > capacity {
+		capacity = itemsEnd + itemsEnd/8
+	}
+	byteCount := capacity + cap(p.keys) + cap(p.checkpoints)*int(unsafe.Sizeof(checkpoint{}))
+	c.usedBytes.Add(int64(byteCount - p.chargedBytes))
+	if p.chargedBytes = byteCount; !c.tryMakeRoom() {
+		c.freeEntry(p)
+		return
+	}
+	if capacity > cap(p.items) {
+		p.items = append(make([]byte, 0, capacity), p.items...)
+	}
+	if len(p.items) < itemsEnd {
+		p.items = append(p.items, w.items[len(p.items):itemsEnd]...)
+	}
+}
+
+// tryMakeRoom evicts entries by the CLOCK algorithm, and reports whether the cache is within its limit.
+func (c *PageCache) tryMakeRoom() bool {
+	for step := 0; step < maxEvictionSteps && c.usedBytes.Load() > c.maxBytes; step++ {
+		p := &c.entries[c.clockHand.Add(1)%uint64(len(c.entries))]
+		wasUsed := p.isUsed.Swap(false)
+		if !wasUsed && p.mutex.TryLock() {
+			c.freeEntry(p)
+			p.mutex.Unlock()
+		}
+	}
+	return c.usedBytes.Load() <= c.maxBytes
+}
+
+func (c *PageCache) freeEntry(p *CachedPage) {
+	c.usedBytes.Add(-int64(p.chargedBytes))
+	p.keys, p.items, p.checkpoints, p.chargedBytes = nil, nil, nil, 0
 }

@@ -38,36 +38,37 @@ const minPlainValueBytes = 2 << 10
 // Writer encodes items. Call Reset before each use. A Writer keeps its buffers, so reuse it.
 type Writer struct {
 	items []byte
-	cache *PageCache
 	// records has the objects that follow those in items, as keys and values after their lengths.
 	records     []byte
 	recordCount int
 	builder     page.Builder
 	encodedPage []byte
+	// unchangedEnd is scratch memory of a PageCache.
+	unchangedEnd []byte
 }
 
-// Reset starts an empty list of items, which overwrites buffer if it fits. cache may be nil.
-func (w *Writer) Reset(buffer []byte, cache *PageCache) {
-	w.items, w.cache, w.records, w.recordCount = buffer[:0], cache, w.records[:0], 0
+// Reset starts an empty list of items, which overwrites buffer if it fits.
+func (w *Writer) Reset(buffer []byte) {
+	w.items, w.records, w.recordCount = buffer[:0], w.records[:0], 0
 }
 
 // AddObject adds a stored record, whose key is above those of all earlier objects.
 func (w *Writer) AddObject(storageKey, value []byte) {
 	if len(value) >= minPlainValueBytes {
-		w.flushRecords()
+		w.Flush()
 		_, key, _ := bytes.Cut(storageKey, []byte{0})
 		w.items = appendObjectField(w.items, key, value)
 		return
 	}
 	w.records = protowire.AppendBytes(protowire.AppendBytes(w.records, storageKey), value)
 	if w.recordCount++; len(w.records) >= targetPageBytes || w.recordCount == page.MaxRecords {
-		w.flushRecords()
+		w.Flush()
 	}
 }
 
 // AddPage is like AddObject for each record of encodedPage, which has no deletion.
 func (w *Writer) AddPage(encodedPage []byte) {
-	w.flushRecords()
+	w.Flush()
 	w.items = appendBytesField(w.items, PagesField, encodedPage)
 }
 
@@ -78,15 +79,16 @@ func (w *Writer) AddCommonPrefix(prefix []byte) {
 
 // Finish returns the items, to which the writer keeps no reference.
 func (w *Writer) Finish() []byte {
-	w.flushRecords()
+	w.Flush()
 	items := w.items
 	w.items = nil
 	return items
 }
 
-func (w *Writer) flushRecords() {
+// Flush encodes the objects that have been added.
+func (w *Writer) Flush() {
 	if w.recordCount > 0 {
-		w.items = w.cache.appendPage(w.items, w.records, w.encodeRecords)
+		w.items = appendBytesField(w.items, PagesField, w.encodeRecords())
 		w.records, w.recordCount = w.records[:0], 0
 	}
 }

@@ -83,7 +83,7 @@ func TestRequestBeyondTheBudgetIsRefused(t *testing.T) {
 
 func TestPageThatExpandsBeyondTheBudgetIsRefused(t *testing.T) {
 	var page listing.Writer
-	page.Reset(nil, nil)
+	page.Reset(nil)
 	value := keys.AppendValue(nil, 1, 1, keys.AppendBody(nil, &zephyrv1.PutRequest{Location: make([]byte, 1<<10)}))
 	for index := range 240 {
 		page.AddObject(keys.Encode("bucket", fmt.Sprintf("%03d", index)), value)

@@ -55,6 +55,7 @@ func (e *Engine) tryCommit(batch storage.Batch, size int) (oldest *memTable, err
 		tables := e.versions.current.Load().memTables
 		if tables[0].TryApply(batch) {
 			e.emptySpans.recordWrites(batch.Writes)
+			e.prefixWatches.RecordBatch(batch)
 			return nil, nil
 		}
 		if len(tables) == maxMemTableCount {

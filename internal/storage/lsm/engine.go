@@ -38,8 +38,9 @@ type Engine struct {
 	lentBytes atomic.Int64
 	// commitMutex is held to write to a memtable or to publish a version, and shared to open a view.
 	commitMutex sync.RWMutex
-	// emptySpans learns of each batch while commitMutex is held, which orders that with every view.
+	// emptySpans and prefixWatches learn of each batch while commitMutex is held, which orders that with every view.
 	emptySpans     emptySpanSet
+	prefixWatches  *storage.PrefixWatches
 	committedBytes atomic.Int64
 	// delayMutex guards pendingDelay, which commits have incurred and not slept yet.
 	delayMutex   sync.Mutex

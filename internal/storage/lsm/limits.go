@@ -35,6 +35,8 @@ type limits struct {
 	// Under load, the debt may reach a share of the base between these two.
 	minDebtShare, maxDebtShare float64
 	manifestSlackBytes         int64
+	// watchCount is the size of the storage.PrefixWatches, which take up to 0.2% of the memory.
+	watchCount int
 }
 
 func computeLimits(options storage.Options) limits {
@@ -44,6 +46,7 @@ func computeLimits(options storage.Options) limits {
 		sharedBytes:   memoryBytes - min(memoryBytes/16, maxBufferBytes),
 		memTableBytes: min(cmp.Or(options.MemTableBytes, defaultMemTableBytes), memoryBytes/6),
 		minRunCount:   6, minDebtShare: 1.0 / 8, maxDebtShare: 1.0 / 3, manifestSlackBytes: 1 << 20,
+		watchCount: int(min(memoryBytes>>15+1, 1<<17)),
 	}
 	if options.IsDeterministic || options.IsReadOnly {
 		// A short simulation reaches every kind of merge.

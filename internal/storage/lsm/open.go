@@ -35,7 +35,7 @@ func openEngine(options storage.Options, limits limits) (*Engine, error) {
 		options.FS = vfs.Default
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	e := &Engine{options: options, limits: limits, cleanupSignal: newSignal()}
+	e := &Engine{options: options, limits: limits, cleanupSignal: newSignal(), prefixWatches: storage.NewPrefixWatches(limits.watchCount)}
 	names, content, err := e.openManifest()
 	if err != nil {
 		return nil, err

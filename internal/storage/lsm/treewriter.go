@@ -134,6 +134,7 @@ func (w *treeWriter) commitTree(next tree, flushed *memTable, hasNewKeys bool) e
 	}
 	if hasNewKeys {
 		e.emptySpans.forgetAll()
+		e.prefixWatches.EndAll()
 	}
 	e.versions.publish(memTables, next, added, removed)
 	e.commitMutex.Unlock()

@@ -37,6 +37,9 @@ func (e *Engine) TryNewView(span storage.Span) (storage.View, error) {
 	return v, nil
 }
 
+// GetPrefixWatches implements storage.Engine.
+func (e *Engine) GetPrefixWatches() *storage.PrefixWatches { return e.prefixWatches }
+
 func (e *Engine) openView(spans ...storage.Span) *view {
 	e.commitMutex.RLock()
 	defer e.commitMutex.RUnlock()

@@ -18,6 +18,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 const (
@@ -30,9 +31,10 @@ var testTime = time.Unix(1_800_000_000, 0)
 // testStore is a state machine with the applied state of its ranges.
 type testStore struct {
 	*StateMachine
-	t      require.TestingT
-	fs     *vfs.MemFS
-	states map[uint64]*wire.RangeState
+	t         require.TestingT
+	fs        *vfs.MemFS
+	states    map[uint64]*wire.RangeState
+	pageCache *listing.PageCache
 }
 
 func openStore(t require.TestingT, options storage.Options) *testStore {
@@ -41,7 +43,7 @@ func openStore(t require.TestingT, options storage.Options) *testStore {
 	require.NoError(t, err)
 	machine, err := New(engine)
 	require.NoError(t, err)
-	s := &testStore{StateMachine: machine, t: t, states: map[uint64]*wire.RangeState{}}
+	s := &testStore{StateMachine: machine, t: t, states: map[uint64]*wire.RangeState{}, pageCache: listing.NewPageCache(4 << 20)}
 	ranges, _, err := machine.Load()
 	require.NoError(t, err)
 	for _, state := range ranges {

@@ -47,10 +47,9 @@ const (
 type scanner struct {
 	scanProgress
 	writer listing.Writer
-	// nextKey is the lowest key that the items do not cover.
-	nextKey []byte
-	summary []byte
-	records page.Reader
+	listing.Progress
+	startKey, summary []byte
+	records           page.Reader
 }
 
 type scanProgress struct {
@@ -60,7 +59,10 @@ type scanProgress struct {
 	// isNonBlocking is set by TryScan.
 	isNonBlocking bool
 
-	itemCount, decodedBytes, readBytes                                  int
+	// cached, unless it is nil, takes the page.
+	cached *listing.CachedPage
+
+	readBytes                                                           int
 	prefixCount, encodedObjectCount, copiedObjectCount, skippedKeyCount int
 }
 
@@ -86,13 +88,6 @@ func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *
 	return m.scanObjects(scanProgress{scan: scan, isNonBlocking: true}, rangeEnd, buffer, cache)
 }
 
-func (m *StateMachine) openScanView(span storage.Span, isNonBlocking bool) (storage.View, error) {
-	if isNonBlocking {
-		return m.engine.TryNewView(span)
-	}
-	return m.engine.NewView(span)
-}
-
 func (m *StateMachine) scanObjects(progress scanProgress, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
 	scan := progress.scan
 	if bytes.IndexByte(scan.Prefix, 0) < 0 || string(scan.Prefix) < keys.UserStart || string(scan.Prefix) >= keys.UserEnd {
@@ -103,39 +98,81 @@ func (m *StateMachine) scanObjects(progress scanProgress, rangeEnd, buffer []byt
 	defer scanners.Put(s)
 	s.scanProgress = progress
 	s.keyOffset = bytes.IndexByte(scan.Prefix, 0) + 1
-	s.writer.Reset(buffer, cache)
+	s.writer.Reset(buffer)
 	span := storage.Span{Start: storage.GetMaxKey(scan.StartKey, scan.Prefix), End: storage.GetMinKey(prefixEnd, rangeEnd)}
-	s.nextKey = append(s.nextKey[:0], span.Start...)
-	if !span.IsEmpty() {
-		view, err := m.openScanView(span, s.isNonBlocking)
-		if err != nil {
-			return nil, err
-		}
-		defer view.Close()
-		if err := s.addItems(view, span, prefixEnd); err != nil {
-			return nil, err
-		}
+	s.Progress = listing.Progress{NextKey: append(s.NextKey[:0], span.Start...)}
+	var err error
+	switch {
+	case span.IsEmpty():
+	case cache != nil:
+		err = s.addCachedPage(m.engine, cache, span, prefixEnd)
+	default:
+		err = s.addPage(m.engine, nil, span, prefixEnd)
+	}
+	if err != nil {
+		return nil, err
 	}
 	result := &wire.ScanPage{
-		Items: s.writer.Finish(), ItemCount: uint32(s.itemCount), DecodedBytes: uint32(s.decodedBytes), Cost: uint32(s.getCost()),
+		Items: s.writer.Finish(), ItemCount: uint32(s.ItemCount), DecodedBytes: uint32(s.DecodedBytes), Cost: uint32(s.getCost()),
 	}
-	if bytes.Compare(s.nextKey, prefixEnd) < 0 {
-		result.ResumeKey = bytes.Clone(s.nextKey)
+	if bytes.Compare(s.NextKey, prefixEnd) < 0 {
+		result.ResumeKey = bytes.Clone(s.NextKey)
 	}
 	return result, nil
 }
 
-// addItems adds the items of span that fit, and advances s.nextKey from the start of span.
+// addCachedPage is like addPage, and uses and updates cache.
+func (s *scanner) addCachedPage(engine storage.Engine, cache *listing.PageCache, span storage.Span, prefixEnd []byte) error {
+	query := &listing.Query{
+		Watches: engine.GetPrefixWatches(), Prefix: s.scan.Prefix, PrefixEnd: prefixEnd, Delimiter: s.scan.Delimiter, IsSummary: s.scan.SummaryOnly,
+		Start: span.Start, End: span.End, MaxItems: getMaxItems(s.scan), MaxDecodedBytes: maxPageBytes,
+	}
+	if cache.TryCopyPage(query, &s.writer, &s.Progress) {
+		s.copiedObjectCount = s.ItemCount
+		return nil
+	}
+	if s.cached = cache.BeginUpdate(query, &s.writer); s.cached != nil {
+		defer cache.EndUpdate(s.cached, &s.writer)
+	}
+	return s.addPage(engine, query, span, prefixEnd)
+}
+
+func (s *scanner) openView(engine storage.Engine, span storage.Span) (storage.View, error) {
+	if s.isNonBlocking {
+		return engine.TryNewView(span)
+	}
+	return engine.NewView(span)
+}
+
+// addPage adds the items of span that fit, and advances s.NextKey from the start of span. query is that of s.cached.
+func (s *scanner) addPage(engine storage.Engine, query *listing.Query, span storage.Span, prefixEnd []byte) error {
+	view, err := s.openView(engine, span)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	if s.cached != nil {
+		s.cached.Resume(query, &s.writer, &s.Progress)
+		s.copiedObjectCount = s.ItemCount
+	}
+	s.startKey = append(s.startKey[:0], s.NextKey...)
+	if span.Start = s.startKey; span.IsEmpty() {
+		return nil
+	}
+	return s.addItems(view, span, prefixEnd)
+}
+
+// addItems continues the page with the items of span, which starts at s.NextKey.
 func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byte) error {
 	maxItems := getMaxItems(s.scan)
-	options := storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps}
+	options := storage.IteratorOptions{ExpectedKeyCount: max(maxItems-s.ItemCount, 1), MaxSkipCount: maxPageSteps}
 	if s.isNonBlocking {
 		options.MaxSkipCount = maxLoopSteps
 	}
 	iterator := view.NewIterator(span, options)
 	pages, _ := iterator.(storage.PageIterator)
 	key, value := iterator.Seek(span.Start)
-	for value != nil && s.itemCount < maxItems && s.decodedBytes < maxPageBytes && s.readBytes < maxPageReadBytes && s.prefixCount < maxPagePrefixes {
+	for value != nil && s.ItemCount < maxItems && s.DecodedBytes < maxPageBytes && s.readBytes < maxPageReadBytes && s.prefixCount < maxPagePrefixes {
 		if s.isNonBlocking && (s.encodedObjectCount >= maxLoopEncodedObjects || s.prefixCount >= maxLoopPrefixes || s.readBytes >= maxLoopReadBytes) {
 			return cmp.Or(iterator.Close(), storage.ErrWouldBlock)
 		}
@@ -148,21 +185,37 @@ func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byt
 			s.addObject(key, value)
 			key, value = iterator.Next()
 		}
+		s.cached.AddCheckpoint(&s.writer, &s.Progress, false)
 	}
-
-	// A full page resumes directly after its last item, so that the next page includes a key that
-	// is written there in the meantime.
-	isFull := s.itemCount == maxItems
-	switch {
-	case key == nil && (!isFull || bytes.Equal(span.End, prefixEnd)):
-		s.skipTo(span.End)
-	case key != nil && value == nil && !isFull && s.isNonBlocking:
+	if s.isNonBlocking && key != nil && value == nil && s.ItemCount < maxItems {
 		return cmp.Or(iterator.Close(), storage.ErrWouldBlock)
-	case key != nil && value == nil && !isFull:
-		s.skipTo(key)
-		s.skippedKeyCount = maxPageSteps
 	}
-	return iterator.Close()
+	resumeKey := s.findResumeKey(key, value, span, prefixEnd)
+	if err := iterator.Close(); err != nil {
+		return err
+	}
+	s.writer.Flush()
+	s.cached.AddCheckpoint(&s.writer, &s.Progress, true)
+	if bytes.Compare(resumeKey, s.NextKey) > 0 {
+		s.NextKey = append(s.NextKey[:0], resumeKey...)
+		s.cached.AddCheckpoint(&s.writer, &s.Progress, true)
+	}
+	return nil
+}
+
+// findResumeKey returns a key that no further item precedes, or nil. key and value are the iterator's last result.
+// A full page resumes directly after its last item, so that the next page includes a key that is written there in
+// the meantime.
+func (s *scanner) findResumeKey(key, value []byte, span storage.Span, prefixEnd []byte) []byte {
+	switch isFull := s.ItemCount == getMaxItems(s.scan); {
+	case key == nil && (!isFull || bytes.Equal(span.End, prefixEnd)):
+		return span.End
+	case key != nil && value == nil && !isFull:
+		s.skippedKeyCount = maxPageSteps
+		return bytes.Clone(key)
+	default:
+		return nil
+	}
 }
 
 func getMaxItems(scan *wire.Scan) int {
@@ -176,28 +229,28 @@ func (s *scanner) addObject(storageKey, value []byte) {
 		value = s.summary
 	}
 	s.writer.AddObject(storageKey, value)
-	s.itemCount++
+	s.ItemCount++
 	s.encodedObjectCount++
-	s.decodedBytes += len(storageKey) + len(value)
-	s.nextKey = append(append(s.nextKey[:0], storageKey...), 0)
+	s.DecodedBytes += len(storageKey) + len(value)
+	s.NextKey = append(append(s.NextKey[:0], storageKey...), 0)
 }
 
 // tryCopyPage adds a stored page, which may be nil, if addObject would add each of its records.
 func (s *scanner) tryCopyPage(encodedPage []byte, maxItems int) bool {
 	records := &s.records
 	if encodedPage == nil || records.ResetLazily(encodedPage) != nil ||
-		s.itemCount+records.Len() > maxItems || s.decodedBytes+records.GetDecodedBytes() > maxPageBytes {
+		s.ItemCount+records.Len() > maxItems || s.DecodedBytes+records.GetDecodedBytes() > maxPageBytes {
 		return false
 	}
 	if !s.passObjects(records) {
 		return false
 	}
 	s.writer.AddPage(encodedPage)
-	s.itemCount += records.Len()
+	s.ItemCount += records.Len()
 	s.copiedObjectCount += records.Len()
-	s.decodedBytes += records.GetDecodedBytes()
+	s.DecodedBytes += records.GetDecodedBytes()
 	s.readBytes += len(encodedPage)
-	s.nextKey = append(append(s.nextKey[:0], records.Key()...), 0)
+	s.NextKey = append(append(s.NextKey[:0], records.Key()...), 0)
 	return true
 }
 
@@ -217,17 +270,12 @@ func (s *scanner) passObjects(records *page.Reader) bool {
 // addCommonPrefix returns the lowest key above all those with storagePrefix.
 func (s *scanner) addCommonPrefix(storagePrefix []byte) []byte {
 	s.writer.AddCommonPrefix(storagePrefix[s.keyOffset:])
-	s.itemCount++
+	s.ItemCount++
 	s.prefixCount++
-	s.decodedBytes += len(storagePrefix)
+	s.DecodedBytes += len(storagePrefix)
 	end := keys.GetPrefixEnd(storagePrefix)
-	s.nextKey = append(s.nextKey[:0], end...)
+	s.NextKey = append(s.NextKey[:0], end...)
 	return end
-}
-
-// skipTo records that no item precedes key.
-func (s *scanner) skipTo(key []byte) {
-	s.nextKey = append(s.nextKey[:0], storage.GetMaxKey(s.nextKey, key)...)
 }
 
 func (p *scanProgress) getCost() int {

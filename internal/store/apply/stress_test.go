@@ -241,10 +241,13 @@ func (s *stressTest) readRange(m *rangeModel) error {
 		})
 	case choice < 98:
 		scan := &wire.Scan{StartKey: m.keys[index], Prefix: m.prefix, MaxItems: 1 + rand.Uint32N(modelKeyCount), Delimiter: []byte("/")[:rand.IntN(2)]}
+		if rand.IntN(2) == 0 { // A first page, which is cached.
+			scan.StartKey, scan.MaxItems = m.prefix, modelKeyCount
+		}
 		return m.checkRead("a scan", func() (func(*modelState) bool, error) {
-			page, err := s.TryScan(scan, m.descriptor.EndKey, nil, nil)
+			page, err := s.TryScan(scan, m.descriptor.EndKey, nil, s.pageCache)
 			if errors.Is(err, storage.ErrWouldBlock) {
-				page, err = s.Scan(scan, m.descriptor.EndKey, nil, nil)
+				page, err = s.Scan(scan, m.descriptor.EndKey, nil, s.pageCache)
 			}
 			actual := decodeItems(page.GetItems())
 			return func(state *modelState) bool { return reflect.DeepEqual(m.encodeResponse(state, scan), actual) }, err

@@ -132,11 +132,11 @@ func (m *rangeModel) readContent(reader *Reader) (matches func(*modelState) bool
 
 // encodeResponse returns the objects and common prefixes that scan must return in state.
 func (m *rangeModel) encodeResponse(state *modelState, scan *wire.Scan) [2][]byte {
-	s := scanner{scanProgress: scanProgress{scan: scan, keyOffset: len(m.prefix)}, nextKey: bytes.Clone(scan.StartKey)}
-	s.writer.Reset(nil, nil)
+	s := scanner{scanProgress: scanProgress{scan: scan, keyOffset: len(m.prefix)}, Progress: listing.Progress{NextKey: bytes.Clone(scan.StartKey)}}
+	s.writer.Reset(nil)
 	for index, key := range m.keys {
 		switch commonPrefix := findCommonPrefix(key, scan); {
-		case state.values[index] == nil || bytes.Compare(key, s.nextKey) < 0 || s.itemCount == int(scan.MaxItems) || s.decodedBytes >= maxPageBytes:
+		case state.values[index] == nil || bytes.Compare(key, s.NextKey) < 0 || s.ItemCount == int(scan.MaxItems) || s.DecodedBytes >= maxPageBytes:
 		case commonPrefix != nil:
 			s.addCommonPrefix(commonPrefix)
 		default:
