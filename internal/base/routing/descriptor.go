@@ -18,6 +18,9 @@ const (
 	// WitnessCount is the size of a witness set, and WitnessQuorum its quorum.
 	WitnessCount  = 3
 	WitnessQuorum = 2
+	// PositionHolderCount is the number of stores that keep the durable position of another, if any do. With that
+	// store they are on six machines, of which any four form a quorum.
+	PositionHolderCount = 5
 )
 
 // NewNodeID returns the ID that cell issues with the given serial number.
