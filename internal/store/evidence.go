@@ -20,7 +20,7 @@ const skipDelay = 2 * time.Second
 
 func (s *Store) newEvidenceCollector() *recovery.Collector {
 	return recovery.NewCollector(s.loop, recovery.Config{
-		SkipTicks: countTicks(min(skipDelay, s.config.DeadTimeout)), GetIdentity: s.config.Identity.Get,
+		SkipTicks: countTicks(min(skipDelay, s.config.DeadTimeout)), GetIdentity: s.config.Identity.Get, Protector: s.protection.Protector,
 		GetDurablePosition: s.getDurablePosition, CountSilentTicks: s.peers.CountSilentTicks, CheckDurablePosition: s.checkDurablePosition,
 		RecordDurablePosition:  s.peers.RecordDurablePosition,
 		GetControllerAddresses: s.link.GetControllerAddresses,
@@ -55,6 +55,7 @@ func (s *Store) tickRecovery() {
 		s.recovery.Probe(wait.Store)
 	}
 	s.tickBaselines()
+	s.protection.Tick()
 	s.recovery.Tick()
 	// A range that has lost its quorum must not keep the store from serving the others.
 	if !s.hasRecovered && (s.recovery.CountInquiries() == 0 || s.tickCount > countTicks(s.config.DeadTimeout)) {

@@ -12,6 +12,7 @@ func (s *Store) newReplicaEnvironment() *replica.Environment {
 	return &replica.Environment{
 		Clock: s.loop, Random: s.loop.Rand(), Peers: s.peers, OnReplicationStall: s.peers.RecordReplicationStall,
 		IsLost: s.recovery.IsLost, IsWitnessRevoked: s.peers.IsWitnessRevoked, GetMaxUnappliedBytes: s.applier.getMaxUnappliedBytes,
+		CanProtect:   s.protection.CanProtect,
 		HasHadLeader: s.replicas.hasHadLeader, FindRouteBefore: s.replicas.findRouteBefore,
 		ClusterVersion:   s.config.Identity.GetClusterVersion(),
 		AllocateRangeIDs: func(count int) uint64 { return s.rangeIDs.allocate(s.self.Id, count) },
@@ -33,7 +34,7 @@ func (s *Store) execute(r *localReplica, actions replica.Actions) {
 			s.log.saveEntries(r, action.Entries)
 		case *replica.AwaitSync:
 			if s.log.isSynced(r.lastWrite) {
-				actions = r.HandleSynced(&action.Message)
+				actions = s.protection.handleSynced(r, &action.Message)
 			} else {
 				s.log.deliverAfterSync(r, &action.Message)
 			}
@@ -59,6 +60,8 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 	switch action := action.(type) {
 	case replica.ResetLog:
 		s.log.reset(r, action.Base)
+	case replica.AwaitProtection:
+		s.protection.addMessage(r, action.Message)
 
 	case replica.HoldVote:
 		s.holdVote(r, action)
@@ -96,6 +99,8 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 	case replica.SetMergeTimer:
 		l := r.leader
 		s.loop.After(action.Delay, func() { l.execute(l.HandleMergeTimer()) })
+	case replica.SetProtectionTimer:
+		s.protection.setTimer(r.leader)
 	case replica.FinishReadRound:
 		s.confirmer.finishRound(r.leader, action.Result)
 	case replica.EndLeadership:

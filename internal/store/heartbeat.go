@@ -22,6 +22,7 @@ func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report.IsStalled, report.NeedsRebuild = !s.isHealthy(), s.repairer.needsRebuild() && !s.reporter.wasReplaying
 	report.RedirectedCacheAddresses = s.controllers.redirectedCaches.Pop(s.controllers.redirectedCaches.Len())
 	report.HasDivergedReplica = s.hasDivergedReplica
+	report.PositionHolderIds, report.IsDiskProven = s.protection.ListHolderIDs(), s.protection.IsDiskProven()
 	heartbeat.Store = report
 }
 
@@ -61,6 +62,7 @@ func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time
 		s.adoptIdentity()
 	}
 	s.peers.LearnRoster(response.Roster)
+	s.changePositionHolders(response.PositionHolders)
 	if version := response.Roster.GetVersion(); version >= s.reporter.membershipVersion { // A deposed controller may not know of a drain.
 		s.reporter.membershipVersion, s.reporter.isDraining = version, response.RefusesLearners
 		s.acceptsMigrations = response.Roster != nil && !response.RefusesMigrations

@@ -8,6 +8,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 const (
@@ -40,6 +41,8 @@ type logWriter struct {
 	durablePosition *wire.DurableLogPosition
 	// onDurablePosition is called when durablePosition has moved, before anything that waits for the sync.
 	onDurablePosition func()
+	// handleSynced takes each message whose batch is durable.
+	handleSynced func(r *localReplica, message *raft.Message) replica.Actions
 	// stateGeneration is the newest generation of the state that a batch has recorded.
 	stateGeneration uint64
 	// bytesSinceCheckpoint counts what was written after the last checkpoint header.
@@ -154,7 +157,7 @@ func (w *logWriter) finishWrite(batch *logBatch, durablePosition *wire.DurableLo
 	for index := range batch.messages {
 		prefetchReplicas(batch.messages, index, func(waiting *waitingMessage) *localReplica { return waiting.replica })
 		waiting := &batch.messages[index]
-		waiting.replica.execute(waiting.replica.HandleSynced(&waiting.message))
+		waiting.replica.execute(w.handleSynced(waiting.replica, &waiting.message))
 	}
 	for _, callback := range batch.callbacks {
 		callback()

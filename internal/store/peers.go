@@ -18,7 +18,8 @@ func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosit
 		GetReachableWitnessIDs: func() []uint32 { return s.announcer.GetReachableIDs() },
 		IsHealthy:              s.isHealthy,
 		IsCorrupt:              s.isCorrupt,
-		IsDiskVerified:         func() bool { return s.recovery.IsDiskVerified() },
+		CanAdvertisePosition:   func() bool { return s.recovery.CanAdvertisePosition() },
+		HasPositionHolders:     func() bool { return s.protection.HasHolders() },
 		CheckDurablePosition:   s.checkDurablePosition,
 		OnLivenessChange:       s.handleLivenessChange,
 		TakeBacklogFlag:        func() bool { return s.applier.takeBacklogFlag() },
@@ -64,6 +65,7 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 func (s *Store) handleLivenessChange(storeID uint32, isLive bool) {
 	if isLive {
 		s.withdrawDeclaredLoss(storeID)
+		s.protection.HandleStoreUp(storeID)
 	}
 	for _, r := range s.replicas.list() {
 		r.execute(r.HandleLivenessChange(storeID, isLive))

@@ -24,6 +24,8 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 		s.handleBootstrap(c, operation.Bootstrap)
 	case *wire.StoreRequest_DeclareLost:
 		s.handleDeclareLost(c, operation.DeclareLost)
+	case *wire.StoreRequest_HoldPosition:
+		s.handleHoldPosition(c, operation.HoldPosition)
 	case *wire.StoreRequest_GetRecoveryStatus:
 		c.Reply(&wire.Message{Body: &wire.Message_RecoveryStatus{RecoveryStatus: s.getRecoveryStatus()}})
 	case *wire.StoreRequest_OfferSnapshot:

@@ -70,6 +70,7 @@ func (s *Store) halt() {
 	s.announcer.Close()
 	s.calls.Close()
 	s.recovery.Close()
+	s.protection.Close()
 	s.peers.Close()
 }
 

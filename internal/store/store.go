@@ -29,8 +29,9 @@ type Store struct {
 	// baselineRangeIDs has the led ranges whose witnesses lack a baseline.
 	baselineRangeIDs queue.Unique[uint64]
 	// calls carries requests to other stores. Raft traffic has its own connections in peers.
-	calls    *rpc.Pool
-	recovery *recovery.Collector
+	calls      *rpc.Pool
+	recovery   *recovery.Collector
+	protection *protectionQueue
 
 	peers       *liveness.Tracker
 	log         *logWriter
@@ -126,7 +127,9 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.reads = newReadServer(s.resources, s.confirmer, s.applier, s.load)
 
 	// Background work.
+	s.protection = s.newProtectionQueue()
 	s.recovery = s.newEvidenceCollector()
+	s.log.handleSynced = s.protection.handleSynced
 	s.log.onDurablePosition = s.recovery.PublishDurablePosition
 	s.sender, s.receiver = s.newSnapshotSender(), s.newSnapshotReceiver()
 	s.checkpoints = &checkpointer{resources: s.resources, disk: s.disk, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}

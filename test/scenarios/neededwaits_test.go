@@ -110,7 +110,7 @@ func TestPowerLossWithALostMachineWaitsForIt(t *testing.T) {
 
 // newScenarioWithSeparateUserRange is newScenarioBesideSystemRanges with the default dead timeout and absence delay.
 func newScenarioWithSeparateUserRange(t *testing.T) *scenario {
-	s := newScenario(t, simulation.Options{StoreCount: 6})
+	s := newScenario(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true})
 	s.finishChange(s.startMove(leftKey, s.getSpareStores(leftKey)...))
 	s.RunFor(settleDelay)
 	return s

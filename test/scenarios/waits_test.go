@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -40,7 +41,9 @@ func TestSplitOfAnAbsorbedRangeNeedsNoEvidence(t *testing.T) {
 }
 
 func TestSplitOfARecoveredRangeNeedsNoEvidence(t *testing.T) {
-	s := newScenarioBesideSystemRanges(t)
+	s := newScenario(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true, Controller: controller.Config{DeadTimeout: time.Hour}})
+	s.finishChange(s.startMove(leftKey, s.getSpareStores(leftKey)...))
+	s.RunFor(settleDelay)
 	survivor, first, second := s.getReplicas(leftKey)
 	old, added := s.getRoute(leftKey).Range, s.getSpareStores(leftKey)
 	first.Destroy()

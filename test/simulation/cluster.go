@@ -47,6 +47,8 @@ type Options struct {
 	ReplicationFactor int
 	// ColocatesCaches runs the n-th cache of each cell in the process of its n-th store.
 	ColocatesCaches bool
+	// HasNoPositionHolders keeps the stores of a cell of six or more from getting any, as if it had fewer machines.
+	HasNoPositionHolders bool
 	// InitialVersion is clusterversion.Latest by default. See [Cluster.FinalizeUpgrade].
 	InitialVersion clusterversion.Version
 	// ZoneCount is the number of zones, "a" and so on, over which each role's nodes alternate. By default they have none.
@@ -142,7 +144,7 @@ func newCluster(world *simloop.World, id uint64, namePrefix string, options Opti
 // Bootstrap founds the cells, and waits until all nodes are ready and the first range has witnesses.
 func (c *Cluster) Bootstrap() error {
 	c.startBootstrap()
-	return c.WaitUntil("the end of the bootstrap", c.CheckReplication)
+	return c.WaitUntil("the end of the bootstrap", func() error { return cmp.Or(c.CheckReplication(), c.CheckPositionHolders()) })
 }
 
 func (c *Cluster) startBootstrap() {
@@ -289,6 +291,7 @@ func (c *Cluster) inspectPacket(packet *simloop.Packet) bool {
 		}
 		c.Ranges.Update(route)
 	}
+	c.inspectPositionHolders(packet)
 	c.revocations.inspectPacket(packet)
 	c.barriers.inspectPacket(packet)
 	isDelivered := c.Filter == nil || c.Filter(packet)

@@ -88,6 +88,10 @@ func (e clusterEvidence) explainWait(waiting *Node, destroyed *wire.Member) stri
 	if destroyed.Id == 0 {
 		return e.explainWitnessWait(waiting)
 	}
+	goneHolderIDs := slices.DeleteFunc(slices.Clone(waiting.allHolderIDs), func(id uint32) bool { return waiting.cluster.FindNode(id) != nil })
+	if slices.Contains(goneHolderIDs, destroyed.Id) && 2*len(goneHolderIDs) > routing.PositionHolderCount {
+		return "three of the store's position holders have lost their disks"
+	}
 	for _, own := range e.find(waiting.GetMember()).GetReplicas() {
 		for _, d := range e.listConfigurations(own.RangeId) {
 			if !routing.IsVoter(routing.FindReplicaOnStore(d, destroyed.Id)) {

@@ -57,6 +57,10 @@ type Node struct {
 	isDestroyed bool
 	// hasRestarted means that the current or the last run has started with an ID.
 	hasRestarted bool
+	// holderIDs are the position holders in the last report of a store with a proven disk.
+	holderIDs []uint32
+	// allHolderIDs are those in any report, because a store also needs its previous holders for a while.
+	allHolderIDs []uint32
 	// damagedID is the ID that the node had when one of its files was last damaged.
 	damagedID uint32
 	// isDiskAltered means that a fault has changed durable data since the store last started without an ID.

@@ -155,3 +155,51 @@ func TestRandomFaultsWithStoppedClocks(t *testing.T) {
 		return nil
 	})
 }
+
+// Zones and machines of a cell of six fail in turn, and one store's disk is rolled back while only its position
+// holders can reveal that. In the end one zone stays down until the clients have made progress, unless a disk was rolled back.
+func TestRandomFaultsThatOverlap(t *testing.T) {
+	runOutageSeeds(t, Options{StoreCount: 6, WitnessCount: 6, ZoneCount: 3, CacheCount: 3}, func(c *Cluster, clients *workload, changes *changer) error {
+		changes.changes = []func(*changer, *wire.Route){(*changer).split, (*changer).merge} // Its moves disregard zones.
+		random, stores := c.Rand(), c.GetNodes(1, RoleStore)
+		c.Filter = func(packet *simloop.Packet) bool {
+			if batch := packet.Message.GetStoreBatch(); batch != nil {
+				batch.DurablePosition = nil
+			}
+			if request := packet.Message.GetEvidenceRequest(); request != nil {
+				request.DurablePosition = nil
+			}
+			return true
+		}
+		pickGroup := func() []*Node {
+			store := pick(random, stores...)
+			zone := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Zone != store.Zone || n.Role == RoleCache })
+			return pick(random, zone, zone, []*Node{store, c.GetNodes(1, RoleWitness)[slices.Index(stores, store)]})
+		}
+		restored, rollbackStep := pick(random, stores...), random.IntN(8)
+		const stepCount = 5
+		for step := range stepCount {
+			down, image := pickGroup(), restored.SaveDisk()
+			c.RunFor(c.Draw(simloop.Interval{Max: pick(random, 5*time.Millisecond, 100*time.Millisecond, 2*time.Second)}))
+			if step == rollbackStep {
+				restored.RestoreDisk(image)
+			}
+			for _, node := range pick(random, nil, nil, c.Nodes, pickGroup()) {
+				node.CutPower()
+			}
+			c.Heal()
+			c.StartAll()
+			fail := pick(random, (*Node).CutPower, (*Node).Kill, func(n *Node) { c.SetIsolated(n, true) })
+			for _, node := range down {
+				fail(node)
+			}
+			c.RunFor(c.Draw(simloop.Interval{Max: pick(random, time.Second, 7*time.Second)}))
+		}
+		changes.isStopped = true
+		defer c.Heal()
+		if rollbackStep < stepCount {
+			return nil
+		}
+		return clients.stopAndCheckProgress()
+	})
+}

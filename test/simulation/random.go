@@ -31,8 +31,19 @@ type Result struct {
 // RunSeed runs random clients, faults and range changes on a random cluster, and then repairs all
 // faults. It returns an error unless the history is correct, the cluster serves again, and every
 // range is fully replicated with equal checksums.
-func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
-	options := chooseOptions(rand.New(rand.NewPCG(seed, 0)))
+func RunSeed(seed uint64, log LogOptions) (Result, error) {
+	return runSeedWith(seed, chooseOptions(rand.New(rand.NewPCG(seed, 0))), log)
+}
+
+// RunSeedWithPositionHolders is RunSeed for cells of six or seven stores.
+func RunSeedWithPositionHolders(seed uint64, log LogOptions) (Result, error) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	options := chooseOptions(random)
+	options.CellCount, options.StoreCount, options.ReplicationFactor = pick(random, 1, 1, 1, 1, 1, 2), pick(random, 6, 6, 7), 3
+	return runSeedWith(seed, options, log)
+}
+
+func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, err error) {
 	if seed%2 == 0 {
 		options.Store.OpenEngine = OpenUncachedEngine
 	}

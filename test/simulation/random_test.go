@@ -37,7 +37,13 @@ func getLogOptions() LogOptions {
 	return LogOptions{Writer: os.Stdout, IncludesMessages: *printsMessages}
 }
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, RunSeed) }
+
+func TestRandomFaultsWithPositionHolders(t *testing.T) {
+	runSeeds(t, max(1, *seedCount/4), RunSeedWithPositionHolders)
+}
+
+func runSeeds(t *testing.T, count uint64, runSeed func(uint64, LogOptions) (Result, error)) {
 	log := getLogOptions()
 	if log.Writer != nil {
 		*workerCount = 1
@@ -49,11 +55,11 @@ func TestRandomFaults(t *testing.T) {
 		workers.Go(func() {
 			for failedCount.Load() < *maxFailures {
 				index := startedCount.Add(1) - 1
-				if index >= *seedCount {
+				if index >= count {
 					return
 				}
 				seed := *firstSeed + index
-				result, err := RunSeed(seed, log)
+				result, err := runSeed(seed, log)
 				successCount.Add(int64(result.SuccessCount))
 				descriptorCount.Add(int64(result.DescriptorCount))
 				storeLossCount.Add(int64(result.StoreLossCount))
@@ -63,7 +69,7 @@ func TestRandomFaults(t *testing.T) {
 					continue
 				}
 				failedCount.Add(1)
-				t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run TestRandomFaults -seeds 1 -first-seed %d -log", seed, err, seed)
+				t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run '%s$' -seeds 1 -first-seed %d -log", seed, err, t.Name(), seed)
 			}
 		})
 	}

@@ -97,7 +97,7 @@ func (m *membership) awaitRevocation(n *node) {
 
 func (m *membership) cancelRevocation(n *node) {
 	m.cell.events.add("join", 0, "witness %s keeps ID %d: it answers again", n.getName(), n.Id)
-	n.IsRevoking, n.isRevocationCancellable, n.HasExited = false, false, false
+	n.IsRevoking, n.isRevocationCancellable, n.HasFailedProbe, n.HasExited = false, false, false, false
 	m.save()
 	m.cell.storage.runAfterCommits(m.notifyCaches)
 }

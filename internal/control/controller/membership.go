@@ -53,6 +53,7 @@ func newMembership(c *cellController, record *wire.MembershipRecord) *membership
 	}
 	for _, n := range m.nodes {
 		if n.IsRevoking {
+			n.isRevocationCancellable = n.HasFailedProbe
 			m.awaitRevocation(n)
 		}
 	}
@@ -218,7 +219,7 @@ func (m *membership) retire(n *node, reason string) {
 	case !n.IsRevoking:
 		m.startRevocation(n, reason)
 	default:
-		n.isRevocationCancellable = false
+		n.isRevocationCancellable, n.HasFailedProbe = false, false
 	}
 }
 
@@ -248,6 +249,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),
 		WitnessAddresses: m.listWitnessAddresses(), RecoveryWitnesses: m.chooseRecoveryWitnesses(), RestoreVersion: c.restores.publishedVersion,
 	}
+	response.PositionHolders = m.getPositionHolderChange(n, report)
 	response.LacksRepairSpace = c.scheduler.isAssessmentComplete() && c.scheduler.assessment.Nodes[n.Id].LacksRepairSpace
 	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
 		// The retirement ends the full replication, so a second damaged store has to wait for the repair.

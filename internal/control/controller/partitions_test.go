@@ -375,7 +375,7 @@ func TestSilentLeaderAndAnotherUnreachableStoreBothHandOffTheirRanges(t *testing
 }
 
 func TestCacheIsUnlistedForASilentLeaderWithoutASuccessor(t *testing.T) {
-	f := newFixture(t, simulation.Options{StoreCount: 6})
+	f := newFixture(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true})
 	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
 	f.blockPlannedMoves()
 	f.moveRange("key", stores[3:]...)

@@ -177,7 +177,7 @@ func TestStatusCountsARangeThatWaitsForAVoterAsUnavailable(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, simulation.Options{StoreCount: 6, WitnessCount: 6})
+			f := newFixture(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true, WitnessCount: 6})
 			stores := f.GetNodes(1, simulation.RoleStore)
 			f.blockPlannedMoves()
 			f.moveRange("key", stores[3:]...)

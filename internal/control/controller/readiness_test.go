@@ -26,7 +26,7 @@ func (f *fixture) listStoresWithoutController() []*simulation.Node {
 }
 
 func TestCacheIsUnlistedForASilentLeaderWithASilentFollower(t *testing.T) {
-	f := newFixture(t, simulation.Options{StoreCount: 6})
+	f := newFixture(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true})
 	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
 	f.blockPlannedMoves()
 	f.moveRange("key", stores[3:]...)
@@ -51,7 +51,7 @@ func TestMostCachesAreUnlistedForALeaderWithoutASuccessor(t *testing.T) {
 	t.Parallel()
 	for name, isSilent := range map[string]bool{"silent leader": true, "working leader": false} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, simulation.Options{StoreCount: 6, CacheCount: 3})
+			f := newFixture(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true, CacheCount: 3})
 			stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
 			f.blockPlannedMoves()
 			f.moveRange("key", stores[3:]...)

@@ -36,7 +36,9 @@ func TestRefusedConnectionsProveNothingInAClusterWithSeveralCells(t *testing.T) 
 // No message of the recovery crosses the partition, so each restart looks like one with the controller down.
 func TestLostStoreThatRestartsBehindAPartitionServesNothing(t *testing.T) {
 	t.Parallel()
+	const withHolders = "the stores have position holders"
 	for name, prepareLoss := range map[string]func(f *fixture, survivor *simulation.Node){
+		withHolders:                            func(*fixture, *simulation.Node) {},
 		"the witnesses vouch for the survivor": func(*fixture, *simulation.Node) {},
 		"the survivor is recorded as absent": func(f *fixture, survivor *simulation.Node) {
 			survivor.Kill()
@@ -45,7 +47,7 @@ func TestLostStoreThatRestartsBehindAPartitionServesNothing(t *testing.T) {
 	} {
 		for stoppedCount := 1; stoppedCount <= 2; stoppedCount++ {
 			t.Run(fmt.Sprintf("%s/%d restart", name, stoppedCount), func(t *testing.T) {
-				f := newFixture(t, simulation.Options{StoreCount: 6, WitnessCount: 7})
+				f := newFixture(t, simulation.Options{StoreCount: 6, WitnessCount: 7, HasNoPositionHolders: name != withHolders})
 				stores := f.GetNodes(1, simulation.RoleStore)
 				f.blockPlannedMoves()
 				f.moveRange("key", stores[3:]...)
@@ -159,7 +161,10 @@ func TestRecoverRefusesWhileOneLostStoreMayBeRunning(t *testing.T) {
 }
 
 func TestWithoutAControllerARestartedStoreJoinsAQuorumButCompletesNone(t *testing.T) {
-	f, stores := newFixtureWithStores(t, 6)
+	options := simulation.Options{StoreCount: 6, HasNoPositionHolders: true} // With them, two of six stores commit nothing.
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f := newFixture(t, options)
+	stores := f.GetNodes(1, simulation.RoleStore)
 	f.blockPlannedMoves()
 	f.moveRange("key", stores[3:]...)
 	f.requireService("key")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -17,8 +18,9 @@ const (
 	// leases anyway, and so could the writes after a needless one.
 	longProbePingCount = 32
 	probeInterval      = 50 * time.Millisecond
-	// returnPingTimeout is shorter than the timeout of the heartbeat that waits for the ping.
+	// returnPingTimeout is shorter than the timeout of the heartbeat that waits for the pings.
 	returnPingTimeout = time.Second
+	returnPingCount   = int(returnPingTimeout / probeInterval)
 	// A sole blocker receives no range for exclusionFactor dead timeouts.
 	exclusionFactor = 2
 )
@@ -68,7 +70,7 @@ func (m *membership) probeWitness(id uint32) {
 		case witness.hasAnswered || n.IsRevoking:
 			n.isProbing = false
 		case pingCount >= probePingCount && len(caches) == 0 || pingCount == longProbePingCount:
-			n.isProbing = false
+			n.isProbing, n.HasFailedProbe = false, m.cell.getClusterVersion() >= clusterversion.V5
 			m.retire(n, "it blocks writes and does not answer")
 			n.isRevocationCancellable = true
 		default:
@@ -82,8 +84,15 @@ func (m *membership) probeWitness(id uint32) {
 // ping before its revocation is finished, it keeps its ID. Under a new ID it could not acknowledge
 // the entries that add it to its ranges, so their writes would stay blocked.
 func (m *membership) probeReturningWitness(r request, n *node) {
-	m.cell.stores.peers.GetMember(n.getMember()).Call(newPing(), returnPingTimeout, func(reply *wire.Message) {
-		if reply.GetError() == nil && n.isRevocationCancellable && m.find(n.Id) == n {
+	witness, pingCount := &probeTarget{peer: m.cell.stores.peers.GetMember(n.getMember())}, 0
+	witness.peer.Close() // The connection may lead to an earlier run, or be in TCP's backoff.
+	witness.sendPing()
+	event.Every(m.cell.loop, probeInterval, func() bool {
+		if pingCount++; !witness.hasAnswered && pingCount < returnPingCount {
+			witness.sendPing()
+			return true
+		}
+		if witness.hasAnswered && n.isRevocationCancellable && m.find(n.Id) == n {
 			m.cancelRevocation(n)
 		}
 		if n.IsRevoking {
@@ -92,6 +101,7 @@ func (m *membership) probeReturningWitness(r request, n *node) {
 		} else {
 			m.renewLease(r, n)
 		}
+		return false
 	})
 }
 

@@ -19,7 +19,7 @@ type peer struct {
 	control, bulk outbox
 	// inbound is the peer's control connection.
 	inbound event.Conn
-	// rangeCount is the number of local descriptors that name the peer.
+	// rangeCount is the number of local descriptors that name the peer, plus 1 if it is a position holder.
 	rangeCount int
 	// unneededTicks counts the ticks since either side last had a range that names the other.
 	unneededTicks int
@@ -33,8 +33,8 @@ type peer struct {
 	delays delayMeter
 	// isLive means that messages pass both ways and that the peer's disk works.
 	isLive bool
-	// downTicks counts the ticks since the peer was last live, for this store or another peer.
-	downTicks int
+	// unreachableTicks counts the ticks since the peer was last live for this store, and downTicks for any peer too.
+	unreachableTicks, downTicks int
 	// bootEpoch is the newest one of the peer. Batches of earlier ones are ignored.
 	bootEpoch uint64
 	// hasConfirmed means that the peer has seen no durable position of this store that the disk lacks, and will

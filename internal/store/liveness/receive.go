@@ -56,6 +56,9 @@ func (t *Tracker) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
 	if p.heartbeat == nil {
 		t.sendHeartbeat(p)
 	}
+	if p.heartbeat.GetHasPositionHolders() && !heartbeat.HasPositionHolders {
+		t.RepeatLongDown()
+	}
 	p.heartbeat, p.hasConfirmed = heartbeat, p.hasConfirmed || hasSeenBoot
 	if p.timer.intervalTicks = HeartbeatTicks; heartbeat.IsReplicating {
 		p.timer.intervalTicks = 1

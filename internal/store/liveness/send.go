@@ -77,7 +77,7 @@ func (t *Tracker) newBatchHeader(p *peer, isBulk bool) *wire.StoreBatch {
 	durablePosition := t.config.GetDurablePosition()
 	header := &wire.StoreBatch{From: t.config.GetSelf(), ToStoreId: p.member.Id, BootEpoch: durablePosition.BootEpoch, IsBulk: isBulk}
 	header.ClusterVersion = t.loop.GetIdentity().ClusterVersion.Encode()
-	if p.hasConfirmed && t.config.IsDiskVerified() { // Sent any earlier, it could replace the proof of a rollback.
+	if p.hasConfirmed && t.config.CanAdvertisePosition() { // Sent any earlier, it could replace the proof of a rollback.
 		header.DurablePosition = durablePosition
 	}
 	return header
@@ -90,6 +90,7 @@ func (t *Tracker) newHeartbeat(p *peer) *wire.StoreHeartbeat {
 		UnixNanoseconds: t.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
 		HasReceivedHeartbeat: p.heartbeat != nil, SharesRange: p.rangeCount > 0, IsReplicating: p.replicationTicksLeft > 0,
 		ReachableWitnessIds: t.config.GetReachableWitnessIDs(), Roster: t.rosters[t.config.Cell], DiskShortage: t.diskShortage,
-		LiveStoreIds: t.liveStoreIDs, PeakReceiverLagNanoseconds: p.delays.takePeakLag(p.lag, t.degradation.isLate(t.loop.Now())),
+		HasPositionHolders: t.config.HasPositionHolders(),
+		LiveStoreIds:       t.liveStoreIDs, PeakReceiverLagNanoseconds: p.delays.takePeakLag(p.lag, t.degradation.isLate(t.loop.Now())),
 	}
 }

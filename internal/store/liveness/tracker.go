@@ -42,8 +42,10 @@ type Config struct {
 	GetReachableWitnessIDs func() []uint32
 	// IsHealthy reports whether the store's disk makes progress, and IsCorrupt whether it has a damaged file.
 	IsHealthy, IsCorrupt func() bool
-	// IsDiskVerified reports whether the store has ruled out that its cell was rolled back.
-	IsDiskVerified func() bool
+	// CanAdvertisePosition reports whether the store has compared its disk with the positions that others hold.
+	CanAdvertisePosition func() bool
+	// HasPositionHolders reports whether the store can boot without evidence from a silent voter.
+	HasPositionHolders func() bool
 	// TakeBacklogFlag reports whether any replica has been far behind its commit index since the last call.
 	TakeBacklogFlag func() bool
 
@@ -100,6 +102,12 @@ func (t *Tracker) Retain(d *wire.Descriptor) { t.addToRangeCounts(d, 1) }
 // Release undoes one call of Retain.
 func (t *Tracker) Release(d *wire.Descriptor) { t.addToRangeCounts(d, -1) }
 
+// RetainStore makes another store a peer until the matching call of ReleaseStore.
+func (t *Tracker) RetainStore(store *wire.Member) { t.getOrAddPeer(store).rangeCount++ }
+
+// ReleaseStore undoes one call of RetainStore.
+func (t *Tracker) ReleaseStore(store *wire.Member) { t.getOrAddPeer(store).rangeCount-- }
+
 func (t *Tracker) addToRangeCounts(d *wire.Descriptor, delta int) {
 	for _, member := range d.Replicas {
 		if !t.isSelf(member.Store.Id) {
@@ -147,6 +155,30 @@ func (t *Tracker) CanLead(storeID uint32) bool {
 func (t *Tracker) IsLongDown(storeID uint32) bool {
 	p := t.findPeer(storeID)
 	return p != nil && p.downTicks >= t.config.AbsenceTicks
+}
+
+// IsLongUnreachable is like IsLongDown, but disregards whether other stores reach storeID.
+func (t *Tracker) IsLongUnreachable(storeID uint32) bool {
+	p := t.findPeer(storeID)
+	return p != nil && !p.isLive && p.unreachableTicks >= t.config.AbsenceTicks
+}
+
+// HasPositionHolders reports whether storeID, which is this store or a live one, has position holders.
+func (t *Tracker) HasPositionHolders(storeID uint32) bool {
+	if t.isSelf(storeID) {
+		return t.config.HasPositionHolders()
+	}
+	return t.findPeer(storeID).heartbeat.HasPositionHolders
+}
+
+// RepeatLongDown calls Config.OnLongDown again for each peer that is long down. It is for a store that has given
+// up its position holders, and now depends on absences.
+func (t *Tracker) RepeatLongDown() {
+	for _, p := range t.ordered {
+		if t.IsLongDown(p.member.Id) {
+			t.config.OnLongDown(p.member.Id)
+		}
+	}
 }
 
 // CountDownTicks returns for how long storeID has been live neither for this store nor for its peers, or 0 if it is not a peer.
@@ -208,6 +240,9 @@ func (t *Tracker) tickPeer(p *peer) {
 	if p.replicationTicksLeft > 0 {
 		p.replicationTicksLeft--
 		t.sendHeartbeat(p)
+	}
+	if p.unreachableTicks++; p.isLive {
+		p.unreachableTicks = 0
 	}
 	if p.isLive || t.isLiveForAnotherPeer(p) {
 		p.downTicks = 0

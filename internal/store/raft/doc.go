@@ -18,6 +18,14 @@
 // exceed the commit limit. The host raises the limit as witnesses acknowledge entries, so committed
 // implies witnessed.
 //
+// # Protection
+//
+// A host may mark an acknowledgement as unprotected: a rollback of its disk could take it back unnoticed. Such
+// acknowledgements count only if every voter has the entry, so that a quorum still has it after one rollback.
+// That is the usual case, and costs nothing. When a voter is late, the leader asks for protected
+// acknowledgements, of which a quorum is enough. A vote is the same, except that its host
+// always follows an unprotected one with a protected one.
+//
 // # Configurations
 //
 // A configuration takes effect when the host has applied its entry and calls Node.SetMembers. Two

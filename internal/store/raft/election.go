@@ -53,16 +53,22 @@ func (n *Node) handleVoteRequest(m Message) {
 		n.log.Vote = m.From
 		n.host.SaveHardState(true)
 	}
-	n.respondAfterSync(m, Message{Type: m.Type.GetResponseType(), Term: m.Term})
+	grant := Message{Type: m.Type.GetResponseType(), Term: m.Term}
+	if m.Type == MsgVote {
+		grant.Position = m.Position
+	}
+	n.respondAfterSync(m, grant)
 }
 
-func (n *Node) countVote(voter *progress) {
-	if n.host.IsIgnored(voter.ID) {
+func (n *Node) countVote(voter *progress, grant Message) {
+	// A grant for another position answers a request that a rollback of this node has taken back.
+	if n.host.IsIgnored(voter.ID) || grant.Position != 0 && grant.Position != n.log.GetLastPosition() {
 		return
 	}
-	voter.hasGrantedVote = true
+	voter.hasGrantedVote, voter.hasProtectedVote = true, voter.hasProtectedVote || !grant.IsUnprotected
 	switch {
-	case !n.members.hasQuorum(func(member *progress) bool { return member.hasGrantedVote }):
+	case !n.members.hasQuorum(func(member *progress) bool { return member.hasProtectedVote }) &&
+		!n.members.isUnanimous(func(member *progress) bool { return member.hasGrantedVote }):
 	case n.role == rolePreCandidate:
 		n.startElection(false)
 	default:

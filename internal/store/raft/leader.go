@@ -25,11 +25,16 @@ type leaderState struct {
 	// successorID is the target of a transfer, or 0.
 	successorID                 uint32
 	heartbeatTicks, quorumTicks uint8
+	// needsProtection lasts from the election or RequestProtection until every voter has a newly committed entry.
+	needsProtection bool
+	// hasUnprotectedMember means that progress.hasSentUnprotected has been set in this term.
+	hasUnprotectedMember bool
 }
 
 func (n *Node) becomeLeader() {
 	n.setRole(roleLeader)
 	n.leaderID, n.firstIndex, n.commitLimit = n.id, n.log.GetLastIndex()+1, n.log.Commit
+	n.needsProtection = true
 	for follower := range n.listFollowers {
 		// Most followers have the same log, and the others lose only the term's first entry.
 		follower.state, follower.sentIndex, follower.matchOffset = stateStreaming, n.log.GetLastIndex(), n.log.lastOffset
@@ -62,13 +67,17 @@ func (n *Node) RaiseCommitLimit(index uint64) {
 func (n *Node) AdvanceCommit() {
 	commit := n.log.Commit
 	for index := range n.members {
-		candidate := min(n.members[index].matchIndex, n.commitLimit)
-		if candidate > commit && candidate >= n.firstIndex &&
-			n.members.hasQuorum(func(member *progress) bool { return member.matchIndex >= candidate && !n.host.IsIgnored(member.ID) }) {
-			commit = candidate
+		for _, acknowledged := range [...]uint64{n.members[index].matchIndex, n.members[index].protectedIndex} {
+			if candidate := min(acknowledged, n.commitLimit); candidate > commit && candidate >= n.firstIndex && n.IsDurable(candidate) {
+				commit = candidate
+			}
+			if !n.hasUnprotectedMember { // Both indexes are the same.
+				break
+			}
 		}
 	}
 	if commit > n.log.Commit {
+		n.needsProtection = n.needsProtection && !n.isUnanimous(commit)
 		n.commitTo(commit)
 		n.continueTransfer()
 	}
@@ -136,6 +145,7 @@ func (n *Node) Tick() {
 		return
 	}
 	n.heartbeatTicks = 0
+	n.requestProtectionOf(n.members.find(n.id)) // The host may have dropped the last request.
 	for follower := range n.listFollowers {
 		// An acknowledged append has done all that a heartbeat would, except to confirm a read.
 		if !follower.hasAdvanced || follower.readRound < n.readRound {

@@ -23,16 +23,22 @@ const (
 // progress is what a node knows about a member, which may be itself, in its current term and role.
 type progress struct {
 	Member
-	hasGrantedVote bool
+	// hasProtectedVote means that a grant has come without IsUnprotected.
+	hasGrantedVote, hasProtectedVote bool
 
 	state replicationState
 	// isActive means that the member has responded since the last check of the quorum.
 	isActive bool
 	// hasAdvanced means that matchIndex has risen since the last heartbeat was due.
 	hasAdvanced bool
+	// hasSentUnprotected means that an acknowledgement of the member has had IsUnprotected. Only then is it
+	// sent NeedsProtection, which an earlier release does not know.
+	hasSentUnprotected bool
 	// matchIndex ends the prefix of the leader's log that the member has synced, and matchOffset is its size.
 	matchIndex  uint64
 	matchOffset int
+	// protectedIndex is the highest index in an acknowledgement without IsUnprotected.
+	protectedIndex uint64
 	// sentIndex is the index after which the next append starts.
 	sentIndex uint64
 	// readRound is the highest one that the member has echoed.
@@ -48,6 +54,16 @@ func (s memberSet) find(id uint32) *progress {
 		}
 	}
 	return nil
+}
+
+// isUnanimous reports whether every voter is counted.
+func (s memberSet) isUnanimous(isCounted func(member *progress) bool) bool {
+	for index := range s {
+		if s[index].isVoter() && !isCounted(&s[index]) {
+			return false
+		}
+	}
+	return true
 }
 
 // hasQuorum reports whether the counted members are a majority of each half.

@@ -20,7 +20,7 @@ const (
 	// MsgPreVote has the candidate's next Term and its last Position. A grant echoes that term.
 	MsgPreVote
 	MsgPreVoteResponse
-	// MsgVote has the candidate's last Position.
+	// MsgVote has the candidate's last Position. A grant to another node echoes it, from version 5 on.
 	MsgVote
 	MsgVoteResponse
 	// MsgTimeoutNow asks its receiver to campaign without a pre-vote. It can win once it has Position.
@@ -46,12 +46,17 @@ type Message struct {
 	IsTransfer bool
 	// IsQuiescing marks the last MsgHeartbeat of an idle leader. It gets no response.
 	IsQuiescing bool
-	From, To    uint32
-	Term        uint64
-	Position    routing.Position
-	Index       uint64
-	Commit      uint64
-	ReadRound   uint64
+	// NeedsProtection marks a MsgAppend whose sender does not expect every voter to acknowledge it, and then
+	// its response or MsgSynced. The host delivers those a second time once they are protected.
+	NeedsProtection bool
+	// IsUnprotected marks a MsgAppendResponse, MsgSynced or MsgVoteResponse that a rollback of the disk could take back unnoticed.
+	IsUnprotected bool
+	From, To      uint32
+	Term          uint64
+	Position      routing.Position
+	Index         uint64
+	Commit        uint64
+	ReadRound     uint64
 	// Entries is valid only during the call that passes the message. The data of an entry is immutable.
 	Entries []Entry
 }

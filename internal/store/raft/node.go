@@ -126,14 +126,14 @@ func (n *Node) Step(m Message) {
 func (n *Node) handleResponse(sender *progress, m Message) {
 	if m.Type == MsgPreVoteResponse && !m.IsRejection {
 		if n.role == rolePreCandidate && m.Term == n.log.Term+1 {
-			n.countVote(sender)
+			n.countVote(sender, m)
 		}
 		return
 	}
 	switch n.AdoptTerm(m.Term); {
 	case m.Term < n.log.Term:
 	case m.Type == MsgVoteResponse && n.role == roleCandidate && !m.IsRejection:
-		n.countVote(sender)
+		n.countVote(sender, m)
 	case m.Type == MsgAppendResponse && n.role == roleLeader:
 		n.handleAppendResponse(sender, m)
 	case m.Type == MsgHeartbeatResponse && n.role == roleLeader:
@@ -147,7 +147,9 @@ func (n *Node) handleSynced(m Message) {
 	}
 	n.log.syncedIndex = max(n.log.syncedIndex, m.Index)
 	if n.role == roleLeader {
-		n.members.find(n.id).matchIndex = n.log.syncedIndex
+		self := n.members.find(n.id)
+		self.matchIndex = n.log.syncedIndex
+		n.recordProtection(self, m)
 		n.AdvanceCommit()
 	}
 }
@@ -179,7 +181,7 @@ func (n *Node) handleLeaderMessage(m Message) {
 }
 
 func (n *Node) handleAppend(m Message) {
-	response := Message{Type: MsgAppendResponse, Term: m.Term, Index: m.Position.Index(), ReadRound: m.ReadRound}
+	response := Message{Type: MsgAppendResponse, Term: m.Term, Index: m.Position.Index(), ReadRound: m.ReadRound, NeedsProtection: m.NeedsProtection}
 	switch {
 	case m.Position.Index() < n.log.base.Index():
 		response.Index = n.log.Commit
@@ -211,9 +213,15 @@ func (n *Node) appendEntries(entries []Entry) {
 }
 
 func (n *Node) saveEntriesAfter(index uint64) {
-	lastIndex := n.log.GetLastIndex()
-	n.host.SaveEntries(n.log.GetEntries(index, lastIndex))
-	n.host.SendAfterSync(Message{Type: MsgSynced, From: n.id, To: n.id, Term: n.log.overwriteCount, Index: lastIndex})
+	n.host.SaveEntries(n.log.GetEntriesAfter(index))
+	n.awaitOwnSync()
+}
+
+func (n *Node) awaitOwnSync() {
+	n.host.SendAfterSync(Message{
+		Type: MsgSynced, From: n.id, To: n.id, Term: n.log.overwriteCount, Index: n.log.GetLastIndex(),
+		NeedsProtection: n.needsProtection && n.members.find(n.id).hasSentUnprotected,
+	})
 }
 
 // LearnCommit takes the index of an entry that the host knows to be committed. Any role may call it.

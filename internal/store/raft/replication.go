@@ -51,6 +51,7 @@ func (n *Node) sendAppend(follower *progress, entries []Entry) (isSent bool) {
 	return n.host.Send(Message{
 		Type: MsgAppend, From: n.id, To: follower.ID, Term: n.log.Term,
 		Position: n.log.GetPosition(follower.sentIndex), Entries: entries, Commit: n.log.Commit, ReadRound: uint64(n.appendRound),
+		NeedsProtection: n.needsProtection && follower.hasSentUnprotected,
 	})
 }
 
@@ -63,23 +64,33 @@ func (n *Node) handleAppendResponse(follower *progress, m Message) {
 	if m.ReadRound != uint64(n.appendRound) && m.Index > n.log.Commit {
 		return
 	}
-	if m.Index < follower.matchIndex || m.Index > n.log.GetLastIndex() {
+	if m.Index > n.log.GetLastIndex() {
 		return
 	}
-	hasAdvanced := m.Index > follower.matchIndex
-	follower.matchIndex, follower.matchOffset = m.Index, n.log.getOffset(m.Index)
-	if follower.state != stateStreaming && m.Index >= n.log.base.Index() {
-		follower.state, follower.sentIndex = stateStreaming, m.Index
+	hasAdvanced, isCurrent := m.Index > follower.matchIndex, m.Index >= follower.matchIndex
+	if isCurrent {
+		n.recordMatch(follower, m.Index)
 	}
-	follower.sentIndex = max(follower.sentIndex, m.Index)
 	if hasAdvanced {
 		follower.hasAdvanced = true
 		if follower.ID == n.successorID {
 			n.continueTransfer()
 		}
+	}
+	if hasProtectedMore := n.recordProtection(follower, m); hasAdvanced || hasProtectedMore {
 		n.AdvanceCommit()
 	}
-	n.sendEntries(follower)
+	if isCurrent {
+		n.sendEntries(follower)
+	}
+}
+
+func (n *Node) recordMatch(follower *progress, index uint64) {
+	follower.matchIndex, follower.matchOffset = index, n.log.getOffset(index)
+	if follower.state != stateStreaming && index >= n.log.base.Index() {
+		follower.state, follower.sentIndex = stateStreaming, index
+	}
+	follower.sentIndex = max(follower.sentIndex, index)
 }
 
 // handleRejection probes further back, unless the rejected append has been superseded.
@@ -99,7 +110,7 @@ func (n *Node) handleRejection(follower *progress, m Message) {
 
 func (n *Node) handleHeartbeatResponse(follower *progress, m Message) {
 	follower.isActive, follower.readRound = true, max(follower.readRound, m.ReadRound)
-	if (follower.matchIndex < n.log.GetLastIndex() || follower.state == stateProbing) && !n.sendEntries(follower) {
+	if (follower.matchIndex < n.log.GetLastIndex() || follower.state == stateProbing || n.lacksProtection(follower)) && !n.sendEntries(follower) {
 		n.sendEmptyAppend(follower)
 	}
 }

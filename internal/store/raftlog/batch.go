@@ -21,6 +21,7 @@ const (
 	recordRangeIDEpoch
 	recordBootEpoch
 	recordStateGeneration
+	recordPositionHolders
 )
 
 // An entry's format is part of its record. Only disk format 1 has wrapped entries, whose data is the
@@ -125,6 +126,12 @@ func (b *Batch) SetRangeIDEpoch(epoch uint32) {
 // SetStateGeneration sets the counter that Log.GetStateGeneration returns.
 func (b *Batch) SetStateGeneration(generation uint64) {
 	b.storeRecords = appendRecord(b.storeRecords, recordStateGeneration, generation)
+}
+
+// SetPositionHolders sets the result of Log.GetPositionHolders. It requires disk format 5.
+func (b *Batch) SetPositionHolders(holders *wire.PositionHolders) {
+	encoded, _ := holders.MarshalVT() // It cannot fail.
+	b.storeRecords = append(appendRecord(b.storeRecords, recordPositionHolders, uint64(len(encoded))), encoded...)
 }
 
 // Len returns the encoded size in bytes.

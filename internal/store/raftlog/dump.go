@@ -20,6 +20,7 @@ var recordLayouts = map[recordType]string{
 	recordRangeIDEpoch:    "range_id_epoch counter",
 	recordBootEpoch:       "boot_epoch epoch first_sequence",
 	recordStateGeneration: "state_generation generation",
+	recordPositionHolders: "position_holders",
 }
 
 // IsSegmentName reports whether name is that of a segment, which may have been released.
@@ -83,6 +84,10 @@ func dumpRecords(output io.Writer, records []byte) error {
 		for _, name := range layout[1:] {
 			lastField = d.ReadVarint()
 			fmt.Fprintf(output, " %s=%d", name, lastField)
+		}
+		if recordType == recordPositionHolders {
+			holders := readPositionHolders(d)
+			fmt.Fprintf(output, " current=%v previous=%v", holders.Current, holders.Previous)
 		}
 		fmt.Fprintln(output)
 		for index := uint64(0); recordType == recordAppend && index < lastField && d.Err == nil; index++ {

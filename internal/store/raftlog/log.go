@@ -181,6 +181,20 @@ func (l *Log) GetPeerDurablePositions() map[uint32]*wire.DurableLogPosition {
 	return maps.Clone(l.state.peerPositions)
 }
 
+// GetPeerDurablePosition returns the last durable value of Batch.SetPeerDurablePosition for storeID, or nil.
+func (l *Log) GetPeerDurablePosition(storeID uint32) *wire.DurableLogPosition {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state.peerPositions[storeID]
+}
+
+// GetPositionHolders returns the last durable value of Batch.SetPositionHolders, or nil.
+func (l *Log) GetPositionHolders() *wire.PositionHolders {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state.positionHolders
+}
+
 // GetRangeIDEpoch returns the last durable value of Batch.SetRangeIDEpoch, or 0.
 func (l *Log) GetRangeIDEpoch() uint32 {
 	l.mutex.Lock()

@@ -91,6 +91,7 @@ func TestRebaseKeepsEntriesUntilRelease(t *testing.T) {
 		b.SetPeerDurablePosition(5, &wire.DurableLogPosition{BootEpoch: 3, Sequence: 4})
 		b.SetRangeIDEpoch(9)
 		b.SetStateGeneration(6)
+		b.SetPositionHolders(&wire.PositionHolders{Current: []*wire.Member{{Id: 7, Address: "holder"}}})
 	})
 	writeBatch(t, log, true, func(b *Batch) {
 		b.Append(testGroup, newEntries(2, 8, 1))
@@ -108,6 +109,7 @@ func TestRebaseKeepsEntriesUntilRelease(t *testing.T) {
 	require.Equal(t, map[uint32]*wire.DurableLogPosition{5: {BootEpoch: 3, Sequence: 4}}, log.GetPeerDurablePositions())
 	require.EqualValues(t, 9, log.GetRangeIDEpoch())
 	require.EqualValues(t, 6, log.GetStateGeneration())
+	require.True(t, log.GetPositionHolders().EqualVT(&wire.PositionHolders{Current: []*wire.Member{{Id: 7, Address: "holder"}}}))
 }
 
 func TestRebaseToUnknownPositionResets(t *testing.T) {

@@ -66,6 +66,14 @@ func unwrapData(d *fields.Reader, message []byte) []byte {
 	}
 }
 
+func readPositionHolders(d *fields.Reader) *wire.PositionHolders {
+	holders := &wire.PositionHolders{}
+	if err := holders.UnmarshalVT(d.CopyBytes()); err != nil {
+		d.SetError(fmt.Errorf("decode the position holders: %w", err))
+	}
+	return holders
+}
+
 // replayRecords applies the encoded records to store and groups. groups may be nil if there are
 // no group records.
 func replayRecords(records []byte, store *storeState, groups *recoveredGroups) error {
@@ -79,6 +87,8 @@ func replayRecords(records []byte, store *storeState, groups *recoveredGroups) e
 			store.rangeIDEpoch = uint32(d.ReadVarint())
 		case recordStateGeneration:
 			store.stateGeneration = d.ReadVarint()
+		case recordPositionHolders:
+			store.positionHolders = readPositionHolders(d)
 		case recordBootEpoch:
 			store.addEpoch(bootEpoch{number: d.ReadVarint(), firstSequence: d.ReadVarint()})
 		case recordHardState, recordAppend, recordReset, recordRebase:

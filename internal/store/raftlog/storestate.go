@@ -23,6 +23,8 @@ type storeState struct {
 	rangeIDEpoch  uint32
 	// stateGeneration is the lowest generation of the state machine that the log can continue.
 	stateGeneration uint64
+	// positionHolders is nil unless the log has had such a record. It is replaced and never modified.
+	positionHolders *wire.PositionHolders
 }
 
 func (s *storeState) getDurablePosition() *wire.DurableLogPosition {
@@ -64,6 +66,9 @@ func (s *storeState) encodeRecords() []byte {
 	}
 	for _, epoch := range s.epochs {
 		batch.addBootEpoch(epoch)
+	}
+	if s.positionHolders != nil {
+		batch.SetPositionHolders(s.positionHolders)
 	}
 	return batch.storeRecords
 }

@@ -16,8 +16,11 @@ const (
 	pollTicks = 5
 	// positionRepeatTicks separates two copies of an unchanged durable position, for a witness that has lost it.
 	positionRepeatTicks = 10 * pollTicks
-	maxRangesPerCall    = 256
-	callTimeout         = 2 * time.Second
+	// provenSkipTicks without an answer let a proven disk do without the evidence of a voter. Safety against one
+	// rollback does not depend on it. The evidence of the voters that do answer guards against more.
+	provenSkipTicks  = 2 * pollTicks
+	maxRangesPerCall = 256
+	callTimeout      = 2 * time.Second
 )
 
 // Config connects a [Collector] to its store.
@@ -25,6 +28,7 @@ type Config struct {
 	// SkipTicks calls of Tick without an answer let the witnesses be asked in place of a voter.
 	SkipTicks   int
 	GetIdentity func() *wire.Identity
+	Protector   *Protector
 	// GetControllerAddresses returns the last known stores of the cell's system range.
 	GetControllerAddresses func() []string
 	// GetDurablePosition returns how far the store has synced its log.
@@ -152,6 +156,15 @@ func (c *Collector) getStoreState(store *wire.Member) storeState {
 	return storeExpected
 }
 
+// getVoterState is getStoreState for the admission of a replica.
+func (c *Collector) getVoterState(store *wire.Member) storeState {
+	state := c.getStoreState(store)
+	if s := c.findSource(store); state == storeExpected && s != nil && c.config.Protector.IsDiskProven() && c.tickCount-s.answeredAt >= provenSkipTicks {
+		return storeTimedOut
+	}
+	return state
+}
+
 func (c *Collector) findSource(node *wire.Member) *source { return c.findRoute(node, "") }
 
 func (c *Collector) findRoute(node *wire.Member, witnessAddress string) *source {
@@ -250,7 +263,7 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 	if !c.config.CheckDurablePosition(response.DurablePosition, s.getAddress()) {
 		return
 	}
-	s.isDue = s.isDue || s.storeID == 0 && request.DurablePosition == nil && c.isDiskVerified
+	s.isDue = s.isDue || s.storeID == 0 && request.DurablePosition == nil && c.CanAdvertisePosition()
 	c.recordDurablePositions(s, response)
 	s.hasAnswered, s.isLost, s.answeredAt = true, response.StoreId != s.storeID, c.tickCount
 	if !s.isLost && response.BootEpoch != s.bootEpoch {

@@ -17,7 +17,7 @@
 // and votes only for a log that reaches the highest position. That is safe even if the disk is old
 // and nobody ever notices.
 //
-// Three kinds of voter need not answer:
+// Unless position holders prove the disk, only three kinds of voter need not answer:
 //
 //   - An absent one, which has been part of no quorum since its range committed its absence.
 //   - A lost one, whose address now has another data directory, or which an operator has removed.
@@ -27,7 +27,25 @@
 // Otherwise the replica waits. No length of silence proves anything. A replica of a user range also
 // waits until it is known that no recovery by an operator has superseded it; see supersession.go.
 //
-// # The proof
+// # Position holders
+//
+// In a cell of six machines, a [Protector] replicates the store's durable position to five stores on other
+// machines. A vote or acknowledgement is protected once three of them have synced a position that includes it, and
+// package raft counts the others only if every voter has sent one. A disk that has reached the positions of three
+// holders has therefore forgotten nothing that a majority depends on. Its replicas skip any silent voter, provided
+// that a quorum answers: the replica may have won a term by unprotected votes, and must not win it again.
+//
+//   - The store sends no position to any node before it has heard from three holders. Positions are passed on,
+//     and a new one would replace the proof of a rollback.
+//   - The set of holders is a record of the log, so an old disk asks an old set. A new set therefore protects
+//     nothing until the previous one has a position that includes the change.
+//   - A lost holder counts towards protection, and never towards a proof.
+//   - A fence lasts for one boot. So a store takes its first holders only when its logs cover their fences, and
+//     the controller has seen that it lacks no replica.
+//
+// The other rules stay in force beside these, because a disk may be from before its first holders.
+//
+// # The witnesses' proof
 //
 // An entry commits only after witnesses have acknowledged its position, or after every voter has it, so
 // that no minority of disks can lose it. It takes two of a range's three witnesses, but only one in a

@@ -82,7 +82,7 @@ func (c *Collector) ListWaits() (waits []Wait) {
 	witnessWaits := c.listWitnessWaits()
 	for _, i := range c.ordered {
 		for _, store := range i.voters {
-			if s := c.findSource(store); i.isWaiting() && s != nil && c.tickCount-s.answeredAt > 2*pollTicks && !c.IsLost(store) {
+			if s := c.findSource(store); i.isWaiting() && s != nil && c.tickCount-s.answeredAt > 2*pollTicks && !c.IsLost(store) && !c.config.Protector.HasHolders() {
 				waits = append(waits, Wait{Store: store, TicksLeft: max(0, s.answeredAt+c.config.SkipTicks-c.tickCount), Veto: i.veto})
 			}
 		}
@@ -90,7 +90,7 @@ func (c *Collector) ListWaits() (waits []Wait) {
 			waits = append(append(waits, witnessWaits...), i.listStalledWaits()...)
 		}
 	}
-	return append(waits, c.listVoteWaits()...)
+	return slices.Concat(waits, c.listVoteWaits(), c.config.Protector.ListWaits())
 }
 
 // ExpectsAnswers reports whether a replica has had no answer, although a voter has not failed to give one.
@@ -149,8 +149,12 @@ func (i *Inquiry) advance(repeatsRequests bool) {
 	for _, store := range slices.Concat(v.voters, i.contacts) {
 		i.requestEvidence(store, repeatsRequests)
 	}
-	if len(v.timedOut) > 0 {
+	isDiskProven := c.config.Protector.IsDiskProven()
+	if len(v.timedOut) > 0 && !isDiskProven {
 		i.veto = i.queryWitnesses(v, routing.Position(answers[0].LastPosition), repeatsRequests)
+	}
+	if isDiskProven && !answers.hasQuorums(v.configurations) {
+		return
 	}
 	if !v.fence.IsAdmitted || i.veto != "" || !c.isDiskVerified {
 		return
@@ -160,7 +164,7 @@ func (i *Inquiry) advance(repeatsRequests bool) {
 		v.fence = previous
 	} else if c.mayBeSuperseded(v.newest, i.answers) {
 		return
-	} else if v.isTermUnknown {
+	} else if v.isTermUnknown && !isDiskProven {
 		v.fence.Term += SkippedTermCount
 	}
 	i.replica.SetFence(v.fence)

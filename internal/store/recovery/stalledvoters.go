@@ -18,7 +18,7 @@ func (c *Collector) isStalled(store *wire.Member) bool {
 
 // evaluateAnswers is evaluate, with the stalled voters timed out if the range would otherwise wait for them.
 func (c *Collector) evaluateAnswers(answers answerList) verdict {
-	complete := evaluate(answers, c.getStoreState)
+	complete := evaluate(answers, c.getVoterState)
 	if !slices.ContainsFunc(complete.voters, c.isStalled) {
 		return complete
 	}
@@ -26,7 +26,7 @@ func (c *Collector) evaluateAnswers(answers answerList) verdict {
 		if c.isStalled(store) {
 			return storeTimedOut
 		}
-		return c.getStoreState(store)
+		return c.getVoterState(store)
 	})
 	if complete.fence.IsAdmitted && complete.fence.Floor <= max(skipping.fence.Floor, routing.Position(answers[0].LastPosition)) {
 		return complete

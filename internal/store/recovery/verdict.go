@@ -31,6 +31,11 @@ func (f *Fence) ExtendTo(d *wire.Descriptor) {
 	}
 }
 
+// IsCoveredBy reports whether a log that ends at lastPosition makes Raft itself refuse all that the fence does.
+func (f Fence) IsCoveredBy(lastPosition routing.Position) bool {
+	return f.IsAdmitted && lastPosition >= f.Floor && lastPosition.Term() >= f.Term
+}
+
 // NeedsAbsentVoters reports whether lost voters leave d without a quorum, unless its absent voters count again.
 func NeedsAbsentVoters(d *wire.Descriptor, isLost func(store *wire.Member) bool) bool {
 	return !routing.HasQuorum(d, func(replica *wire.Replica) bool { return !replica.IsAbsent && !isLost(replica.Store) })
@@ -67,6 +72,14 @@ func (l answerList) find(storeID uint32) *wire.ReplicaEvidence {
 func (l answerList) hasDestroyedVoter(d *wire.Descriptor) bool {
 	return slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
 		return routing.IsVoter(replica) && l.find(replica.Store.Id).GetTombstone() >= replica.Id
+	})
+}
+
+// hasQuorums reports whether a quorum of each of configurations has answered. One of the other stores then knows
+// every term that the replica has won by unprotected votes.
+func (l answerList) hasQuorums(configurations []*wire.Descriptor) bool {
+	return !slices.ContainsFunc(configurations, func(d *wire.Descriptor) bool {
+		return !routing.HasQuorum(d, func(replica *wire.Replica) bool { return l.find(replica.Store.Id) != nil })
 	})
 }
 

@@ -17,6 +17,22 @@ import (
 // IsDiskVerified reports whether that comparison has happened since the boot.
 func (c *Collector) IsDiskVerified() bool { return c.isDiskVerified }
 
+// CanAdvertisePosition reports whether the store's new durable positions can replace no proof of a rollback. Other
+// nodes pass them on, also to its position holders.
+func (c *Collector) CanAdvertisePosition() bool {
+	return c.isDiskVerified && c.config.Protector.IsChecked()
+}
+
+// HandleVerificationStep must be called when the store's position holders have checked the disk.
+func (c *Collector) HandleVerificationStep() {
+	c.sentPosition = nil // The witnesses get no position of a disk that is not verified.
+	c.offerDurablePosition()
+	c.config.Protector.Request()
+	for _, i := range c.ordered {
+		i.advance(false)
+	}
+}
+
 // recordDurablePositions takes an answer of s whose durable position the disk has reached.
 func (c *Collector) recordDurablePositions(s *source, response *wire.EvidenceResponse) {
 	selfID := c.config.GetIdentity().NodeId
@@ -55,11 +71,7 @@ func (c *Collector) updateVerification() {
 	}
 	isVerifiedByStore := slices.ContainsFunc(c.sources, func(s *source) bool { return s.storeID != 0 && s.hasVerifiedDisk })
 	if c.isDiskVerified = 2*verifierCount > len(addresses) || pendingCount == 0 && (isVerifiedByStore || failingCount == 0); c.isDiskVerified {
-		c.sentPosition = nil // The witnesses get no position of a disk that is not verified.
-		c.offerDurablePosition()
-		for _, i := range c.ordered {
-			i.advance(false)
-		}
+		c.HandleVerificationStep()
 	}
 }
 
@@ -80,7 +92,7 @@ func (c *Collector) listWitnessWaits() (waits []Wait) {
 // canSendDurablePosition reports whether s is a witness that may keep the store's durable position. Sent any
 // earlier, that would replace the proof of a rollback.
 func (c *Collector) canSendDurablePosition(s *source) bool {
-	return s.storeID == 0 && s.hasAnswered && !s.isFailing && c.isDiskVerified
+	return s.storeID == 0 && s.hasAnswered && !s.isFailing && c.CanAdvertisePosition()
 }
 
 // PublishDurablePosition sends the position of a sync to the witnesses. It must precede every message that

@@ -13,9 +13,12 @@ import (
 func TestHoldingAVoteChecksNoVoteOfAnotherRange(t *testing.T) {
 	const rangeCount = 100
 	world := simloop.NewWorld(1)
-	collector := NewCollector(world.StartProcess("voter"), Config{
+	process := world.StartProcess("voter")
+	getDurablePosition := func() *wire.DurableLogPosition { return &wire.DurableLogPosition{} }
+	collector := NewCollector(process, Config{
+		Protector:          NewProtector(process, ProtectorConfig{GetDurablePosition: getDurablePosition}),
 		GetIdentity:        func() *wire.Identity { return &wire.Identity{NodeId: 1} },
-		GetDurablePosition: func() *wire.DurableLogPosition { return &wire.DurableLogPosition{} },
+		GetDurablePosition: getDurablePosition,
 		CountSilentTicks:   func(uint32) int { return 0 },
 	})
 	checkCount := 0

@@ -21,6 +21,7 @@ import (
 //
 // The price: while a voter is absent, the range waits for a second one that goes down, even if the
 // first returns. It waits until that store answers, with any disk, or an operator removes it.
+// Stores with position holders need no evidence from a silent voter, so among them no absence is recorded.
 
 // isIgnored reports whether the votes and acknowledgements of a replica must not reach Raft's count.
 func (r *Replica) isIgnored(replicaID uint32) bool {
@@ -48,7 +49,7 @@ func (l *Leader) updateAbsences() {
 	isOutdated := func(member *wire.Replica) bool { return member.IsAbsent && peers.IsLive(member.Store.Id) }
 	if !slices.ContainsFunc(d.Replicas, isOutdated) {
 		isOutdated = func(member *wire.Replica) bool {
-			return routing.IsVoter(member) && !member.IsAbsent && peers.IsLongDown(member.Store.Id)
+			return routing.IsVoter(member) && !member.IsAbsent && peers.IsLongDown(member.Store.Id) && r.hasVoterWithoutHolders()
 		}
 	}
 	// A frozen range must stay in the generation that its merge names.

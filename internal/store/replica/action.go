@@ -25,8 +25,11 @@ type (
 		State    raft.HardState
 		MustSync bool
 	}
-	// AwaitSync passes Message to [Replica.HandleSynced] once the saved entries, term and vote are durable.
+	// AwaitSync passes Message on once the saved entries, term and vote are durable: to [Replica.HandleSynced] if
+	// they are protected too, and otherwise to [Replica.HandleUnprotectedSync].
 	AwaitSync struct{ Message raft.Message }
+	// AwaitProtection passes Message to [Replica.HandleSynced] once all that is durable is protected. It may drop Message.
+	AwaitProtection struct{ Message raft.Message }
 )
 
 // Actions for other nodes.
@@ -107,6 +110,8 @@ type (
 	ResumeProposals struct{}
 	// SetMergeTimer calls [Leader.HandleMergeTimer] after Delay.
 	SetMergeTimer struct{ Delay time.Duration }
+	// SetProtectionTimer calls [Leader.HandleProtectionTimer] after at most [ProtectionDelay].
+	SetProtectionTimer struct{}
 	// FinishReadRound has the result of [Leader.StartReadRound].
 	FinishReadRound struct{ Result ReadRound }
 	// EndLeadership closes the commit gate, and fails the writes and read rounds in progress.
@@ -134,6 +139,7 @@ func (ResetLog) isAction()            {}
 func (*SaveEntries) isAction()        {}
 func (*SaveHardState) isAction()      {}
 func (*AwaitSync) isAction()          {}
+func (AwaitProtection) isAction()     {}
 func (*Send) isAction()               {}
 func (SendNotice) isAction()          {}
 func (SendRequest) isAction()         {}
@@ -152,6 +158,7 @@ func (StartLeadership) isAction()     {}
 func (EstablishLeadership) isAction() {}
 func (ResumeProposals) isAction()     {}
 func (SetMergeTimer) isAction()       {}
+func (SetProtectionTimer) isAction()  {}
 func (FinishReadRound) isAction()     {}
 func (EndLeadership) isAction()       {}
 func (StartTicks) isAction()          {}

@@ -59,7 +59,7 @@ func (r *Replica) campaign() {
 	if r.isSkipPending() && r.HasLiveQuorum() {
 		r.adoptFenceTerm()
 	}
-	canStoreLead := r.env.Peers.CanLead(r.storeID) && r.env.Peers.IsLive(r.storeID)
+	canStoreLead := r.env.Peers.CanLead(r.storeID) && r.env.Peers.IsLive(r.storeID) && r.canWinElection()
 	if r.env.campaignCount >= maxCampaignsPerTick || !canStoreLead || !r.CanCampaign() || r.hasUnappliedConfiguration() || r.isSkipPending() {
 		r.election.ticksLeft = 1
 		return
@@ -137,7 +137,7 @@ func (r *Replica) isFirstCandidate() bool {
 // acceptTransfer steps a waiting MsgTimeoutNow once the replica can campaign.
 func (r *Replica) acceptTransfer() {
 	if transfer := r.election.transfer; transfer != nil && r.log.GetLastPosition() >= transfer.request.Position &&
-		r.applied.Index() >= transfer.commitIndex && r.CanCampaign() && !r.hasUnappliedConfiguration() {
+		r.applied.Index() >= transfer.commitIndex && r.CanCampaign() && r.canWinElection() && !r.hasUnappliedConfiguration() {
 		r.election.transfer, r.election.cause = nil, causeTransfer
 		r.step(&transfer.request)
 	}

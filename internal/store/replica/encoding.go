@@ -20,6 +20,7 @@ func (s *Send) EncodeHeader(encoded *wire.RaftMessage, rangeID uint64) {
 	encoded.Term, encoded.Position, encoded.Index = message.Term, uint64(message.Position), message.Index
 	encoded.Commit, encoded.ReadRound = message.Commit, message.ReadRound
 	encoded.IsQuiescing, encoded.IsRejection, encoded.IsTransfer = message.IsQuiescing, message.IsRejection, message.IsTransfer
+	encoded.NeedsProtection, encoded.IsUnprotected = message.NeedsProtection && s.IsBulk(), message.IsUnprotected
 	encoded.ReplicatedIndex, encoded.UnappliedCount = s.ReplicatedIndex, s.UnappliedCount
 }
 
@@ -32,6 +33,7 @@ func decodeMessage(message *wire.RaftMessage, buffer []raft.Entry) raft.Message 
 		Type: raft.MessageType(message.Type), From: message.From, To: message.To, Term: message.Term,
 		Position: routing.Position(message.Position), Index: message.Index, Commit: message.Commit, ReadRound: message.ReadRound,
 		IsQuiescing: message.IsQuiescing, IsRejection: message.IsRejection, IsTransfer: message.IsTransfer, Entries: buffer,
+		NeedsProtection: message.NeedsProtection, IsUnprotected: message.IsUnprotected,
 	}
 }
 

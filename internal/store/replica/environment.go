@@ -28,6 +28,8 @@ type Peers interface {
 	CanLead(storeID uint32) bool
 	IsDegraded(storeID uint32) bool
 	IsLongDown(storeID uint32) bool
+	IsLongUnreachable(storeID uint32) bool
+	HasPositionHolders(storeID uint32) bool
 	ReachesWitnessQuorum(storeID uint32, witnesses []*wire.Member) bool
 	CanSend(storeID uint32, isBulk bool) bool
 	CanSendCatchUp(storeID uint32) bool
@@ -40,6 +42,8 @@ type Environment struct {
 	Peers  Peers
 	// IsLost reports whether store is known to have lost its data for good.
 	IsLost func(store *wire.Member) bool
+	// CanProtect reports whether an [AwaitProtection] action would end soon.
+	CanProtect func() bool
 	// IsWitnessRevoked reports whether the revocation of a witness has been published.
 	IsWitnessRevoked func(witnessID uint32) bool
 	// OnReplicationStall is called when a leader resigns because its entries do not arrive.

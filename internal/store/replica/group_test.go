@@ -73,6 +73,7 @@ func (g *group) startStore(id uint32, state *wire.RangeState, fence recovery.Fen
 	s := &fakeStore{group: g, env: Environment{
 		Clock: g, Peers: g, Random: rand.New(rand.NewPCG(1, uint64(id))),
 		IsWitnessRevoked: func(uint32) bool { return false },
+		CanProtect:       func() bool { return true },
 		HasHadLeader:     func(uint64) bool { return false },
 		IsLost:           func(*wire.Member) bool { return false },
 		FindRouteBefore:  func([]byte) *wire.Route { return g.leftRoute },
@@ -97,7 +98,9 @@ func (g *group) IsLive(id uint32) bool                            { return g.sto
 func (g *group) CanLead(id uint32) bool                           { return g.IsLive(id) }
 func (g *group) CanSend(id uint32, _ bool) bool                   { return g.IsLive(id) }
 func (g *group) CanSendCatchUp(uint32) bool                       { return true }
+func (g *group) HasPositionHolders(uint32) bool                   { return false }
 func (g *group) IsLongDown(id uint32) bool                        { return g.stores[id].isLongDown }
+func (g *group) IsLongUnreachable(id uint32) bool                 { return !g.IsLive(id) && g.IsLongDown(id) }
 func (g *group) IsDegraded(uint32) bool                           { return false }
 func (g *group) ReachesWitnessQuorum(uint32, []*wire.Member) bool { return true }
 

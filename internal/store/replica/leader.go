@@ -52,6 +52,9 @@ type Leader struct {
 	applyBacklogs      map[uint32]uint64
 	blockedGate        blockedGateTimer
 	stalledReplication replicationTimer
+	// unprotectedCommit times an entry that waits while the store cannot protect it.
+	unprotectedCommit replicationTimer
+	protection        protectionTimer
 }
 
 func (r *Replica) startLeadership() {
@@ -155,6 +158,7 @@ func (l *Leader) tick(hasWaitingRequests bool) {
 	r := l.replica
 	l.transferIfGateIsBlocked()
 	l.resignIfReplicationIsStalled()
+	l.transferIfUnprotected()
 	l.updateAbsences()
 	l.fillReservedPosition()
 	l.publishSkip()

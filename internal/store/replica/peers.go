@@ -35,6 +35,9 @@ func (r *Replica) handleMemberDown(member *wire.Replica) {
 	switch {
 	case r.leader != nil:
 		r.raft.ReportUnreachable(member.Id)
+		if routing.IsVoter(member) {
+			r.raft.RequestProtection()
+		}
 		if !r.HasLiveQuorum() {
 			r.wake() // to step down
 		}

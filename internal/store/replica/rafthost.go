@@ -24,7 +24,7 @@ func (r raftHost) SendSnapshot(to uint32) { r.outbox.add(SendSnapshot{to}) }
 
 func (r raftHost) IsIgnored(id uint32) bool { return r.isIgnored(id) }
 
-// HandleSynced takes the message of an [AwaitSync] action.
+// HandleSynced takes the message of an [AwaitSync] or [AwaitProtection] action.
 func (r *Replica) HandleSynced(message *raft.Message) Actions {
 	if message.Type == raft.MsgVoteResponse && !message.IsRejection && !r.IsStopped() &&
 		message.Term > r.log.GetPosition(r.log.Commit).Term()+recovery.SkippedTermCount {
@@ -69,6 +69,7 @@ func (r *Replica) handleRaftChanges() {
 		l.broadcastUrgentCommit()
 		l.sendCommitNotices()
 		l.finishReadRound()
+		l.startProtectionTimer()
 	}
 	if index := r.log.GetApplicableIndex(); index > r.applicableIndex {
 		r.applicableIndex = index

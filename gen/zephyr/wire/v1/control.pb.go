@@ -1367,8 +1367,10 @@ type HeartbeatResponse struct {
 	// For a store: a range needs another replica, for which neither this store nor any other has the space.
 	LacksRepairSpace bool `protobuf:"varint,71,opt,name=lacks_repair_space,json=lacksRepairSpace,proto3" json:"lacks_repair_space,omitempty"`
 	// For a cache of the cell: the stores to ping for CacheReport.reachable_store_ids.
-	ProbedStores   []*Member `protobuf:"bytes,80,rep,name=probed_stores,json=probedStores,proto3" json:"probed_stores,omitempty"`
-	ClusterVersion uint32    `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ProbedStores []*Member `protobuf:"bytes,80,rep,name=probed_stores,json=probedStores,proto3" json:"probed_stores,omitempty"`
+	// For a store: the position holders that it should change to. Unset if it should keep those that it has.
+	PositionHolders *PositionHolders `protobuf:"bytes,170,opt,name=position_holders,json=positionHolders,proto3" json:"position_holders,omitempty"`
+	ClusterVersion  uint32           `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if Heartbeat.settings_revision is older.
 	Settings      *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1559,6 +1561,13 @@ func (x *HeartbeatResponse) GetProbedStores() []*Member {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetPositionHolders() *PositionHolders {
+	if x != nil {
+		return x.PositionHolders
+	}
+	return nil
+}
+
 func (x *HeartbeatResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
@@ -1743,7 +1752,10 @@ type StoreReport struct {
 	DiskAvailableBytes uint64       `protobuf:"varint,7,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	ShedPerSecond      float64      `protobuf:"fixed64,8,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
 	// The store is about to stop and must not be given leaders or replicas.
-	IsStopping bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping        bool     `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	PositionHolderIds []uint32 `protobuf:"varint,170,rep,packed,name=position_holder_ids,json=positionHolderIds,proto3" json:"position_holder_ids,omitempty"`
+	// The store is known to have forgotten no protected vote or acknowledgement.
+	IsDiskProven bool `protobuf:"varint,171,opt,name=is_disk_proven,json=isDiskProven,proto3" json:"is_disk_proven,omitempty"`
 	// The store has booted, and is replaying its log or does not count in the quorums of all its ranges yet.
 	IsRecovering bool `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The store takes no replica from another cell, and is not receiving one.
@@ -1866,6 +1878,20 @@ func (x *StoreReport) GetShedPerSecond() float64 {
 func (x *StoreReport) GetIsStopping() bool {
 	if x != nil {
 		return x.IsStopping
+	}
+	return false
+}
+
+func (x *StoreReport) GetPositionHolderIds() []uint32 {
+	if x != nil {
+		return x.PositionHolderIds
+	}
+	return nil
+}
+
+func (x *StoreReport) GetIsDiskProven() bool {
+	if x != nil {
+		return x.IsDiskProven
 	}
 	return false
 }
@@ -3657,9 +3683,11 @@ type MemberRecord struct {
 	// The intent to revoke a witness. It gets no further lease.
 	IsRevoking bool `protobuf:"varint,5,opt,name=is_revoking,json=isRevoking,proto3" json:"is_revoking,omitempty"`
 	// No process has a lease of this revoking witness, by evidence or by the word of an operator.
-	HasExited     bool `protobuf:"varint,40,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasExited bool `protobuf:"varint,40,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
+	// From version 5 on: only a failed probe has caused is_revoking, so a later controller may cancel it too.
+	HasFailedProbe bool `protobuf:"varint,170,opt,name=has_failed_probe,json=hasFailedProbe,proto3" json:"has_failed_probe,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -3730,6 +3758,13 @@ func (x *MemberRecord) GetIsRevoking() bool {
 func (x *MemberRecord) GetHasExited() bool {
 	if x != nil {
 		return x.HasExited
+	}
+	return false
+}
+
+func (x *MemberRecord) GetHasFailedProbe() bool {
+	if x != nil {
+		return x.HasFailedProbe
 	}
 	return false
 }
@@ -3901,7 +3936,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
-	"\fRosterChange\"\x89\t\n" +
+	"\fRosterChange\"\xd6\t\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3928,7 +3963,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\x12'\n" +
 	"\x0frestore_version\x18F \x01(\x04R\x0erestoreVersion\x12,\n" +
 	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\x12;\n" +
-	"\rprobed_stores\x18P \x03(\v2\x16.zephyr.wire.v1.MemberR\fprobedStores\x12'\n" +
+	"\rprobed_stores\x18P \x03(\v2\x16.zephyr.wire.v1.MemberR\fprobedStores\x12K\n" +
+	"\x10position_holders\x18\xaa\x01 \x01(\v2\x1f.zephyr.wire.v1.PositionHoldersR\x0fpositionHolders\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"+\n" +
 	"\x0eListRecoveries\x12\x19\n" +
@@ -3938,7 +3974,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x98\b\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xf0\b\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -3950,7 +3986,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\a \x01(\x04R\x12diskAvailableBytes\x12&\n" +
 	"\x0fshed_per_second\x18\b \x01(\x01R\rshedPerSecond\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
-	"isStopping\x12#\n" +
+	"isStopping\x12/\n" +
+	"\x13position_holder_ids\x18\xaa\x01 \x03(\rR\x11positionHolderIds\x12%\n" +
+	"\x0eis_disk_proven\x18\xab\x01 \x01(\bR\fisDiskProven\x12#\n" +
 	"\ris_recovering\x18\n" +
 	" \x01(\bR\fisRecovering\x12-\n" +
 	"\x12refuses_migrations\x18\x1e \x01(\bR\x11refusesMigrations\x12)\n" +
@@ -4119,7 +4157,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vis_expiring\x18\x04 \x01(\bR\n" +
 	"isExpiring\x12A\n" +
-	"\x10unfenced_witness\x18\x05 \x01(\v2\x16.zephyr.wire.v1.MemberR\x0funfencedWitness\"\xcb\x01\n" +
+	"\x10unfenced_witness\x18\x05 \x01(\v2\x16.zephyr.wire.v1.MemberR\x0funfencedWitness\"\xf6\x01\n" +
 	"\fMemberRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12(\n" +
@@ -4129,7 +4167,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\vis_revoking\x18\x05 \x01(\bR\n" +
 	"isRevoking\x12\x1d\n" +
 	"\n" +
-	"has_exited\x18( \x01(\bR\thasExited\"{\n" +
+	"has_exited\x18( \x01(\bR\thasExited\x12)\n" +
+	"\x10has_failed_probe\x18\xaa\x01 \x01(\bR\x0ehasFailedProbe\"{\n" +
 	"\x0fDirectoryRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0eroot_addresses\x18\x02 \x03(\tR\rrootAddresses\x12'\n" +
@@ -4214,12 +4253,13 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*StoreDurablePosition)(nil),    // 56: zephyr.wire.v1.StoreDurablePosition
 	(*Roster)(nil),                  // 57: zephyr.wire.v1.Roster
 	(*Member)(nil),                  // 58: zephyr.wire.v1.Member
-	(*v1.NamedLoad)(nil),            // 59: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 60: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 61: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),              // 62: zephyr.wire.v1.Descriptor
-	(CellState)(0),                  // 63: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 64: zephyr.wire.v1.Recover
+	(*PositionHolders)(nil),         // 59: zephyr.wire.v1.PositionHolders
+	(*v1.NamedLoad)(nil),            // 60: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 61: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 62: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),              // 63: zephyr.wire.v1.Descriptor
+	(CellState)(0),                  // 64: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 65: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	7,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
@@ -4275,48 +4315,49 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	31, // 50: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
 	58, // 51: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
 	58, // 52: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	53, // 53: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	42, // 54: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	51, // 55: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	14, // 56: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	59, // 57: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	59, // 58: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	60, // 59: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	61, // 60: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	62, // 61: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	60, // 62: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	28, // 63: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	42, // 64: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	25, // 65: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	52, // 66: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	28, // 67: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	28, // 68: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	62, // 69: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	27, // 70: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	53, // 71: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	28, // 72: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	28, // 73: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	14, // 74: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	28, // 75: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	28, // 76: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	35, // 77: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	34, // 78: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	33, // 79: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	63, // 80: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	31, // 81: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	35, // 82: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	42, // 83: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	62, // 84: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	64, // 85: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	49, // 86: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	62, // 87: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	58, // 88: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	5,  // 89: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	59, // 53: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	53, // 54: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	42, // 55: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	51, // 56: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	14, // 57: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	60, // 58: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	60, // 59: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	61, // 60: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	62, // 61: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	63, // 62: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	61, // 63: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	28, // 64: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	42, // 65: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	25, // 66: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	52, // 67: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	28, // 68: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	28, // 69: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	63, // 70: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	27, // 71: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	53, // 72: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	28, // 73: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	28, // 74: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	14, // 75: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	28, // 76: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	28, // 77: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	35, // 78: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	34, // 79: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	33, // 80: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	64, // 81: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	31, // 82: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	35, // 83: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	42, // 84: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	63, // 85: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	65, // 86: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	49, // 87: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	63, // 88: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	58, // 89: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	5,  // 90: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

@@ -363,6 +363,9 @@ func (m *HeartbeatResponse) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetPositionHolders().CheckKnownFields(); err != nil {
+		return err
+	}
 	if err := m.GetSettings().CheckKnownFields(); err != nil {
 		return err
 	}

@@ -456,6 +456,125 @@ func (x *ReplicaEvidence) GetIsRecovered() bool {
 	return false
 }
 
+// PositionHolders are the stores that keep the durable position of another store.
+type PositionHolders struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Five stores on five other machines, or none.
+	Current []*Member `protobuf:"bytes,1,rep,name=current,proto3" json:"current,omitempty"`
+	// The set before the last change, until a write quorum of it has a position that includes the change.
+	Previous      []*Member `protobuf:"bytes,2,rep,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionHolders) Reset() {
+	*x = PositionHolders{}
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionHolders) ProtoMessage() {}
+
+func (x *PositionHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionHolders.ProtoReflect.Descriptor instead.
+func (*PositionHolders) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PositionHolders) GetCurrent() []*Member {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *PositionHolders) GetPrevious() []*Member {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+// HoldPosition goes from a store to one of its position holders. The answer is an EvidenceResponse with store_id,
+// and with the durable position that the holder had before. It is sent once the new position is durable.
+type HoldPosition struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// A receiver with another ID keeps nothing.
+	HolderId uint32 `protobuf:"varint,2,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
+	// Absent until the sender has compared its disk with the positions of its holders.
+	DurablePosition *DurableLogPosition `protobuf:"bytes,3,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HoldPosition) Reset() {
+	*x = HoldPosition{}
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldPosition) ProtoMessage() {}
+
+func (x *HoldPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldPosition.ProtoReflect.Descriptor instead.
+func (*HoldPosition) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HoldPosition) GetStoreId() uint32 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *HoldPosition) GetHolderId() uint32 {
+	if x != nil {
+		return x.HolderId
+	}
+	return 0
+}
+
+func (x *HoldPosition) GetDurablePosition() *DurableLogPosition {
+	if x != nil {
+		return x.DurablePosition
+	}
+	return nil
+}
+
 // DeclareLost tells any store that another store never returns, so that its replicas stop waiting
 // for that store's evidence. It is acknowledged once the declaration is durable.
 type DeclareLost struct {
@@ -469,7 +588,7 @@ type DeclareLost struct {
 
 func (x *DeclareLost) Reset() {
 	*x = DeclareLost{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +600,7 @@ func (x *DeclareLost) String() string {
 func (*DeclareLost) ProtoMessage() {}
 
 func (x *DeclareLost) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +613,7 @@ func (x *DeclareLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLost.ProtoReflect.Descriptor instead.
 func (*DeclareLost) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeclareLost) GetStoreId() uint32 {
@@ -520,7 +639,7 @@ type GetRecoveryStatus struct {
 
 func (x *GetRecoveryStatus) Reset() {
 	*x = GetRecoveryStatus{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +651,7 @@ func (x *GetRecoveryStatus) String() string {
 func (*GetRecoveryStatus) ProtoMessage() {}
 
 func (x *GetRecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +664,7 @@ func (x *GetRecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecoveryStatus.ProtoReflect.Descriptor instead.
 func (*GetRecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 type RecoveryStatus struct {
@@ -558,7 +677,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +689,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +702,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryStatus) GetWaits() []*RecoveryWait {
@@ -609,7 +728,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +740,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +753,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryWait) GetStore() *Member {
@@ -708,7 +827,14 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\vis_admitted\x18\x14 \x01(\bR\n" +
 	"isAdmitted\x12\x1b\n" +
 	"\tis_synced\x18\x15 \x01(\bR\bisSynced\x12!\n" +
-	"\fis_recovered\x18\x16 \x01(\bR\visRecovered\"Q\n" +
+	"\fis_recovered\x18\x16 \x01(\bR\visRecovered\"w\n" +
+	"\x0fPositionHolders\x120\n" +
+	"\acurrent\x18\x01 \x03(\v2\x16.zephyr.wire.v1.MemberR\acurrent\x122\n" +
+	"\bprevious\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\bprevious\"\x95\x01\n" +
+	"\fHoldPosition\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x1b\n" +
+	"\tholder_id\x18\x02 \x01(\rR\bholderId\x12M\n" +
+	"\x10durable_position\x18\x03 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"Q\n" +
 	"\vDeclareLost\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12'\n" +
 	"\x0fwitness_address\x18\x02 \x01(\tR\x0ewitnessAddress\"\x13\n" +
@@ -734,36 +860,41 @@ func file_zephyr_wire_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_recovery_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_zephyr_wire_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_zephyr_wire_v1_recovery_proto_goTypes = []any{
 	(*DurableLogPosition)(nil),   // 0: zephyr.wire.v1.DurableLogPosition
 	(*StoreDurablePosition)(nil), // 1: zephyr.wire.v1.StoreDurablePosition
 	(*EvidenceRequest)(nil),      // 2: zephyr.wire.v1.EvidenceRequest
 	(*EvidenceResponse)(nil),     // 3: zephyr.wire.v1.EvidenceResponse
 	(*ReplicaEvidence)(nil),      // 4: zephyr.wire.v1.ReplicaEvidence
-	(*DeclareLost)(nil),          // 5: zephyr.wire.v1.DeclareLost
-	(*GetRecoveryStatus)(nil),    // 6: zephyr.wire.v1.GetRecoveryStatus
-	(*RecoveryStatus)(nil),       // 7: zephyr.wire.v1.RecoveryStatus
-	(*RecoveryWait)(nil),         // 8: zephyr.wire.v1.RecoveryWait
-	(*Member)(nil),               // 9: zephyr.wire.v1.Member
-	(*Descriptor)(nil),           // 10: zephyr.wire.v1.Descriptor
+	(*PositionHolders)(nil),      // 5: zephyr.wire.v1.PositionHolders
+	(*HoldPosition)(nil),         // 6: zephyr.wire.v1.HoldPosition
+	(*DeclareLost)(nil),          // 7: zephyr.wire.v1.DeclareLost
+	(*GetRecoveryStatus)(nil),    // 8: zephyr.wire.v1.GetRecoveryStatus
+	(*RecoveryStatus)(nil),       // 9: zephyr.wire.v1.RecoveryStatus
+	(*RecoveryWait)(nil),         // 10: zephyr.wire.v1.RecoveryWait
+	(*Member)(nil),               // 11: zephyr.wire.v1.Member
+	(*Descriptor)(nil),           // 12: zephyr.wire.v1.Descriptor
 }
 var file_zephyr_wire_v1_recovery_proto_depIdxs = []int32{
 	0,  // 0: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	9,  // 1: zephyr.wire.v1.EvidenceRequest.from:type_name -> zephyr.wire.v1.Member
+	11, // 1: zephyr.wire.v1.EvidenceRequest.from:type_name -> zephyr.wire.v1.Member
 	0,  // 2: zephyr.wire.v1.EvidenceRequest.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
 	0,  // 3: zephyr.wire.v1.EvidenceResponse.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
 	4,  // 4: zephyr.wire.v1.EvidenceResponse.replicas:type_name -> zephyr.wire.v1.ReplicaEvidence
 	1,  // 5: zephyr.wire.v1.EvidenceResponse.all_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	10, // 6: zephyr.wire.v1.ReplicaEvidence.committed:type_name -> zephyr.wire.v1.Descriptor
-	10, // 7: zephyr.wire.v1.ReplicaEvidence.uncommitted:type_name -> zephyr.wire.v1.Descriptor
-	8,  // 8: zephyr.wire.v1.RecoveryStatus.waits:type_name -> zephyr.wire.v1.RecoveryWait
-	9,  // 9: zephyr.wire.v1.RecoveryWait.store:type_name -> zephyr.wire.v1.Member
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 6: zephyr.wire.v1.ReplicaEvidence.committed:type_name -> zephyr.wire.v1.Descriptor
+	12, // 7: zephyr.wire.v1.ReplicaEvidence.uncommitted:type_name -> zephyr.wire.v1.Descriptor
+	11, // 8: zephyr.wire.v1.PositionHolders.current:type_name -> zephyr.wire.v1.Member
+	11, // 9: zephyr.wire.v1.PositionHolders.previous:type_name -> zephyr.wire.v1.Member
+	0,  // 10: zephyr.wire.v1.HoldPosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	10, // 11: zephyr.wire.v1.RecoveryStatus.waits:type_name -> zephyr.wire.v1.RecoveryWait
+	11, // 12: zephyr.wire.v1.RecoveryWait.store:type_name -> zephyr.wire.v1.Member
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_recovery_proto_init() }
@@ -778,7 +909,7 @@ func file_zephyr_wire_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_recovery_proto_rawDesc), len(file_zephyr_wire_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

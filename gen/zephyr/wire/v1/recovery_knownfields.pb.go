@@ -102,6 +102,45 @@ func (m *ReplicaEvidence) CheckKnownFields() error {
 }
 
 // CheckKnownFields implements knownfields.Checker.
+func (m *PositionHolders) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Current {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Previous {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *HoldPosition) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetDurablePosition().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
 func (m *DeclareLost) CheckKnownFields() error {
 	if m == nil {
 		return nil

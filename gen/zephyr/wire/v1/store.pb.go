@@ -214,8 +214,10 @@ type StoreHeartbeat struct {
 	LiveStoreIds []uint32 `protobuf:"varint,20,rep,packed,name=live_store_ids,json=liveStoreIds,proto3" json:"live_store_ids,omitempty"`
 	// The highest receiver_lag_nanoseconds since the last heartbeat. Unset after a pause of the sender's process.
 	PeakReceiverLagNanoseconds *int64 `protobuf:"zigzag64,25,opt,name=peak_receiver_lag_nanoseconds,json=peakReceiverLagNanoseconds,proto3,oneof" json:"peak_receiver_lag_nanoseconds,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// The sender has position holders, so it needs no evidence from a silent voter after a boot.
+	HasPositionHolders bool `protobuf:"varint,70,opt,name=has_position_holders,json=hasPositionHolders,proto3" json:"has_position_holders,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeat) Reset() {
@@ -353,6 +355,13 @@ func (x *StoreHeartbeat) GetPeakReceiverLagNanoseconds() int64 {
 	return 0
 }
 
+func (x *StoreHeartbeat) GetHasPositionHolders() bool {
+	if x != nil {
+		return x.HasPositionHolders
+	}
+	return false
+}
+
 // DiskShortage tells the leaders of a store's ranges which writes it has no space for.
 type DiskShortage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -436,7 +445,11 @@ type RaftMessage struct {
 	// Notice: this descriptor no longer lists the replica "to".
 	RemovedBy *Descriptor `protobuf:"bytes,18,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	// Notice from a follower: a read waits for the commit of this index.
-	AwaitedIndex  uint64 `protobuf:"varint,19,opt,name=awaited_index,json=awaitedIndex,proto3" json:"awaited_index,omitempty"`
+	AwaitedIndex uint64 `protobuf:"varint,19,opt,name=awaited_index,json=awaitedIndex,proto3" json:"awaited_index,omitempty"`
+	// Of an append: an unprotected response must be followed by a protected one.
+	NeedsProtection bool `protobuf:"varint,20,opt,name=needs_protection,json=needsProtection,proto3" json:"needs_protection,omitempty"`
+	// Of a vote, or the response to an append: the sender's position holders may not know of the sync yet.
+	IsUnprotected bool `protobuf:"varint,21,opt,name=is_unprotected,json=isUnprotected,proto3" json:"is_unprotected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +617,20 @@ func (x *RaftMessage) GetAwaitedIndex() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetNeedsProtection() bool {
+	if x != nil {
+		return x.NeedsProtection
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsUnprotected() bool {
+	if x != nil {
+		return x.IsUnprotected
+	}
+	return false
+}
+
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"fixed64,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -684,6 +711,7 @@ type StoreRequest struct {
 	//	*StoreRequest_UploadChunk
 	//	*StoreRequest_Import
 	//	*StoreRequest_Describe
+	//	*StoreRequest_HoldPosition
 	Operation     isStoreRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -922,6 +950,15 @@ func (x *StoreRequest) GetDescribe() *Describe {
 	return nil
 }
 
+func (x *StoreRequest) GetHoldPosition() *HoldPosition {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_HoldPosition); ok {
+			return x.HoldPosition
+		}
+	}
+	return nil
+}
+
 type isStoreRequest_Operation interface {
 	isStoreRequest_Operation()
 }
@@ -1010,6 +1047,10 @@ type StoreRequest_Describe struct {
 	Describe *Describe `protobuf:"bytes,18,opt,name=describe,proto3,oneof"`
 }
 
+type StoreRequest_HoldPosition struct {
+	HoldPosition *HoldPosition `protobuf:"bytes,70,opt,name=hold_position,json=holdPosition,proto3,oneof"`
+}
+
 func (*StoreRequest_Reconfigure) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Split) isStoreRequest_Operation() {}
@@ -1051,6 +1092,8 @@ func (*StoreRequest_UploadChunk) isStoreRequest_Operation() {}
 func (*StoreRequest_Import) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Describe) isStoreRequest_Operation() {}
+
+func (*StoreRequest_HoldPosition) isStoreRequest_Operation() {}
 
 // Reconfigure moves a range to a placement: it adds learners, sends snapshots, enters and leaves
 // a joint configuration and transfers leadership, as far as each is needed. If the leader itself
@@ -1936,7 +1979,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
 	"\ais_bulk\x18\b \x01(\bR\x06isBulk\x12'\n" +
-	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\x9d\x06\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\xcf\x06\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
 	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
@@ -1956,11 +1999,12 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x0eis_replicating\x18\f \x01(\bR\risReplicating\x12A\n" +
 	"\rdisk_shortage\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.DiskShortageR\fdiskShortage\x12$\n" +
 	"\x0elive_store_ids\x18\x14 \x03(\rR\fliveStoreIds\x12F\n" +
-	"\x1dpeak_receiver_lag_nanoseconds\x18\x19 \x01(\x12H\x00R\x1apeakReceiverLagNanoseconds\x88\x01\x01B \n" +
+	"\x1dpeak_receiver_lag_nanoseconds\x18\x19 \x01(\x12H\x00R\x1apeakReceiverLagNanoseconds\x88\x01\x01\x120\n" +
+	"\x14has_position_holders\x18F \x01(\bR\x12hasPositionHoldersB \n" +
 	"\x1e_peak_receiver_lag_nanoseconds\"k\n" +
 	"\fDiskShortage\x128\n" +
 	"\bpressure\x18\x01 \x01(\x0e2\x1c.zephyr.wire.v1.DiskPressureR\bpressure\x12!\n" +
-	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\xef\x04\n" +
+	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\xc1\x05\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -1985,11 +2029,12 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\fis_destroyed\x18\x11 \x01(\bR\visDestroyed\x129\n" +
 	"\n" +
 	"removed_by\x18\x12 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tremovedBy\x12#\n" +
-	"\rawaited_index\x18\x13 \x01(\x04R\fawaitedIndex\";\n" +
+	"\rawaited_index\x18\x13 \x01(\x04R\fawaitedIndex\x12)\n" +
+	"\x10needs_protection\x18\x14 \x01(\bR\x0fneedsProtection\x12%\n" +
+	"\x0eis_unprotected\x18\x15 \x01(\bR\risUnprotected\";\n" +
 	"\tRaftEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xd4\n" +
-	"\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x99\v\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +
@@ -2014,7 +2059,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x0eprepare_import\x18\x1c \x01(\v2\x1d.zephyr.wire.v1.PrepareImportH\x00R\rprepareImport\x12@\n" +
 	"\fupload_chunk\x18\x1d \x01(\v2\x1b.zephyr.wire.v1.UploadChunkH\x00R\vuploadChunk\x120\n" +
 	"\x06import\x18\x1e \x01(\v2\x16.zephyr.wire.v1.ImportH\x00R\x06import\x126\n" +
-	"\bdescribe\x18\x12 \x01(\v2\x18.zephyr.wire.v1.DescribeH\x00R\bdescribeB\v\n" +
+	"\bdescribe\x18\x12 \x01(\v2\x18.zephyr.wire.v1.DescribeH\x00R\bdescribe\x12C\n" +
+	"\rhold_position\x18F \x01(\v2\x1c.zephyr.wire.v1.HoldPositionH\x00R\fholdPositionB\v\n" +
 	"\toperation\"\xcf\x01\n" +
 	"\vReconfigure\x12\x1e\n" +
 	"\n" +
@@ -2133,7 +2179,8 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(*UploadChunk)(nil),          // 30: zephyr.wire.v1.UploadChunk
 	(*Import)(nil),               // 31: zephyr.wire.v1.Import
 	(*Describe)(nil),             // 32: zephyr.wire.v1.Describe
-	(*RangeState)(nil),           // 33: zephyr.wire.v1.RangeState
+	(*HoldPosition)(nil),         // 33: zephyr.wire.v1.HoldPosition
+	(*RangeState)(nil),           // 34: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	21, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
@@ -2167,23 +2214,24 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	30, // 28: zephyr.wire.v1.StoreRequest.upload_chunk:type_name -> zephyr.wire.v1.UploadChunk
 	31, // 29: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
 	32, // 30: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
-	21, // 31: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	21, // 32: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 33: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	24, // 34: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	24, // 35: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	24, // 36: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	21, // 37: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	21, // 38: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 39: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
-	33, // 40: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	20, // 41: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	21, // 42: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	33, // 31: zephyr.wire.v1.StoreRequest.hold_position:type_name -> zephyr.wire.v1.HoldPosition
+	21, // 32: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	21, // 33: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	24, // 34: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	24, // 35: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	24, // 36: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	24, // 37: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	21, // 38: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	21, // 39: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	24, // 40: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
+	34, // 41: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	20, // 42: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	21, // 43: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -2219,6 +2267,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 		(*StoreRequest_UploadChunk)(nil),
 		(*StoreRequest_Import)(nil),
 		(*StoreRequest_Describe)(nil),
+		(*StoreRequest_HoldPosition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -222,6 +222,11 @@ func (m *StoreRequest) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Operation.(*StoreRequest_HoldPosition); isSet {
+		if err := choice.HoldPosition.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -70,6 +70,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.IsDegraded = m.IsDegraded
 	r.IsReplicating = m.IsReplicating
 	r.DiskShortage = m.DiskShortage.CloneVT()
+	r.HasPositionHolders = m.HasPositionHolders
 	if rhs := m.ReachableWitnessIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -136,6 +137,8 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.IsDestroyed = m.IsDestroyed
 	r.RemovedBy = m.RemovedBy.CloneVT()
 	r.AwaitedIndex = m.AwaitedIndex
+	r.NeedsProtection = m.NeedsProtection
+	r.IsUnprotected = m.IsUnprotected
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -390,6 +393,15 @@ func (m *StoreRequest_Describe) CloneVT() isStoreRequest_Operation {
 	}
 	r := new(StoreRequest_Describe)
 	r.Describe = m.Describe.CloneVT()
+	return r
+}
+
+func (m *StoreRequest_HoldPosition) CloneVT() isStoreRequest_Operation {
+	if m == nil {
+		return (*StoreRequest_HoldPosition)(nil)
+	}
+	r := new(StoreRequest_HoldPosition)
+	r.HoldPosition = m.HoldPosition.CloneVT()
 	return r
 }
 
@@ -820,6 +832,9 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 	if p, q := this.PeakReceiverLagNanoseconds, that.PeakReceiverLagNanoseconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.HasPositionHolders != that.HasPositionHolders {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -927,6 +942,12 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.AwaitedIndex != that.AwaitedIndex {
+		return false
+	}
+	if this.NeedsProtection != that.NeedsProtection {
+		return false
+	}
+	if this.IsUnprotected != that.IsUnprotected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1523,6 +1544,31 @@ func (this *StoreRequest_ExportPart) EqualVT(thatIface isStoreRequest_Operation)
 	return true
 }
 
+func (this *StoreRequest_HoldPosition) EqualVT(thatIface isStoreRequest_Operation) bool {
+	that, ok := thatIface.(*StoreRequest_HoldPosition)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.HoldPosition, that.HoldPosition; p != q {
+		if p == nil {
+			p = &HoldPosition{}
+		}
+		if q == nil {
+			q = &HoldPosition{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Reconfigure) EqualVT(that *Reconfigure) bool {
 	if this == that {
 		return true
@@ -2085,6 +2131,18 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPositionHolders {
+		i--
+		if m.HasPositionHolders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.PeakReceiverLagNanoseconds != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.PeakReceiverLagNanoseconds)<<1)^uint64((*m.PeakReceiverLagNanoseconds>>63))))
 		i--
@@ -2319,6 +2377,30 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnprotected {
+		i--
+		if m.IsUnprotected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.NeedsProtection {
+		i--
+		if m.NeedsProtection {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.AwaitedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedIndex))
@@ -2981,6 +3063,27 @@ func (m *StoreRequest_ExportPart) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
+func (m *StoreRequest_HoldPosition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoreRequest_HoldPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.HoldPosition != nil {
+		size, err := m.HoldPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -3930,6 +4033,9 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	if m.PeakReceiverLagNanoseconds != nil {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.PeakReceiverLagNanoseconds))
 	}
+	if m.HasPositionHolders {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4016,6 +4122,12 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.AwaitedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedIndex))
+	}
+	if m.NeedsProtection {
+		n += 3
+	}
+	if m.IsUnprotected {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4308,6 +4420,18 @@ func (m *StoreRequest_ExportPart) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.ExportPart)
 		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *StoreRequest_HoldPosition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.HoldPosition != nil {
+		l = m.HoldPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5368,6 +5492,26 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.PeakReceiverLagNanoseconds = &v2
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPositionHolders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPositionHolders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5896,6 +6040,46 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsProtection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsProtection = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnprotected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnprotected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6927,6 +7111,47 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				m.Operation = &StoreRequest_ExportPart{ExportPart: v}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_HoldPosition); ok {
+				if err := oneof.HoldPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &HoldPosition{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_HoldPosition{HoldPosition: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -9426,6 +9651,26 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.PeakReceiverLagNanoseconds = &v2
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPositionHolders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPositionHolders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9954,6 +10199,46 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsProtection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsProtection = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnprotected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnprotected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10982,6 +11267,47 @@ func (m *StoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Operation = &StoreRequest_ExportPart{ExportPart: v}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_HoldPosition); ok {
+				if err := oneof.HoldPosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &HoldPosition{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_HoldPosition{HoldPosition: v}
 			}
 			iNdEx = postIndex
 		default:

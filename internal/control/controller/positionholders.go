@@ -1,0 +1,86 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// maxHoldersPerZone leaves a store a majority of its position holders after the loss of another zone.
+const maxHoldersPerZone = routing.PositionHolderCount / 2
+
+// getPositionHolderChange returns the position holders that store should change to, or nil. Each store keeps its
+// own set, so the controller has no state for them. Package recovery describes the protocol.
+func (m *membership) getPositionHolderChange(store *node, report *wire.StoreReport) *wire.PositionHolders {
+	c := m.cell
+	if c.getClusterVersion() < clusterversion.V5 || !c.hasAllReports {
+		return nil
+	}
+	candidates := m.nodes
+	if c.getReplicaCount() > 3 { // Five replicas tolerate two old disks, and position holders only one.
+		candidates = nil
+	}
+	holders, isUnchanged := &wire.PositionHolders{}, true
+	for _, n := range chooseHolders(store, candidates, report.PositionHolderIds) {
+		holders.Current = append(holders.Current, n.getMember())
+		isUnchanged = isUnchanged && slices.Contains(report.PositionHolderIds, n.Id)
+	}
+	switch {
+	case len(holders.Current) > 0 && !report.IsDiskProven:
+		if m.hasReportedAllRanges(store) {
+			return holders
+		}
+	case !isUnchanged || len(holders.Current) != len(report.PositionHolderIds):
+		return holders
+	}
+	return nil
+}
+
+// hasReportedAllRanges reports whether store has a replica of every range that names it. An unnoticed rollback
+// may have deleted one, which must not come back without evidence.
+func (m *membership) hasReportedAllRanges(store *node) bool {
+	c := m.cell
+	hasAll := store.isLastReportComplete && c.scheduler.isFullyReplicated() && c.coverage.isConfirmed()
+	c.ranges.routes.Ascend(nil, func(route *wire.Route) bool {
+		d := route.Range
+		hasAll = hasAll && (!routing.IsVoter(routing.FindReplicaOnStore(d, store.Id)) || store.replicas[d.RangeId].descriptor != nil || !c.coverage.isExpected(route))
+		return hasAll
+	})
+	return hasAll
+}
+
+// chooseHolders returns five stores among nodes, by ascending ID, or none if the cell has too few machines. Each is on
+// a machine of its own. It keeps those of currentIDs, and replaces one that does not work only by one that does.
+func chooseHolders(store *node, nodes []*node, currentIDs []uint32) (chosen []*node) {
+	candidates := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.isStore() || n.IsDraining || n.Node.Machine == "" })
+	getRank := func(n *node) int {
+		switch isCurrent := slices.Contains(currentIDs, n.Id); {
+		case isCurrent && n.isWorking():
+			return 0
+		case n.isWorking():
+			return 1
+		case isCurrent:
+			return 2
+		}
+		return 3
+	}
+	zoneCounts := map[string]int{store.Node.Zone: 1}
+	for last := store; store.Node.Machine != "" && len(chosen) < routing.PositionHolderCount; chosen = append(chosen, last) {
+		candidates = slices.DeleteFunc(candidates, func(n *node) bool {
+			return n.Node.Machine == last.Node.Machine || n.Node.Zone != store.Node.Zone && zoneCounts[n.Node.Zone] == maxHoldersPerZone
+		})
+		if len(candidates) == 0 {
+			return nil
+		}
+		// The IDs wrap around, so each store prefers other holders.
+		last = slices.MinFunc(candidates, func(a, b *node) int {
+			return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(zoneCounts[a.Node.Zone], zoneCounts[b.Node.Zone]), cmp.Compare(a.Id-store.Id, b.Id-store.Id))
+		})
+		zoneCounts[last.Node.Zone]++
+	}
+	slices.SortFunc(chosen, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
+	return chosen
+}

@@ -1,0 +1,342 @@
+package recovery
+
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+const (
+	// maxCallsPerHolder lets consecutive syncs be replicated without waiting for each other.
+	maxCallsPerHolder = 4
+	// backgroundTicks bounds the age of a sync that is not protected.
+	backgroundTicks = 20
+	// holderRepeatTicks separates two copies of an unchanged position, for a holder whose own disk has lost it.
+	holderRepeatTicks = 5 * backgroundTicks
+)
+
+// ProtectorConfig connects a [Protector] to its store.
+type ProtectorConfig struct {
+	// Holders is from the log, and may be nil.
+	Holders     *wire.PositionHolders
+	GetIdentity func() *wire.Identity
+	// GetDurablePosition and CheckDurablePosition are those of [Config].
+	GetDurablePosition   func() *wire.DurableLogPosition
+	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
+	// CanAdvertisePosition is that of the [Collector]. It implies IsChecked.
+	CanAdvertisePosition func() bool
+	// SaveHolders writes holders to the log, and calls done once GetDurablePosition includes the record.
+	SaveHolders func(holders *wire.PositionHolders, done func())
+	// RetainPeer and ReleasePeer start and end the heartbeats with a holder, which lead to HandleStoreUp.
+	RetainPeer, ReleasePeer func(store *wire.Member)
+	// OnChecked is called when IsChecked has become true.
+	OnChecked func()
+	// OnProtected is called when IsProtected may hold for further sequences.
+	OnProtected func()
+}
+
+// Protector replicates the durable position of a store to its position holders, and compares the disk with
+// their positions after a boot. It belongs to one loop.
+type Protector struct {
+	loop      event.Loop
+	config    ProtectorConfig
+	sender    *event.Trigger
+	tickCount int
+	isClosed  bool
+
+	// current and previous may share elements. They are ahead of the log while isSaving.
+	current, previous []*holder
+	isSaving          bool
+	// changeSequence is that of a position which includes the record of current.
+	changeSequence uint64
+	// requestedSequence is the highest one that something waits for, and protectedSequence the highest one
+	// that a write quorum of both sets has synced in this boot.
+	requestedSequence, protectedSequence uint64
+	// Neither of these becomes false again.
+	isChecked, isDiskProven bool
+}
+
+// holder is what a store has learned of one of its position holders since the boot.
+type holder struct {
+	member *wire.Member
+	peer   *rpc.Peer
+	// hasResponded means that the disk has reached the position that the holder had.
+	hasResponded bool
+	// isLost means that the last answer came from another ID.
+	isLost bool
+	// heldSequence is that of the newest position that the holder has synced, and sentSequence that of the last call.
+	heldSequence, sentSequence uint64
+	callCount                  int
+	// failingTicks counts the ticks that calls have been waiting or failing since the last answer.
+	failingTicks int
+	isFailing    bool
+}
+
+// NewProtector returns a protector that starts to check the disk.
+func NewProtector(loop event.Loop, config ProtectorConfig) *Protector {
+	p := &Protector{loop: loop, config: config, changeSequence: config.GetDurablePosition().Sequence}
+	p.sender = event.NewTrigger(loop, p.sendPositions)
+	p.setHolders(config.Holders)
+	p.isChecked = !p.isEnabled()
+	p.Request()
+	return p
+}
+
+// Close closes all connections. No callback runs afterwards.
+func (p *Protector) Close() {
+	p.isClosed = true
+	for _, h := range p.listHolders() {
+		h.peer.Close()
+	}
+}
+
+// IsChecked reports whether the disk has been compared with the positions of all holders that can be expected to answer.
+func (p *Protector) IsChecked() bool { return p.isChecked }
+
+// IsDiskProven reports whether the disk is known to have every vote and acknowledgement that the store has sent as protected.
+func (p *Protector) IsDiskProven() bool { return p.isDiskProven }
+
+// HasHolders reports whether the store expects to prove its disk at its next boot.
+func (p *Protector) HasHolders() bool { return len(p.current) > 0 && (p.isDiskProven || !p.isChecked) }
+
+// ListHolderIDs returns those of the current holders.
+func (p *Protector) ListHolderIDs() (ids []uint32) {
+	for _, h := range p.current {
+		ids = append(ids, h.member.Id)
+	}
+	return ids
+}
+
+// IsProtected reports whether a disk without the sync with sequence would be detected, or else need evidence.
+func (p *Protector) IsProtected(sequence uint64) bool {
+	return !p.isEnabled() || sequence <= p.protectedSequence
+}
+
+// Request starts to protect the durable position.
+func (p *Protector) Request() {
+	if p.isEnabled() {
+		p.requestedSequence = p.config.GetDurablePosition().Sequence
+		p.sender.Schedule()
+	}
+}
+
+// ChangeHolders switches to members, which may be empty, unless the last change has not ended. A store whose disk
+// is not proven takes holders only if hasRecovered: its disk then has all that the fences of its replicas stand for.
+func (p *Protector) ChangeHolders(members []*wire.Member, hasRecovered func() bool) {
+	needsRecovery := len(members) > 0 && !p.isDiskProven
+	if !p.config.CanAdvertisePosition() || p.isSaving || len(p.previous) > 0 || needsRecovery && !hasRecovered() {
+		return
+	}
+	p.isDiskProven = p.isDiskProven || needsRecovery
+	if !slices.EqualFunc(members, listMembers(p.current), (*wire.Member).EqualVT) {
+		p.saveHolders((&wire.PositionHolders{Current: members, Previous: listMembers(p.current)}).CloneVT())
+	}
+}
+
+// Tick repeats failed calls, and protects the syncs that nothing waits for.
+func (p *Protector) Tick() {
+	if !p.isEnabled() {
+		return
+	}
+	if p.tickCount++; p.tickCount%backgroundTicks == 0 {
+		p.Request()
+	}
+	for _, h := range p.listHolders() {
+		if h.callCount > 0 || h.isFailing {
+			h.failingTicks++
+		}
+		if h.callCount == 0 && (h.isFailing || p.tickCount%holderRepeatTicks == 0) {
+			p.sendCall(h)
+		}
+	}
+	p.sendPositions()
+	p.updateQuorums() // An operator may have removed a holder.
+}
+
+// HandleStoreUp replaces the connection to a holder that has returned, which TCP's backoff may keep silent.
+func (p *Protector) HandleStoreUp(storeID uint32) {
+	for _, h := range p.listHolders() {
+		if h.member.Id == storeID && h.failingTicks > pollTicks {
+			h.peer.Close()
+		}
+	}
+}
+
+// CanProtect reports whether enough holders answer for the store to boot and to protect its syncs.
+func (p *Protector) CanProtect() bool {
+	hasQuorum := HolderTally.HasWriteQuorum
+	if !p.isChecked {
+		hasQuorum = HolderTally.HasReadQuorum
+	}
+	return p.hasQuorums(hasQuorum, func(h *holder) bool { return !h.isSilent() && !p.isLost(h) })
+}
+
+// ListWaits returns the silent holders unless CanProtect.
+func (p *Protector) ListWaits() (waits []Wait) {
+	for _, h := range p.listHolders() {
+		if h.isSilent() && !p.isLost(h) && !p.CanProtect() {
+			waits = append(waits, Wait{Store: h.member, Veto: "it keeps the log position of a store that reaches fewer than three of its five position holders"})
+		}
+	}
+	return waits
+}
+
+func (h *holder) isSilent() bool { return h.failingTicks > 2*pollTicks }
+
+func (p *Protector) isEnabled() bool { return len(p.current)+len(p.previous) > 0 }
+
+// listHolders returns the holders of both sets, each once.
+func (p *Protector) listHolders() []*holder {
+	holders := slices.Clip(p.current)
+	for _, h := range p.previous {
+		if !slices.Contains(p.current, h) {
+			holders = append(holders, h)
+		}
+	}
+	return holders
+}
+
+func listMembers(holders []*holder) (members []*wire.Member) {
+	for _, h := range holders {
+		members = append(members, h.member)
+	}
+	return members
+}
+
+func (p *Protector) setHolders(record *wire.PositionHolders) {
+	known := p.listHolders()
+	findHolders := func(members []*wire.Member) (holders []*holder) {
+		for _, member := range members {
+			index := slices.IndexFunc(known, func(h *holder) bool { return h.member.Id == member.Id })
+			if index < 0 {
+				index, known = len(known), append(known, &holder{member: member, peer: rpc.NewPeer(p.loop, member.Address)})
+				p.config.RetainPeer(member)
+			}
+			holders = append(holders, known[index])
+		}
+		return holders
+	}
+	p.current, p.previous = findHolders(record.GetCurrent()), findHolders(record.GetPrevious())
+	for _, h := range known {
+		if !slices.Contains(p.listHolders(), h) {
+			h.peer.Close()
+			p.config.ReleasePeer(h.member)
+		}
+	}
+}
+
+// saveHolders uses record at once. Its quorums include those of the record before it, unless that one has been
+// replicated to its previous holders.
+func (p *Protector) saveHolders(record *wire.PositionHolders) {
+	p.isSaving = true
+	p.setHolders(record)
+	p.config.SaveHolders(record, func() {
+		p.isSaving, p.changeSequence = false, p.config.GetDurablePosition().Sequence
+		p.Request()
+	})
+}
+
+func (p *Protector) isLost(h *holder) bool {
+	return h.isLost || slices.Contains(p.config.GetIdentity().LostStoreIds, h.member.Id)
+}
+
+func (p *Protector) countResponses(holders []*holder, hasResponded func(*holder) bool) HolderTally {
+	tally := HolderTally{Total: len(holders)}
+	for _, h := range holders {
+		if hasResponded(h) {
+			tally.Responded++
+		} else if p.isLost(h) {
+			tally.Lost++
+		}
+	}
+	return tally
+}
+
+func (p *Protector) hasQuorums(hasQuorum func(HolderTally) bool, hasResponded func(*holder) bool) bool {
+	return hasQuorum(p.countResponses(p.current, hasResponded)) && hasQuorum(p.countResponses(p.previous, hasResponded))
+}
+
+// sendPositions leaves the failing holders to the next tick, so that a refused connection is no busy loop.
+func (p *Protector) sendPositions() {
+	for _, h := range p.listHolders() {
+		switch {
+		case h.isFailing || h.isLost:
+		case !h.hasResponded && h.callCount == 0,
+			p.canSendPosition(h) && h.sentSequence < p.requestedSequence && h.callCount < maxCallsPerHolder:
+			p.sendCall(h)
+		}
+	}
+}
+
+// canSendPosition is false while a new position could replace the proof of a rollback.
+func (p *Protector) canSendPosition(h *holder) bool {
+	return h.hasResponded && p.config.CanAdvertisePosition()
+}
+
+func (p *Protector) sendCall(h *holder) {
+	if p.isClosed {
+		return
+	}
+	request := &wire.HoldPosition{StoreId: p.config.GetIdentity().NodeId, HolderId: h.member.Id}
+	if p.canSendPosition(h) {
+		request.DurablePosition = p.config.GetDurablePosition()
+	}
+	sequence := request.DurablePosition.GetSequence()
+	h.callCount, h.sentSequence = h.callCount+1, sequence
+	message := &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: &wire.StoreRequest{Operation: &wire.StoreRequest_HoldPosition{HoldPosition: request}}}}
+	h.peer.Call(message, callTimeout, func(reply *wire.Message) {
+		if h.callCount--; !p.isClosed {
+			p.handleReply(h, sequence, reply.GetEvidenceResponse())
+		}
+	})
+}
+
+// handleReply takes a nil response for a failed call.
+func (p *Protector) handleReply(h *holder, sequence uint64, response *wire.EvidenceResponse) {
+	if h.isFailing = response == nil; h.isFailing {
+		return
+	}
+	if h.isLost, h.failingTicks = response.StoreId != h.member.Id, 0; !h.isLost {
+		if !p.config.CheckDurablePosition(response.DurablePosition, h.member.Address) {
+			return
+		}
+		h.hasResponded, h.heldSequence = true, max(h.heldSequence, sequence)
+	}
+	p.updateQuorums()
+	p.sender.Schedule()
+}
+
+func (p *Protector) updateQuorums() {
+	if !p.isChecked {
+		p.updateCheck()
+		return
+	}
+	protectedSequence := p.protectedSequence
+	protect := func(sequence uint64) {
+		if sequence > protectedSequence && p.hasQuorums(HolderTally.HasWriteQuorum, func(h *holder) bool { return h.heldSequence >= sequence }) {
+			protectedSequence = sequence
+		}
+	}
+	protect(p.requestedSequence)
+	for _, h := range p.listHolders() {
+		protect(h.heldSequence)
+	}
+	if protectedSequence == p.protectedSequence {
+		return
+	}
+	if p.protectedSequence = protectedSequence; len(p.previous) > 0 && !p.isSaving && protectedSequence >= p.changeSequence {
+		p.saveHolders(&wire.PositionHolders{Current: listMembers(p.current)})
+	}
+	p.config.OnProtected()
+}
+
+// updateCheck decides once per boot whether the holders prove the disk. A later majority would not, because by
+// then the store may have replaced their positions.
+func (p *Protector) updateCheck() {
+	if hasResponded := func(h *holder) bool { return h.hasResponded }; p.hasQuorums(HolderTally.HasReadQuorum, hasResponded) {
+		p.isChecked, p.isDiskProven = true, p.countResponses(p.current, hasResponded).HasMajority()
+		p.config.OnChecked()
+	}
+}

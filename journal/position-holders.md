@@ -1,0 +1,87 @@
+# Position holders: overlapping failures without an operator
+
+## The problem
+
+An independent model-run test injected machine and zone failures into real processes. Six kinds of event left ranges
+down until `zephyr remove`, although each had a running majority and no disk was damaged. On six machines that happened
+in 10 of 10 trials for zones that are cut off in turn, machines that are down in turn, a zone's loss during a reboot, and
+a power loss with a machine or zone missing. It happened in 7 for a reboot 1 s after a zone's loss, and in 3 for a rolling
+restart 1 s after a machine's death.
+
+Two majorities of three voters share one disk. So a restarted voter beside a silent one cannot exclude its own rollback.
+[Absences and the witnesses' proof](recovery-on-evidence.md) only move that wait to other events.
+
+## The options
+
+Each machine of that test runs a store, a witness and a cache, so six machines have six stores with a log each.
+
+1. **Witnesses keep the log tail.** A commit needs two of three stores and two of three witnesses, which fsync the entry.
+2. **Three log-only voters,** with quorums of four of six.
+3. **An in-sync set.** A commit needs all its members, and a system range of six voters commits each change of it.
+4. **Position holders.** The first three put every range on six machines. But a range need not *survive* an old disk beside
+   a silent zone. It only has to *notice* it. For that the other machines need no entries and nothing per range, only the
+   one number that says how far a store has synced. And if all three voters have an entry, they need not even that.
+
+### Models
+
+`test/model` has an explicit-state checker. Messages arrive at any time, and one disk is rolled back once.
+
+| Model | Bounds | States | Result |
+| --- | --- | --- | --- |
+| Raft with option 4 | 2 terms, 2 entries, 3 campaigns | 23.7 million | Safe |
+| The same | 3 terms, 1 entry, 3 campaigns | 28.9 million | Safe |
+| One store and its holders | 5 holders, of which 2 are wiped; 2 frames | 12.0 million | Safe |
+| The same | A change between two sets of 5; 2 frames | 26.7 million | Safe |
+| The same | A change between two sets of 3, with one wiped; 3 frames | 24.3 million | Safe |
+| Option 3, with a correct system range | 2 terms, 1 entry | 178,000 | Safe |
+
+Seventeen mutants of the models each break an invariant. Some findings:
+
+- With one rollback, quorums that share two voters need no fence against acknowledgements from before a restart. They do
+  need a booting voter to learn the term, or it wins one term twice.
+- Options 1 and 2 make progress only if a full replica can fetch entries from a log-only one. Truncating a tail only
+  removes such steps, so it costs availability and no safety. The models leave it out. Option 4 has no tail.
+- Option 3 still waits if its set has two members, one is lost and the other reboots.
+
+The models have no configuration changes, splits or merges. Option 4 does not touch those, and the simulation covers them.
+
+### Cost
+
+These are simulated times for 2,000 sequential puts to one range, on six machines 1.6 to 2.4 ms apart, with fsyncs of 0.2 to
+1.5 ms. A lone write shares no message or fsync, so the counts are upper bounds. Messages are those among stores and
+witnesses. Option 2 ran as six full voters. Option 1 ran as the old design with an fsync's delay before each witness's answer.
+
+| Design | All up: p50 / p99, ms | Messages | Fsyncs | A zone down: p50 / p99, ms | Messages | Fsyncs | Failover after a kill, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Evidence only | 7.6 / 8.9 | 32 | 3.0 | 7.8 / 9.2 | 16 | 2.0 | 17 |
+| 1. Witnesses keep the tail | 8.8 / 10.0 | 32 | 6.8 | 9.1 / 10.3 | 16 | 4.4 | 19 |
+| 2. Six voters | 7.9 / 9.0 | 60 | 6.0 | 8.2 / 9.4 | 30 | 4.0 | 31 |
+| 4. Position holders | 8.1 / 9.3 | 34 | 3.2 | 11.3 / 12.8 | 31 | 8.0 | 31 |
+
+Option 3 was not built. With all stores up it exchanges what option 4 does. After any voter's failure its writes stop until
+the controller has committed a change for each range.
+
+## The choice
+
+Position holders. They cost almost nothing while all voters are up, and that is when the cell is sized. They need no new
+kind of replica, no change of a descriptor, and no controller in a failover. The system range keeps three voters. A store's
+holders are its own state, so stores with and without them can share a range, which makes upgrades and shrinking cells simple.
+
+The price is a slower write while a voter is down, and that a range with a voter down needs four of six machines. Options 1
+and 2 have the second price too, and always.
+
+A cell with holders records no absence, skips no terms, holds no votes and asks no witness for a proof. That code stays,
+because smaller cells and clusters of version 4 need it.
+
+## What went wrong on the way
+
+- **Every vote waited for the holders** in the first version. Then 17 tests of the controller failed, in which the three stores
+  of one range are down and the system range has to elect a leader. So elections got the same rule as commits: all voters,
+  or a protected majority. The model then showed two more rules: a vote names the position that it is for, and a proven disk
+  still needs another voter's term.
+- **A leader that reached one follower and no holders** kept its range for good. It now hands it off.
+- **Two events still took 11 s** on real processes. A witness had returned while its revocation was pending, and had given up its
+  ID: once because the controller's ping used the connection to its previous run, and once because a new controller did not know
+  that the revocation could be cancelled. Its ranges then waited for the lease of another witness.
+- **A move waited 20 s for a learner** that its leader could not reach. Holders make all stores peers, and a store that any peer
+  reaches does not count as down. The move now goes by the leader's own link.

@@ -1,0 +1,34 @@
+package simulation
+
+func init() { mutants = append(mutants, holderMutants...) }
+
+// holderMutants remove the rules of position holders.
+var holderMutants = []mutant{
+	{"unprotected-majority-commits", scenariosPackage, replace("store/raft", "member.protectedIndex >= index || isUnanimous", "true || isUnanimous")},
+	{"unanimity-needs-protection", scenariosPackage, replace("store/raft", "n.hasUnprotectedMember && n.isUnanimous(index)", "false")},
+	{"unprotected-majority-elects", scenariosPackage, replace("store/raft", "voter.hasProtectedVote || !grant.IsUnprotected", "true")},
+	{"vote-for-other-position-counts", raftPackage, replace("store/raft", "grant.Position != 0 &&", "false &&")},
+	{"protection-is-requested-once", raftPackage, replace("store/raft", " || n.lacksProtection(follower)", "")},
+	{"earlier-release-is-asked-for-protection", raftPackage, replace("store/raft", "n.needsProtection && follower.hasSentUnprotected", "n.needsProtection")},
+	{"own-sync-is-protected", scenariosPackage, replace("store/replica", " || message.Type == raft.MsgSynced", "")},
+	{"slow-voter-is-awaited", scenariosPackage, replace("store/replica", "\t\tl.startProtectionTimer()\n", "")},
+	{"unprotected-leader-keeps-range", scenariosPackage, replace("store/replica", "\tl.transferIfUnprotected()\n", "")},
+	{"absence-among-protected-voters", scenariosPackage, replace("store/replica", " && r.hasVoterWithoutHolders()", "")},
+	{"holder-acknowledges-before-sync", scenariosPackage, replace("store", "s.log.runAfterSync(reply)", "reply()")},
+	{"checkpoint-omits-holders", "internal/store/raftlog", replace("store/raftlog", "if s.positionHolders != nil {", "if false {")},
+	{"proven-disk-needs-no-term", scenariosPackage, replace("store/recovery", "isDiskProven && !answers.hasQuorums(v.configurations)", "false")},
+	{"proven-disk-needs-witnesses", scenariosPackage, replace("store/recovery", "len(v.timedOut) > 0 && !isDiskProven", "len(v.timedOut) > 0")},
+	{"position-precedes-check-by-holders", scenariosPackage, replace("store/recovery", "c.isDiskVerified && c.config.Protector.IsChecked()", "c.isDiskVerified")},
+	{"every-sync-is-protected", scenariosPackage, replace("store/recovery", "!p.isEnabled() || sequence <= p.protectedSequence", "true")},
+	{"holder-gets-position-before-check", recoveryPackage, replace("store/recovery", "h.hasResponded && p.config.CanAdvertisePosition()", "h.hasResponded")},
+	{"position-of-holder-is-not-checked", recoveryPackage, replace("store/recovery", "!p.config.CheckDurablePosition(response.DurablePosition, h.member.Address)", "false")},
+	{"minority-of-holders-protects", recoveryPackage, replace("store/recovery", "2*(t.Responded+t.Lost) > t.Total", "2*(t.Responded+t.Lost+1) > t.Total")},
+	{"lost-holder-checks-disk", recoveryPackage, replace("store/recovery", "return t.HasMajority() || t.isComplete()", "return t.HasWriteQuorum()")},
+	{"minority-of-holders-proves-disk", recoveryPackage, replace("store/recovery", "true, p.countResponses(p.current, hasResponded).HasMajority()", "true, true")},
+	{"previous-holders-are-not-told", recoveryPackage, replace("store/recovery", " && hasQuorum(p.countResponses(p.previous, hasResponded))", "")},
+	{"recovering-store-takes-holders", recoveryPackage, replace("store/recovery", " || needsRecovery && !hasRecovered()", "")},
+	{"log-covers-term-of-fence", recoveryPackage, replace("store/recovery", " && lastPosition.Term() >= f.Term", "")},
+	{"store-without-replica-gets-holders", scenariosPackage, replace("control/controller", "if m.hasReportedAllRanges(store) {", "if true {")},
+	{"holder-shares-machine", cellControllerPackage, replace("control/controller", "n.Node.Machine == last.Node.Machine || ", "")},
+	{"zone-has-majority-of-holders", cellControllerPackage, replace("control/controller", "zoneCounts[n.Node.Zone] == maxHoldersPerZone", "false")},
+}
