@@ -1,6 +1,7 @@
 package memtable
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -31,9 +32,16 @@ type node struct {
 	// distinctionBits[i] is the first bit in which the keys of records[i-1] and records[i] differ.
 	distinctionBits [nodeCapacity]uint32
 	// records is in key order. In an inner node, each is the first record below its child.
-	records  [nodeCapacity]uint32
+	records [nodeCapacity]uint32
+
+	// A leaf does not use the fields below.
 	children [nodeCapacity]uint32
+	// branches[i] has the two subtries below distinctionBits[i], and branches[0][1] the whole trie. Each is an
+	// index of distinctionBits, or isRecordFlag plus an index of records.
+	branches [nodeCapacity][2]uint8
 }
+
+const isRecordFlag = nodeCapacity
 
 // The position of a bit is its byte's index times 16, plus 7 for the preceding 1 or 8 to 15.
 const (
@@ -53,8 +61,11 @@ func hasBit(key []byte, position uint32) bool { return getBit(key, position) != 
 func findDistinctionBit(a, b []byte) uint32 {
 	const stepBytes = 8
 	index, length := 0, min(len(a), len(b))
-	for index+stepBytes <= length && [stepBytes]byte(a[index:]) == [stepBytes]byte(b[index:]) {
-		index += stepBytes
+	for ; index+stepBytes <= length; index += stepBytes {
+		if difference := binary.BigEndian.Uint64(a[index:]) ^ binary.BigEndian.Uint64(b[index:]); difference != 0 {
+			bit := bits.LeadingZeros64(difference)
+			return uint32((index+bit/8)*positionsPerByte + presencePosition + 1 + bit%8)
+		}
 	}
 	for ; index < length; index++ {
 		if a[index] != b[index] {
@@ -89,7 +100,35 @@ func (t *tree) addNode(record, child uint32) uint32 {
 	offset := t.allocate(nodeBytes, cacheLineBytes)
 	n := t.getNode(offset)
 	n.count, n.next, n.records[0], n.children[0] = 1, 0, record, child
+	n.linkBranches()
 	return offset
+}
+
+// linkBranches computes the branches of n. They form the Cartesian tree of its distinction bits.
+func (n *node) linkBranches() {
+	// spine has the path along the upper branches, from index 0 to the last one that has been added.
+	var spine [nodeCapacity]uint8
+	depth := 0
+	n.branches[0][1] = isRecordFlag
+	for index := uint8(1); uint32(index) < n.count; index++ {
+		for depth > 0 && n.distinctionBits[spine[depth]] > n.distinctionBits[index] {
+			depth--
+		}
+		upper := &n.branches[spine[depth]][1]
+		n.branches[index], *upper = [2]uint8{*upper, isRecordFlag | index}, index
+		depth++
+		spine[depth] = index
+	}
+}
+
+// followBranches is findSimilarKey for an inner node. It visits only the distinction bits on the path of key.
+// A leaf changes too often to pay for its branches.
+func (n *node) followBranches(key []byte) (similar int) {
+	index := n.branches[0][1]
+	for index < isRecordFlag {
+		index = n.branches[index][getBit(key, n.distinctionBits[index])&1]
+	}
+	return int(index - isRecordFlag)
 }
 
 // findSimilarKey descends the trie of n, and returns the index of a key that shares the longest
@@ -162,7 +201,11 @@ func (t *tree) findLeaves(descents []descent) {
 	for height := t.height; ; height-- {
 		for index := range descents {
 			d := &descents[index]
-			d.similar, d.count, d.next = d.node.findSimilarKey(d.key), d.node.count, d.node.next
+			if height == 0 {
+				d.similar, d.count, d.next = d.node.findSimilarKey(d.key), d.node.count, d.node.next
+			} else {
+				d.similar = d.node.followBranches(d.key)
+			}
 			t.prefetchRecord(d.node.records[d.similar])
 		}
 		if height == 0 {
@@ -171,7 +214,8 @@ func (t *tree) findLeaves(descents []descent) {
 		for index := range descents {
 			d := &descents[index]
 			count, _ := t.searchNode(d.node, d.key, d.similar)
-			if d.node = t.getNode(d.node.children[count-1]); height == 1 {
+			d.node = t.getNode(d.node.children[count-1])
+			if height == 1 {
 				prefetch.BytesForWrite(d.node, leafBytes)
 			} else {
 				prefetch.ForRead(d.node)
@@ -201,7 +245,7 @@ func (t *tree) insertBelow(n *node, height int, record uint32) (sibling uint32) 
 }
 
 func (t *tree) findChild(n *node, key []byte) *node {
-	count, _ := t.searchNode(n, key, n.findSimilarKey(key))
+	count, _ := t.searchNode(n, key, n.followBranches(key))
 	return t.getNode(n.children[count-1])
 }
 
@@ -228,10 +272,21 @@ func (t *tree) addEntryNear(n *node, similar int, record, child uint32) (sibling
 	if child != 0 {
 		insertAt(&n.children, index, child)
 	}
-	if n.count++; n.count < nodeCapacity {
-		return 0
+	n.count++
+	if n.count == nodeCapacity {
+		sibling = t.splitNode(n)
 	}
+	if child != 0 {
+		n.linkBranches()
+		if sibling != 0 {
+			t.getNode(sibling).linkBranches()
+		}
+	}
+	return sibling
+}
 
+// splitNode moves the upper half of the full n to a new node.
+func (t *tree) splitNode(n *node) (sibling uint32) {
 	const half = nodeCapacity / 2
 	sibling = t.addNode(0, 0)
 	right := t.getNode(sibling)
