@@ -67,7 +67,7 @@ func visitWrites(command *wire.Command, visit func(key []byte, write unproven.Wr
 		switch {
 		case keys.IsSystem(logged.Key):
 			continue
-		case logged.AcknowledgesGarbage:
+		case logged.AcknowledgesGarbage || logged.Arguments != nil:
 			write.Operation = unproven.Other
 			write.RawValue, err = logged.MarshalVT()
 		case !logged.IsDelete:
