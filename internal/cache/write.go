@@ -166,8 +166,8 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 			w.fillEntry(result, tag, position)
 		}
 		w.finish(w.worker.replies.buildWriteReply(result))
-	case wire.Code_CODE_FAILED_PRECONDITION:
-		w.fail(result.Code, writeop.Decode(&w.encoded).DescribeFailedCondition(result))
+	case wire.Code_CODE_FAILED_PRECONDITION, wire.Code_CODE_NOT_FOUND:
+		w.fail(result.Code, writeop.Decode(&w.encoded).DescribeFailure(result))
 	case wire.Code_CODE_INVALID_ARGUMENT:
 		w.fail(result.Code, "request_id was already used on this key with another payload")
 	case wire.Code_CODE_DEADLINE_EXCEEDED:
@@ -189,9 +189,10 @@ func (w *write) fillEntry(result *wire.WriteResult, tag routing.Tag, position ro
 	if tag == w.target.tag {
 		w.target.recordPosition(position)
 	}
-	value := writeop.Decode(&w.encoded).AppendFinalValue(w.worker.valueBuffer[:0], result)
-	w.worker.entries.store(w.encoded.Key, entrytable.Entry{Tag: tag, Position: position, Value: value})
-	w.worker.valueBuffer = value
+	if value, isKnown := writeop.Decode(&w.encoded).AppendFinalValue(w.worker.valueBuffer[:0], result); isKnown {
+		w.worker.entries.store(w.encoded.Key, entrytable.Entry{Tag: tag, Position: position, Value: value})
+		w.worker.valueBuffer = value
+	}
 }
 
 // recycle implements task.

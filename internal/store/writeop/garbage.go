@@ -34,8 +34,6 @@ func (a *garbageAck) Evaluate(e *Evaluation, _ *wire.WriteResult) []Mutation {
 	return e.listMutation(Mutation{Keyspace: keys.Garbage, Suffix: e.suffix, IsDelete: true})
 }
 
-func (a *garbageAck) AppendFinalValue([]byte, *wire.WriteResult) []byte {
-	panic("the result of an acknowledgement is final, although it does not change the object")
-}
+func (a *garbageAck) AppendFinalValue([]byte, *wire.WriteResult) ([]byte, bool) { return nil, false }
 
-func (a *garbageAck) DescribeFailedCondition(*wire.WriteResult) string { return "" }
+func (a *garbageAck) DescribeFailure(*wire.WriteResult) string { return "" }

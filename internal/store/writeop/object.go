@@ -54,11 +54,11 @@ func (p *put) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 	})
 }
 
-func (p *put) AppendFinalValue(buffer []byte, result *wire.WriteResult) []byte {
-	return keys.AppendValue(buffer, result.Version, result.ModifiedUnixNanoseconds, p.Body)
+func (p *put) AppendFinalValue(buffer []byte, result *wire.WriteResult) ([]byte, bool) {
+	return keys.AppendValue(buffer, result.Version, result.ModifiedUnixNanoseconds, p.Body), true
 }
 
-func (p *put) DescribeFailedCondition(*wire.WriteResult) string {
+func (p *put) DescribeFailure(*wire.WriteResult) string {
 	return describeFailedCondition((*wire.Write)(p))
 }
 
@@ -95,9 +95,11 @@ func (d *deletion) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation 
 	return e.listMutation(Mutation{Keyspace: keys.Objects, IsDelete: true, EnqueuesPrevious: d.EnqueuePrevious})
 }
 
-func (d *deletion) AppendFinalValue(buffer []byte, _ *wire.WriteResult) []byte { return buffer }
+func (d *deletion) AppendFinalValue(buffer []byte, _ *wire.WriteResult) ([]byte, bool) {
+	return buffer, true
+}
 
-func (d *deletion) DescribeFailedCondition(*wire.WriteResult) string {
+func (d *deletion) DescribeFailure(*wire.WriteResult) string {
 	return describeFailedCondition((*wire.Write)(d))
 }
 

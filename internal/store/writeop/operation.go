@@ -26,10 +26,11 @@ type Operation interface {
 
 	// BuildRequest returns a request that has this encoding, for the cache of another cell.
 	BuildRequest(accountName, requestID string) *wire.Message
-	// AppendFinalValue appends the stored value of the anchor after a result with IsFinal.
-	AppendFinalValue(buffer []byte, result *wire.WriteResult) []byte
-	// DescribeFailedCondition returns the message for a result with FAILED_PRECONDITION.
-	DescribeFailedCondition(result *wire.WriteResult) string
+	// AppendFinalValue appends the stored value of the anchor after a result with IsFinal, which is empty for no object.
+	// It returns false if the operation and its result do not determine that value.
+	AppendFinalValue(buffer []byte, result *wire.WriteResult) (value []byte, isKnown bool)
+	// DescribeFailure returns the message for a code that Evaluate has set: FAILED_PRECONDITION or NOT_FOUND.
+	DescribeFailure(result *wire.WriteResult) string
 }
 
 // Decode returns the operation that write encodes. It does not allocate.
