@@ -10,6 +10,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Revoking witnesses without a wait](witness-revocation.md)
 - [Cached entries across a split](entries-across-splits.md)
 - [Deduplication records](deduplication.md)
+- [The end of the old request hash](old-request-hash.md)
 - [Wrong clocks and expired requests](wrong-clocks.md)
 - [Recovery on evidence](recovery-on-evidence.md)
 - [Position holders: overlapping failures without an operator](position-holders.md)
@@ -22,6 +23,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 ## The store
 
 - [The store's design](store.md)
+- [Tables for calls, writes and keyspaces](operations-and-keyspaces.md)
 - [The replica as a state machine](replica-state-machine.md)
 - [The Raft log: segments or a second Pebble instance](raft-log.md)
 - [The cost of a write in the stores](write-path.md)
