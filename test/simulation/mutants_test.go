@@ -149,8 +149,8 @@ var mutants = []mutant{
 	{"intent-to-revoke-is-not-committed", "internal/control/controller", replace("control/controller", "\tm.save()\n\tm.awaitRevocation(n)", "\tm.awaitRevocation(n)")},
 	{"no-drift-margin", "internal/control/controller", replace("control/controller", "After(lease+lease/driftMarginDivisor,", "After(lease,")},
 	{"lease-during-revocation", "internal/control/controller", replace("control/controller", "case n == nil || n.IsRevoking:", "case n == nil:")},
-	{"failed-write-fills-entry", "internal/cache", replace("cache", "\tcase wire.Code_CODE_FAILED_PRECONDITION:\n",
-		"case wire.Code_CODE_FAILED_PRECONDITION:\nw.fillEntry(result, tag, position)\n")},
+	{"failed-write-fills-entry", "internal/cache", replace("cache", "\tcase wire.Code_CODE_FAILED_PRECONDITION, wire.Code_CODE_NOT_FOUND:\n",
+		"case wire.Code_CODE_FAILED_PRECONDITION, wire.Code_CODE_NOT_FOUND:\nw.fillEntry(result, tag, position)\n")},
 	{"lease-without-read-index", "internal/control/controller", replace("store", "\tc.host.confirmer.confirm(c.leader, ",
 		"func(done func(confirmation)) { done(confirmation{CommitIndex: 1}) }(")},
 	{"acknowledgement-is-cumulative", "internal/witness", replace("witness", "d.entry.acknowledged |= d.witnessBit", `
