@@ -10,7 +10,7 @@ SEQUENTIAL_PACKAGES := /(control/placement|control/splitpolicy|storage/page|test
 # $(call run_in_modules,COMMAND) runs COMMAND in each module and stops at the first failure.
 run_in_modules = set -e; for module in $(MODULES); do (cd $$module && $(1)); done
 
-.PHONY: build test race lint breaking generate simulate tools clean
+.PHONY: build test race lint breaking previous-schemas generate simulate tools clean
 
 build:
 	go build -o bin/zephyr ./cmd/zephyr
@@ -35,6 +35,11 @@ breaking: $(TOOLS)/buf
 	git archive --output bin/previous-schemas.tar $(PREVIOUS_RELEASE) buf.yaml proto
 	$(TOOLS)/buf breaking --against bin/previous-schemas.tar
 	$(TOOLS)/buf breaking --against bin/previous-schemas.tar --path proto/zephyr/v1 --config '{"version":"v2","modules":[{"path":"proto"}],"breaking":{"use":["WIRE_JSON"]}}'
+
+# The simulation compares its messages before a finalization with these.
+previous-schemas: $(TOOLS)/buf
+	git archive --output bin/previous-schemas.tar $(PREVIOUS_RELEASE) buf.yaml proto
+	$(TOOLS)/buf build bin/previous-schemas.tar --exclude-source-info --as-file-descriptor-set -o test/simulation/testdata/previous-schemas.binpb
 
 generate: $(GENERATORS)
 	find gen \( -name '*.pb.go' -o -name '*.connect.go' \) -delete

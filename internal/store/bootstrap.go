@@ -64,6 +64,7 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 // openReplicas starts the replicas that were found on disk.
 func (s *Store) openReplicas(ranges []*wire.RangeState) {
 	for _, rangeState := range ranges {
+		s.adoptClusterVersion(clusterversion.GetRangeVersion(rangeState.Range)) // The identity file may be an older copy.
 		s.addReplica(rangeState, nil, recovery.Fence{})
 	}
 	s.createFoundingRanges()

@@ -18,7 +18,9 @@ const operatorTimeout = 3 * time.Second
 type Operator struct {
 	stores      *rpc.Pool
 	controllers *member.Caller
-	cellCount   int
+	// hasSentFinalization is set by the first FinalizeUpgrade.
+	hasSentFinalization bool
+	cellCount           int
 }
 
 func newOperator(c *Cluster) *Operator {

@@ -12,6 +12,7 @@ const upgradeSeedInterval = 7
 
 // FinalizeUpgrade sends the request with which "zephyr upgrade finalize" ends.
 func (o *Operator) FinalizeUpgrade(done func(reply *wire.Message)) {
+	o.hasSentFinalization = true
 	finalize := &wire.FinalizeUpgrade{Version: clusterversion.Latest.Encode()}
 	for cell := range uint32(o.cellCount) {
 		finalize.CheckedCells = append(finalize.CheckedCells, cell+1)
