@@ -187,7 +187,11 @@ func (c *limitedCluster) dialNative(address string) net.Conn {
 	conn := tls.Client(c.dialSocket(address), config)
 	_, err := conn.Write(nativePreamble)
 	require.NoError(c.t, err)
-	_, err = io.CopyN(io.Discard, conn, int64(len(nativePreamble)+len(address)))
+	const trailerLengthIndex = 6
+	answer := make([]byte, len(nativePreamble))
+	_, err = io.ReadFull(conn, answer)
+	require.NoError(c.t, err)
+	_, err = io.CopyN(io.Discard, conn, int64(answer[trailerLengthIndex]))
 	require.NoError(c.t, err)
 	return conn
 }
