@@ -5,7 +5,7 @@ MODULES := . $(patsubst %/go.mod,%,$(wildcard benchmarks/*/go.mod examples/*/go.
 PREVIOUS_RELEASE := $(shell sed -n 's/^const PreviousCommit = "\(.*\)"/\1/p' test/release/release.go)
 SEEDS ?= 100000
 # The race detector skips these packages, whose tests are slow and run on one goroutine.
-SEQUENTIAL_PACKAGES := /(control/placement|control/splitpolicy|storage/page|test/fleet|test/simulation|test/scenarios)$$
+SEQUENTIAL_PACKAGES := /(control/placement|control/splitpolicy|storage/page|test/fleet|test/simulation|test/scenarios|test/salvage)$$
 
 # $(call run_in_modules,COMMAND) runs COMMAND in each module and stops at the first failure.
 run_in_modules = set -e; for module in $(MODULES); do (cd $$module && $(1)); done

@@ -294,6 +294,7 @@ func (c *Cluster) inspectPacket(packet *simloop.Packet) bool {
 	c.inspectPositionHolders(packet)
 	c.revocations.inspectPacket(packet)
 	c.barriers.inspectPacket(packet)
+	c.checkPreviousFormat(packet)
 	isDelivered := c.Filter == nil || c.Filter(packet)
 	if c.options.Log.IncludesMessages {
 		c.logger.Debug("message", "from", packet.From, "to", packet.To, "is_delivered", isDelivered, "body", packet.Message)
