@@ -28,6 +28,12 @@ The review's design raised the ranges' versions only after all nodes had confirm
 
 A node can be rolled back between its answer and the commit. A prepare phase would close that gap, but a failure in it would leave some machines unable to roll back although nothing is finalized. Without one, the late node is refused, which costs as much as its being down and loses nothing. The check uses new connections instead of heartbeats, so the gap is at most the duration of the check plus 4 s. That also lets `upgrade status` work under a controller of version 4.
 
+## What the tests showed
+
+Two cells of the third release went through 14 machine restarts under checked load, with a rollback of one whole cell, and no call of either release's Go client failed. The promise check with all 17 kinds of faults made 49 rollbacks and 71 upgrades of nodes in one run, and had no finding in 258,000 operations.
+
+Those tests cannot show a missing gate, because the old release ignores what it does not know. So the simulation compares every message and entry before a finalization with the old schemas. It does not cover local files, or the contents of byte fields such as snapshots' pages. Only the rollbacks of real processes do.
+
 ## Settings
 
 The same polls carry the settings: root to cell every 500 ms, and cell to node with each heartbeat, at most 750 ms apart. Each receiver reports a revision and gets the whole message if that is old. Deltas would save nothing at this size. Limits per account can be another field of that message. With many thousands of them, each change would send all to every node, and they should then get a revision of their own that only caches report.
