@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"errors"
-	"sync"
 	"time"
 	"unsafe"
 
@@ -61,33 +60,29 @@ func (o *Object) decode(encoded []byte) error {
 
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
-var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // decodeItems gives each object a buffer of its own, so that a caller who keeps one does not keep the page.
 func (p *ListPage) decodeItems(items []byte) (err error) {
-	response := responseBuffers.Get().(*[]byte)
-	defer responseBuffers.Put(response)
-	if *response, err = listing.AppendResponse((*response)[:0], items); err != nil {
-		return err
-	}
-	objectCount, reader := 0, keys.FieldReader{Rest: *response}
-	for reader.ReadNext() {
-		if reader.Number == keys.ObjectsField {
-			objectCount++
+	p.Objects = make([]Object, 0, min(listing.CountObjects(items), keys.MaxListKeys))
+	reader := keys.FieldReader{Rest: items}
+	for err == nil && reader.ReadNext() {
+		switch reader.Number {
+		case listing.PagesField:
+			err = listing.VisitObjects(reader.Data, p.addObject)
+		case keys.ObjectsField:
+			err = p.addObject(nil, reader.Data)
+		case keys.CommonPrefixesField:
+			p.CommonPrefixes = append(p.CommonPrefixes, string(reader.Data))
 		}
 	}
 	if reader.IsMalformed {
 		return errMalformed
 	}
-	p.Objects = make([]Object, 0, objectCount)
-	for reader.Rest = *response; err == nil && reader.ReadNext(); {
-		switch reader.Number {
-		case keys.ObjectsField:
-			p.Objects = append(p.Objects, Object{})
-			err = p.Objects[len(p.Objects)-1].decode(bytes.Clone(reader.Data))
-		case keys.CommonPrefixesField:
-			p.CommonPrefixes = append(p.CommonPrefixes, string(reader.Data))
-		}
-	}
 	return err
+}
+
+// addObject copies its arguments. key is empty if encoded has it.
+func (p *ListPage) addObject(key, encoded []byte) error {
+	owned := bytes.Join([][]byte{key, encoded}, nil) // It does not clear the memory first.
+	p.Objects = append(p.Objects, Object{Key: aliasString(owned[:len(key)])})
+	return p.Objects[len(p.Objects)-1].decode(owned[len(key):])
 }

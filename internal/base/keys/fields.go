@@ -54,6 +54,12 @@ func (r *FieldReader) ReadNext() bool {
 			return true
 		}
 	}
+	if tag := r.Rest[0]; tag&0x87 == byte(protowire.VarintType) && tag >= 8 {
+		if integer, length := protowire.ConsumeVarint(r.Rest[1:]); length > 0 {
+			r.Number, r.Integer, r.Data, r.Rest = protowire.Number(tag>>3), integer, nil, r.Rest[1+length:]
+			return true
+		}
+	}
 	number, wireType, tagLength := protowire.ConsumeTag(r.Rest)
 	r.Number, r.Integer, r.Data = number, 0, nil
 	length := -1

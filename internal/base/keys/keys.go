@@ -13,6 +13,7 @@ package keys
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strconv"
 
 	"github.com/dchest/siphash"
@@ -98,6 +99,11 @@ func Format(storageKey []byte) string {
 	case !bytes.Contains(storageKey, []byte{separator}) && bytes.HasSuffix(storageKey, []byte{afterBucket}):
 		return "(after " + Format(storageKey[:len(storageKey)-1]) + ")"
 	}
-	quoted := strconv.Quote(string(bytes.Replace(storageKey, []byte{separator}, []byte("/"), 1)))
+	text := bytes.Replace(storageKey, []byte{separator}, []byte("/"), 1)
+	// The Go client formats each key that it has not found, and strconv.Quote is slow.
+	if !slices.ContainsFunc(text, func(c byte) bool { return c < ' ' || c > '~' || c == '"' || c == '\\' }) {
+		return string(text)
+	}
+	quoted := strconv.Quote(string(text))
 	return quoted[1 : len(quoted)-1]
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage/page"
 )
 
@@ -44,6 +45,19 @@ func AppendResponse(buffer, items []byte) ([]byte, error) {
 		}
 	}
 	return buffer, nil
+}
+
+// CountObjects returns the number of objects that items claims to have, without decoding them.
+func CountObjects(items []byte) (count int) {
+	for reader := (keys.FieldReader{Rest: items}); reader.ReadNext(); {
+		switch reader.Number {
+		case PagesField:
+			count += page.CountRecords(reader.Data)
+		case objectsField:
+			count++
+		}
+	}
+	return count
 }
 
 // VisitObjects calls visit with each object of encodedPage, the content of a [PagesField], until that fails.

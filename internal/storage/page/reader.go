@@ -87,6 +87,13 @@ func (r *Reader) parseKeys(page []byte) bool {
 // Len returns the number of records in the page.
 func (r *Reader) Len() int { return r.recordCount }
 
+// CountRecords returns what Len would for page, if that is valid, and never more than MaxRecords.
+func CountRecords(page []byte) int {
+	_, start := binary.Uvarint(page)
+	count, _ := binary.Uvarint(page[max(start, 0):])
+	return int(min(count, MaxRecords))
+}
+
 // GetDecodedBytes returns the total length of the keys and values, as the page's header states it.
 func (r *Reader) GetDecodedBytes() int { return r.decodedBytes }
 
