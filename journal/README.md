@@ -71,6 +71,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 ## Placement and fleets
 
 - [Placement policy](placement.md)
+- [Balancing against capacity](capacity.md)
 - [Failure domains as constraints](failure-domains.md)
 - [Splitting by load](split-policy.md)
 - [What the controllers persist](controller-state.md)

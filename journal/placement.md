@@ -1,5 +1,7 @@
 # Placement policy
 
+[Balancing against capacity](capacity.md) has replaced the potential that this entry describes.
+
 ## Problem
 A cell has to balance reads, writes and bytes at once, scatter a freshly split hot prefix within about a second, and then stop. A move copies data, and a split or an export invalidates cached entries, so needless actions cost other tenants latency.
 

@@ -14,6 +14,7 @@ func (s *Store) finishApplyTask(task *applyTask, entries []jobEntry) {
 	r, last := task.replica, &entries[len(entries)-1]
 	r.published.PublishApplied(last.outcome.State)
 	s.proposer.rounds.RecordApplied(task.writeCount)
+	s.load.saturation.appliedCount += task.writeCount
 	s.compactor.countDeletes(r, task.deleteCount, task.deletedKeyBytes)
 	if task.isAdmin {
 		s.finishAdminEntry(r, last.command, last.outcome, task.absorbed)

@@ -43,6 +43,14 @@ func (r *localReplica) ReportSnapshot(replicaID uint32, isInstalled bool) {
 	r.execute(r.HandleSnapshotSent(replicaID, isInstalled))
 }
 
+// GetLoad implements snapshot.Source.
+func (r *localReplica) GetLoad() (operationsPerSecond float64, sizeBytes uint64) {
+	if r.leader == nil {
+		return 0, 0
+	}
+	return r.leader.load.readsPerSecond + r.leader.load.writesPerSecond, r.leader.load.sizeBytes
+}
+
 // checkOffer accepts a snapshot for a busy replica, because the install checks again.
 func (s *Store) checkOffer(offered *wire.RangeState) error {
 	for _, r := range s.replicas.findOverlapping(offered.Range) {

@@ -15,6 +15,9 @@ const (
 	// or resized, and rotatingSizeEstimates others, whose size changes with compactions.
 	maxSizeEstimates      = 256
 	rotatingSizeEstimates = 8
+	// Saturation does not make a range hot while it moves, nor for catchUpPeriod after it has got its leader. The
+	// parts of a flood would otherwise split again as their siblings leave, and as the clients' backlog arrives.
+	catchUpPeriod = 5 * time.Second
 )
 
 // rangeLoad is what a leader measures about its range.
@@ -33,6 +36,8 @@ type rangeLoad struct {
 	halving *call
 	// expectedShares is the LoadShares of the last decision to split.
 	expectedShares []float64
+	// startedAt is when the leadership began or the range last split.
+	startedAt time.Duration
 }
 
 // loadMonitor measures the ranges that this store leads, and splits those that are hot or large.
@@ -42,6 +47,7 @@ type loadMonitor struct {
 
 	// totalUsage is the recent usage of all stores, or nil if it is unknown.
 	totalUsage *wire.CellUsage
+	saturation saturationMeter
 
 	active          []*leadership
 	staleSizes      []*leadership
@@ -58,6 +64,7 @@ func newLoadMonitor(shared *resources, reporter *reporter) *loadMonitor {
 
 func (m *loadMonitor) startTracking(l *leadership) {
 	rangeID := l.replica.GetRangeID()
+	l.load.startedAt = m.loop.Now()
 	for _, shares := range []map[uint64]rangeLoad{m.inherited, m.olderInherited} {
 		if share, ok := shares[rangeID]; ok {
 			l.load.readsPerSecond, l.load.writesPerSecond, l.load.sizeBytes = share.readsPerSecond, share.writesPerSecond, share.sizeBytes
@@ -80,6 +87,7 @@ func (m *loadMonitor) divide(parent *leadership, children []*wire.RangeState) {
 		return rangeLoad{
 			readsPerSecond: whole.readsPerSecond * share, writesPerSecond: whole.writesPerSecond * share,
 			sizeBytes: whole.sizeBytes / uint64(partCount), isActive: whole.isActive, isSizeStale: whole.isSizeStale, hasSize: whole.hasSize,
+			startedAt: m.loop.Now(),
 		}
 	}
 	parent.load = getPart(shares[0])
@@ -131,6 +139,8 @@ func (m *loadMonitor) tick() {
 	}
 	elapsed := m.loop.Now() - m.lastEvaluatedAt
 	m.lastEvaluatedAt += elapsed
+	m.saturation.finishInterval(elapsed, m.loop.Now())
+	m.reporter.meanWriteWait = m.saturation.meanWait
 	m.olderInherited, m.inherited = m.inherited, map[uint64]rangeLoad{}
 	active := m.active
 	m.active = nil
@@ -146,7 +156,11 @@ func (m *loadMonitor) tick() {
 
 func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	d := l.replica.GetDescriptor()
-	decision := l.load.tracker.Evaluate(elapsed, d, m.totalUsage)
+	environment := splitpolicy.Environment{Total: m.totalUsage}
+	if routing.IsSettled(d) && m.loop.Now()-l.load.startedAt >= catchUpPeriod {
+		environment.SaturatedWriteRate = m.saturation.getSaturatedWriteRate()
+	}
+	decision := l.load.tracker.Evaluate(elapsed, d, environment)
 	l.load.readsPerSecond, l.load.writesPerSecond, l.load.scanShare = decision.ReadsPerSecond, decision.WritesPerSecond, decision.ScanShare
 	m.reporter.markLoadChanged(d.RangeId)
 	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 || l.load.halving != nil {

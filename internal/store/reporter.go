@@ -28,6 +28,7 @@ type reporter struct {
 	// awaitedRestoreVersion is for the next report. publishedRestoreVersion is the highest of any response.
 	awaitedRestoreVersion, publishedRestoreVersion uint64
 
+	meanWriteWait time.Duration
 	lastReportAt  time.Duration
 	lastShedCount int
 }
@@ -68,7 +69,8 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 		}
 	}
 	r.wasReplaying = r.replicas.isReplaying()
-	report := &wire.StoreReport{IsFirst: isFirst, ShedPerSecond: r.measureShedRate()}
+	report := &wire.StoreReport{IsFirst: isFirst, ShedPerSecond: r.measureShedRate(), CpuCount: uint32(r.config.CPUCount)}
+	report.WriteWaitMilliseconds = uint32(r.meanWriteWait.Milliseconds())
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
 	report.AwaitedRestoreVersion, r.awaitedRestoreVersion = r.awaitedRestoreVersion, 0
 	report.SoleBlockerIds, r.soleBlockerIDs = r.soleBlockerIDs, nil

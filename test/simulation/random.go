@@ -160,7 +160,7 @@ func chooseOptions(random *rand.Rand) Options {
 	options.Controller.LeaseDuration = pick(random, time.Second, time.Second, 2*time.Second)
 	options.Controller.VerifyInterval = pick(random, 0, 0, 5*time.Second)
 	options.Controller.Policy.MergeDelay = pick(random, 0, time.Second)
-	options.Controller.Policy.MinStoreLoad = pick[float64](random, 0, 100)
+	options.Controller.Policy.CPUCapacity = pick[float64](random, 0, 500)
 	options.Cache.MaxEntries = pick[int64](random, 0, 0, 0, 2, 4, -1)
 	return options
 }

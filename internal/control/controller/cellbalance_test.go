@@ -17,6 +17,8 @@ import (
 const (
 	loadedCellCount = 8
 	rangesPerCell   = 16
+	// With tightCPUCapacity, the average cell is just short of being near its capacity.
+	tightCPUCapacity = 220_000
 )
 
 // loadedFleet is a cluster whose controllers receive generated loads in the stores' reports.
@@ -28,9 +30,9 @@ type loadedFleet struct {
 }
 
 // newLoadedFleet returns a fleet in which one indivisible range has the writes of about 1.5 cells.
-func newLoadedFleet(t *testing.T) *loadedFleet {
+func newLoadedFleet(t *testing.T, cpuCapacity float64) *loadedFleet {
 	options := simulation.Options{CellCount: loadedCellCount, CacheCount: 1}
-	options.Controller.Policy.MergeDelay = time.Hour
+	options.Controller.Policy.MergeDelay, options.Controller.Policy.CPUCapacity = time.Hour, cpuCapacity
 	f, random := &loadedFleet{fixture: newFixture(t, options)}, rand.New(rand.NewPCG(1, 0))
 	f.splitAtLeader(loadedCellCount*rangesPerCell - 1)
 	f.RunFor(10 * time.Second)
@@ -85,8 +87,8 @@ func TestBalancedCellsStayBalancedThroughPausesInTheLoad(t *testing.T) {
 		t.Skip("takes several seconds")
 	}
 	const pauseCount = 3
-	f := newLoadedFleet(t)
-	require.Greater(t, f.countMigrations(90*time.Second), rangesPerCell)
+	f := newLoadedFleet(t, tightCPUCapacity)
+	require.Positive(t, f.countMigrations(90*time.Second))
 	require.Zero(t, f.countMigrations(30*time.Second))
 	migrationCount := 0
 	for range pauseCount {
@@ -99,7 +101,13 @@ func TestBalancedCellsStayBalancedThroughPausesInTheLoad(t *testing.T) {
 }
 
 func TestNoisyLoadRarelyCausesMigrations(t *testing.T) {
-	f := newLoadedFleet(t)
+	t.Run("spare capacity", func(t *testing.T) { require.Zero(t, countMigrationsUnderNoise(newLoadedFleet(t, 0))) })
+	t.Run("near capacity", func(t *testing.T) {
+		require.LessOrEqual(t, countMigrationsUnderNoise(newLoadedFleet(t, tightCPUCapacity)), loadedCellCount*rangesPerCell/6)
+	})
+}
+
+func countMigrationsUnderNoise(f *loadedFleet) int {
 	f.Filter = func(packet *simloop.Packet) bool {
 		f.replaceLoads(packet)
 		heartbeat := packet.Message.GetControl().GetHeartbeat()
@@ -110,5 +118,5 @@ func TestNoisyLoadRarelyCausesMigrations(t *testing.T) {
 		return true
 	}
 	f.RunFor(90 * time.Second)
-	require.LessOrEqual(t, f.countMigrations(2*time.Minute), 3)
+	return f.countMigrations(2 * time.Minute)
 }

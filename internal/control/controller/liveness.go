@@ -74,6 +74,7 @@ type node struct {
 	// cacheFault lasts while the store is blamed for failing connections of caches, and sets isCutOffFromCaches after cutOffDelay.
 	cacheFault         fault
 	isCutOffFromCaches bool
+	load               storeLoad
 	// isRepairDelayed means that the store is down with its whole zone, or was until a dead timeout before zoneRecoveryEndsAt.
 	isRepairDelayed    bool
 	zoneRecoveryEndsAt time.Duration
@@ -222,6 +223,7 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 		summary := placement.Node{
 			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.getPlacementState(),
 			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, ReserveBytes: n.reserveBytes, IsFull: n.isFull,
+			CPUCount: n.load.cpuCount, IsSaturated: n.load.isSaturated, IsOverloadLasting: n.load.isOverloadLasting,
 			IsBulkLoading: n.isBulkLoading, IsUnfitToLead: m.isUnfitToLead(n.Id), IsCutOffFromCaches: n.isCutOffFromCaches,
 		}
 		if n.isStore() {

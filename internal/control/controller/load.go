@@ -26,6 +26,9 @@ const (
 	maxSteadyRatio  = 1.3
 	minSteadyPeriod = 4 * time.Second
 
+	// A range is cooling if its last report is below coolingRatio of the one before, or of the held rates.
+	coolingRatio = 0.6
+
 	// coldMigrationDelay keeps a range in its cell after its load has ended. During a pause in the
 	// load it would migrate for its bytes, and afterwards again for its load.
 	coldMigrationDelay = time.Minute
@@ -36,6 +39,8 @@ const (
 type loadEstimate struct {
 	reported   placement.Load
 	reporterID uint32
+	// previousRate is that of the report before the last, or 0 if the reporter or the range's keys have changed since.
+	previousRate float64
 	// reportCount counts the reports since the reporter or the range's keys changed.
 	reportCount int
 	// held is a lower bound that was taken at heldAt. Its size counts for sizeHoldPeriod.
@@ -64,6 +69,10 @@ func (e *loadEstimate) addReport(storeID uint32, load placement.Load) {
 			previous = e.held // the previous leader's average has less noise than one report
 		}
 		load.Reads, load.Writes = smoothRate(previous.Reads, load.Reads), smoothRate(previous.Writes, load.Writes)
+	}
+	e.previousRate = 0
+	if e.reportCount > 1 {
+		e.previousRate = e.reported.Reads + e.reported.Writes
 	}
 	e.reported, e.reporterID = load, storeID
 }
@@ -121,5 +130,6 @@ func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration, 
 	// An idle range sends no report that would end the period.
 	summary.IsFluctuating = e.steadyRate > 0 && now-e.steadySince < minSteadyPeriod
 	summary.Load, summary.IsCold, summary.ColdSince = load, e.isCold, e.coldSince
+	summary.IsCooling = e.reported.Reads+e.reported.Writes < coolingRatio*max(e.previousRate, load.Reads+load.Writes)
 	summary.IsAboutToSplit = e.isHot && now-e.hotSince < splitGracePeriod
 }

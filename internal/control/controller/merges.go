@@ -5,6 +5,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
 // mergeRetryDelay is short because a frozen range serves nothing.
@@ -18,8 +19,8 @@ func (o *operator) startMerge(left *rangeRecord) {
 		!routing.CanMerge(left.route.Range, right.route.Range) {
 		return
 	}
-	o.beginOperation(left, getPlacement(left.route), false)
-	o.beginOperation(right, getPlacement(right.route), false)
+	o.beginOperation(left, getPlacement(left.route), false, placement.ForMerge)
+	o.beginOperation(right, getPlacement(right.route), false, placement.ForMerge)
 	end := func(failure *wire.Error) {
 		o.endOperation(left, "merge", failure, repairCooldown)
 		o.endOperation(right, "freeze", nil, repairCooldown)

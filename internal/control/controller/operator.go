@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -39,8 +38,6 @@ const (
 type operator struct {
 	cell         *cellController
 	runningCount int
-	// lastChangeAt is the controller's uptime when an operation other than a transfer last succeeded.
-	lastChangeAt time.Duration
 	// finishingMerges holds the frozen ranges for which a request is in flight.
 	finishingMerges map[uint64]bool
 }
@@ -50,6 +47,7 @@ type operation struct {
 	// target is nil after a failure.
 	target    *placement.Placement
 	isCopying bool
+	reason    placement.Reason
 }
 
 // startAction starts action unless its range has changed since the summary. total is the
@@ -68,23 +66,26 @@ func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 	case placement.Transfer, placement.Move, placement.ChangeWitnesses:
 		o.startReconfiguration(record, action)
 	case placement.Split:
-		o.beginOperation(record, action.Target, false)
-		request := &wire.StoreRequest{RangeId: record.id, Operation: &wire.StoreRequest_Split{Split: &wire.Split{IsByLoad: action.IsByLoad}}}
+		o.beginOperation(record, action.Target, false, action.Reason)
+		request := &wire.StoreRequest{RangeId: record.id, Operation: &wire.StoreRequest_Split{Split: &wire.Split{IsByLoad: action.Reason == placement.ForLoad}}}
 		o.cell.stores.callLeader(request, operationTimeout, func(reply *wire.Message) {
+			if action.Reason == placement.ForLoad && reply.GetError() != nil {
+				o.delayNextMove(record)
+			}
 			o.endOperation(record, "split", reply.GetError(), balanceCooldown)
 		})
 	case placement.Merge:
 		o.startMerge(record)
 	case placement.MigrateOut:
-		offer := &wire.OfferRange{Source: action.Source, Total: total, IsManual: action.Reason == placement.ForDrain}
-		o.startMigration(record, action.Cell, offer, cmp.Or(action.Imbalance, string(action.Reason)))
+		offer := &wire.OfferRange{Source: action.Source, Total: total, IsManual: action.Reason == placement.ForDrain, IsForLoad: action.Reason == placement.ForLoad}
+		o.startMigration(record, action.Cell, offer, action.Reason)
 	case placement.MigrateIn:
 	}
 }
 
-func (o *operator) beginOperation(record *rangeRecord, target placement.Placement, isCopying bool) {
+func (o *operator) beginOperation(record *rangeRecord, target placement.Placement, isCopying bool, reason placement.Reason) {
 	o.runningCount++
-	o.setOperation(record, &operation{target: &target, isCopying: isCopying})
+	o.setOperation(record, &operation{target: &target, isCopying: isCopying, reason: reason})
 }
 
 // endOperation starts the cooldown of the range, or its backoff if failure is not nil.
@@ -93,9 +94,6 @@ func (o *operator) endOperation(record *rangeRecord, kind string, failure *wire.
 	next := &operation{target: record.operation.target}
 	if failure == nil {
 		record.failureCount, record.failedTargets = 0, nil
-		if kind != placement.Transfer.String() {
-			o.lastChangeAt = o.cell.uptime
-		}
 	} else {
 		next.target, cooldown = nil, failureDelay<<min(record.failureCount, maxDelayDoublings)
 		record.failureCount++
@@ -140,16 +138,16 @@ func (o *operator) startReconfiguration(record *rangeRecord, action placement.Ac
 	if action.Kind == placement.Move {
 		timeout = getCopyTimeout(action.Range.Load, record.failureCount)
 	}
-	if action.Reason == placement.ForBalance {
+	isOptional := slices.Contains([]placement.Reason{placement.ForBalance, placement.ForLoad, placement.ForSpace}, action.Reason)
+	if isOptional {
 		cooldown = balanceCooldown
 	}
-	o.beginOperation(record, target, action.Kind == placement.Move)
+	o.beginOperation(record, target, action.Kind == placement.Move, action.Reason)
 	c.stores.callLeader(newReconfigureRequest(record.id, change), timeout, func(reply *wire.Message) {
 		if reply.GetError() == nil {
-			c.events.add(kind, record.id, "from %s to %s (%s)", o.formatDifference(before, after), o.formatDifference(after, before),
-				cmp.Or(action.Imbalance, string(action.Reason)))
+			c.events.add(kind, record.id, "from %s to %s (%s)", o.formatDifference(before, after), o.formatDifference(after, before), action.Reason)
 		}
-		if action.Kind == placement.Move && action.Reason == placement.ForBalance {
+		if action.Kind == placement.Move && isOptional {
 			o.delayNextMove(record)
 		}
 		if action.Kind == placement.Move && reply.GetError() != nil && record.route.Range.NextReplicaId > d.NextReplicaId {
@@ -229,14 +227,14 @@ func (o *operator) startManualMigration(record *rangeRecord, cell uint32) {
 }
 
 // startMigration adds the range's load to offer, obtains a placement from cell and moves the range there.
-func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.OfferRange, reason string) {
+func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.OfferRange, reason placement.Reason) {
 	c, d := o.cell, record.route.Range
-	load := c.ranges.getSummary(record).Load
+	load, startedAt := c.ranges.getSummary(record).Load, c.loop.Now()
 	offer.Load = &wire.RangeLoad{RangeId: record.id, ReadsPerSecond: load.Reads, WritesPerSecond: load.Writes, SizeBytes: load.SizeBytes}
 	if c.pins.contains(d.StartKey) {
 		offer.PinnedKey = d.StartKey
 	}
-	o.beginOperation(record, placement.Placement{}, true)
+	o.beginOperation(record, placement.Placement{}, true, reason)
 	c.uplink.caller.Call(&wire.Control{
 		Cell: cell, Body: &wire.Control_OfferRange{OfferRange: offer},
 	}, offerTimeout, func(reply *wire.Message) {
@@ -255,7 +253,7 @@ func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.
 		c.storage.runAfterCommits(func() {
 			c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {
 				if reply.GetError() == nil {
-					c.events.add("export", record.id, "to cell %d (%s)", cell, reason)
+					c.events.add("export", record.id, "to cell %d (%s), %d MiB in %v", cell, reason, load.SizeBytes>>20, (c.loop.Now() - startedAt).Round(time.Millisecond))
 				}
 				o.endOperation(record, "export", reply.GetError(), balanceCooldown)
 			})
@@ -276,7 +274,7 @@ func (o *operator) reserveInboundMigration(action placement.Action) *wire.Reconf
 	}
 	record := c.ranges.add(action.Range.ID)
 	record.load.addReport(0, action.Range.Load)
-	o.setOperation(record, &operation{target: &target, isCopying: true})
+	o.setOperation(record, &operation{target: &target, isCopying: true, reason: action.Reason})
 	c.loop.After(getCopyTimeout(action.Range.Load, 0), func() {
 		if record.route == nil && record.index >= 0 {
 			c.ranges.remove(record)

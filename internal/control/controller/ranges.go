@@ -20,7 +20,6 @@ type rangeTable struct {
 	records map[uint64]*rangeRecord
 	// summaries has one element per record, kept current, so that a plan starts from a plain copy.
 	summaries []*placement.Range
-	migrated  migratedLoad
 }
 
 type rangeRecord struct {
@@ -61,6 +60,7 @@ func (t *rangeTable) getSummary(record *rangeRecord) *placement.Range {
 }
 
 func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
+	t.cell.members.updateLoad(store, report)
 	t.cell.members.raiseRestoreVersion(report.RestoreVersion) // The cell may have been founded after the restore.
 	for _, route := range report.Replicas {
 		d := route.GetRange()
@@ -191,9 +191,6 @@ func (t *rangeTable) add(rangeID uint64) *rangeRecord {
 }
 
 func (t *rangeTable) remove(record *rangeRecord) {
-	if record.route == nil {
-		t.migrated.addRange(t.getSummary(record).Load, -1)
-	}
 	lastIndex := len(t.summaries) - 1
 	last := t.summaries[lastIndex]
 	t.summaries[record.index], t.records[last.ID].index = last, record.index
@@ -225,12 +222,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 	}
 	if operation := record.operation; operation != nil {
 		summary.IsBusy, summary.Target, summary.IsCopying = true, operation.target, operation.isCopying
-	}
-	switch previous := t.getSummary(record); {
-	case previous == nil && record.route == nil, isLeaving(previous) && !isLeaving(summary):
-		t.migrated.addRange(summary.Load, 1)
-	case isLeaving(summary) && !isLeaving(previous):
-		t.migrated.addRange(summary.Load, -1)
+		summary.IsCopyingForLoad = operation.isCopying && operation.reason == placement.ForLoad
 	}
 	t.summaries[record.index] = summary
 	t.cell.scheduler.requestPlan()
@@ -242,10 +234,6 @@ func (t *rangeTable) findLeftOfLostBoundary(d *wire.Descriptor) *wire.Descriptor
 		return left
 	}
 	return nil
-}
-
-func isLeaving(summary *placement.Range) bool {
-	return summary != nil && summary.Target != nil && len(summary.Target.Stores) == 0
 }
 
 func isRootRange(d *wire.Descriptor) bool {

@@ -33,7 +33,7 @@ func TestRangesSpreadOverStoresAndThenStay(t *testing.T) {
 	for _, node := range f.getStatus(1).Nodes {
 		if node.Role == "store" {
 			require.InDelta(t, 4, node.LeaderCount-systemLeaderCounts[node.Id], 1, node.Name)
-			require.InDelta(t, 12, node.RangeCount-systemReplicaCounts[node.Id], 1, node.Name)
+			require.GreaterOrEqual(t, node.RangeCount-systemReplicaCounts[node.Id], uint32(11), node.Name) // 90% of the mean
 		}
 	}
 	f.RunFor(time.Minute)

@@ -33,15 +33,11 @@ type rootController struct {
 	// founders identifies the cell that first reported each cell number.
 	founders map[uint32]uint64
 
-	startedAt        time.Duration
-	summaries        map[uint32]cellSummary
-	pairedAt         time.Duration
-	total            *wire.CellUsage
-	migrationTargets map[uint32][]*wire.CellUsage
-	migrationGate    migrationGate
-	// drainTargets holds the cells to which a draining one offers its ranges.
-	drainTargets []*wire.CellUsage
-	caller       *member.Caller
+	startedAt time.Duration
+	summaries map[uint32]cellSummary
+	pairedAt  time.Duration
+	pairing   placement.Pairing
+	caller    *member.Caller
 }
 
 type cellSummary struct {
@@ -130,18 +126,17 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	}
 	c.updateDirectory(update)
 	c.summaries[cell] = cellSummary{usage: report.Usage, receivedAt: c.loop.Now()}
-	c.migrationGate.recordMigratedLoad(cell, report.MigratedLoad)
 	c.pairCells()
 
 	c.outrankRevision(report.SettingsRevision)
 	response := c.getMissingChanges(report)
 	response.Settings = settings.GetIfNewer(c.settings, report.SettingsRevision)
-	response.RootAddresses, response.Total, response.MigrationTargets = c.getAddresses(), c.total, c.migrationTargets[cell]
+	response.RootAddresses, response.Total, response.MigrationTargets = c.getAddresses(), c.pairing.Total, c.pairing.SpaceTargets[cell]
 	response.RootRange, response.ClusterVersion = c.term.Range.GetDescriptor(), c.getClusterVersion().Encode()
 	if report.Cell.State == wire.CellState_CELL_STATE_DRAINING {
-		response.MigrationTargets = c.drainTargets
-	} else if len(response.MigrationTargets) > 0 {
-		response.MigrationBaseline = c.migrationGate.getBaseline(cell, c.pairedAt)
+		response.MigrationTargets = c.pairing.DrainTargets
+	} else {
+		response.LoadTargets = c.pairing.LoadTargets[cell]
 	}
 	c.storage.runAfterCommits(func() {
 		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_CellReport{CellReport: response}})
@@ -158,9 +153,6 @@ func (c *rootController) updateDirectory(update *wire.RoutingUpdate) {
 	change, records := c.directory.merge(update)
 	if len(records) == 0 {
 		return
-	}
-	if len(change.Spans) > 0 {
-		c.migrationGate.recordMigration(c.loop.Now())
 	}
 	header := c.directory.header
 	header.Version++
@@ -212,10 +204,7 @@ func (c *rootController) pairCells() {
 		}
 	}
 	c.pairedAt = now
-	c.total, _ = placement.PairCells(usages, c.config.Policy)
-	c.drainTargets = placement.PickDrainTargets(usages, c.total, c.config.Policy)
-	c.migrationGate.recordUsages(usages, c.total, c.config.Policy, now)
-	c.migrationTargets = c.migrationGate.filterTargets(c.migrationGate.pairMaxima(usages, c.config.Policy), c.config.Policy, now)
+	c.pairing = placement.PairCells(usages, c.config.Policy)
 }
 
 func (c *rootController) publishMetrics() {

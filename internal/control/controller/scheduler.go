@@ -34,7 +34,9 @@ type scheduler struct {
 	assessment *placement.Assessment
 	// assessedMembershipVersion is the membership in that summary, or 0 if it may have lacked ranges.
 	assessedMembershipVersion uint64
-	assessedMigratedLoad      migratedLoad
+	// overload lasts while the assessments find the cell near its capacity.
+	overload fault
+	peakLoad recentMaximum
 }
 
 type pendingOffer struct {
@@ -126,11 +128,11 @@ func (s *scheduler) startPlan() {
 	summary := &placement.Summary{
 		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: c.getReplicaCount(),
 		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, MigrationTargets: c.uplink.migrationTargets,
-		MigrationBaseline: c.uplink.migrationBaseline,
-		IsSettled:         c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod, IsDraining: !c.isInService(),
+		LoadTargets: c.uplink.loadTargets, IsScattering: c.uptime < c.pins.scatterEndsAt,
+		PeakLoad: s.peakLoad.get(), IsOverloadLasting: s.overload.getDuration(c.uptime) >= lastingOverloadPeriod, IsDraining: !c.isInService(),
 	}
 	summary.Stores, summary.Witnesses = c.members.summarizeWithDeparted()
-	offers, waiters, migrated := s.offers, s.waiters, c.ranges.migrated
+	offers, waiters := s.offers, s.waiters
 	for _, pending := range offers {
 		summary.Offers = append(summary.Offers, pending.offer)
 	}
@@ -143,7 +145,9 @@ func (s *scheduler) startPlan() {
 	var actions []placement.Action
 	var assessment *placement.Assessment
 	executePlan := func() {
-		s.assessment, s.assessedMembershipVersion, s.assessedMigratedLoad = assessment, membershipVersion, migrated
+		s.assessment, s.assessedMembershipVersion = assessment, membershipVersion
+		s.peakLoad.add(assessment.Load, c.uptime)
+		s.overload.update(assessment.IsNearCapacity, c.uptime)
 		for _, action := range actions {
 			if action.Kind != placement.MigrateIn {
 				c.operator.startAction(action, summary.Total)

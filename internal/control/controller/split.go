@@ -15,6 +15,8 @@ import (
 const (
 	pinCheckInterval    = time.Second
 	migrationRetryDelay = 100 * time.Millisecond
+	// scatterPause is longer than the pauses within a scatter, and than that before its bulk load.
+	scatterPause = 10 * time.Second
 )
 
 // pinSet holds the boundaries that an operator has asked for, by key. It is persistent.
@@ -24,6 +26,8 @@ type pinSet struct {
 	cell *cellController
 	// expiries has the uptime at which each pin ends, and 0 for a pin of an earlier controller.
 	expiries map[string]time.Duration
+	// scatterEndsAt is the uptime until which no range migrates for its space, because pins are being added.
+	scatterEndsAt time.Duration
 }
 
 func (p *pinSet) contains(key []byte) bool {
@@ -33,6 +37,7 @@ func (p *pinSet) contains(key []byte) bool {
 
 func (p *pinSet) add(key []byte) {
 	p.expiries[string(key)] = p.cell.uptime + p.cell.config.SplitPinDuration
+	p.scatterEndsAt = p.cell.uptime + scatterPause
 	p.cell.storage.commit(systemrange.Record{Key: pinPrefix + string(key), Value: encodeNumber(uint64(p.cell.loop.WallTime().Unix()))})
 	p.refreshRange(key)
 }

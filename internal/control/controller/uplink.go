@@ -37,10 +37,9 @@ type uplink struct {
 	// listingVersion and listingKey continue a full listing, while listingKey is not empty.
 	listingVersion uint64
 	listingKey     []byte
-	// total, migrationBaseline and migrationTargets are from the last response, and empty while the root is down.
-	total             *wire.CellUsage
-	migrationBaseline *wire.MigrationBaseline
-	migrationTargets  []*wire.CellUsage
+	// total and the targets are from the last response, and empty while the root is down.
+	total                         *wire.CellUsage
+	migrationTargets, loadTargets []*wire.CellUsage
 
 	// announcedRootAddresses is from the last AnnounceRoot, until the root has answered.
 	announcedRootAddresses []string
@@ -49,8 +48,6 @@ type uplink struct {
 
 	// clusterVersion is the highest that the root has sent.
 	clusterVersion clusterversion.Version
-
-	reportedMigratedLoad migratedLoad
 
 	lastChangeAt time.Duration
 	lastFailure  string
@@ -119,8 +116,6 @@ func (u *uplink) sendReport() {
 	}
 	if c.scheduler.assessment != nil {
 		report.Usage = c.scheduler.assessment.Usage
-		report.MigratedLoad = c.scheduler.assessedMigratedLoad.getChangeSince(u.reportedMigratedLoad)
-		u.reportedMigratedLoad = c.scheduler.assessedMigratedLoad
 	}
 	if len(u.listingKey) > 0 {
 		report.DirectoryVersion, report.ListingKey = u.listingVersion, u.listingKey
@@ -135,7 +130,7 @@ func (u *uplink) callRoot(report *wire.CellReport) {
 		Cell: rootCell, Body: &wire.Control_CellReport{CellReport: report},
 	}, reportTimeout, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetCellReport()
-		u.total, u.migrationBaseline, u.migrationTargets = response.GetTotal(), response.GetMigrationBaseline(), response.GetMigrationTargets()
+		u.total, u.loadTargets, u.migrationTargets = response.GetTotal(), response.GetLoadTargets(), response.GetMigrationTargets()
 		u.isDirectoryCurrent = response.GetUpdate().GetIsComplete()
 		if response != nil {
 			u.handleResponse(response)
@@ -178,7 +173,7 @@ func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 	c.ranges.updateRoute(&wire.Route{Range: response.RootRange.CloneVT()})
 	u.isUrgent = u.isUrgent || !response.Update.GetIsComplete()
 	c.checkReports()
-	if len(u.migrationTargets) > 0 {
+	if len(u.migrationTargets)+len(u.loadTargets) > 0 {
 		c.scheduler.requestPlan()
 	}
 }
@@ -223,7 +218,9 @@ func (u *uplink) reportMove(d *wire.Descriptor) {
 
 // dropMigrationTarget stops offers to a cell until the root names it again.
 func (u *uplink) dropMigrationTarget(cell uint32) {
-	u.migrationTargets = slices.DeleteFunc(slices.Clone(u.migrationTargets), func(target *wire.CellUsage) bool { return target.Cell == cell })
+	isDropped := func(target *wire.CellUsage) bool { return target.Cell == cell }
+	u.migrationTargets = slices.DeleteFunc(slices.Clone(u.migrationTargets), isDropped)
+	u.loadTargets = slices.DeleteFunc(slices.Clone(u.loadTargets), isDropped)
 }
 
 // lookUpRange adds another cell's route for a key to the table.

@@ -18,6 +18,9 @@ type Assessment struct {
 	CriticalDomains map[Domain]int
 	// MoveCount counts the ranges that are being copied within, into or out of the cell.
 	MoveCount int
+	// Load is the estimated CPU microseconds per second of all stores, and IsNearCapacity applies to it.
+	Load           float64
+	IsNearCapacity bool
 	// Nodes counts, by node ID, the ranges that name the node or are moving to it.
 	Nodes map[uint32]NodeUsage
 	// Usage is the summary for the root controller. It is nil if the cell lacks the stores or
@@ -30,6 +33,7 @@ type NodeUsage struct {
 	RangeCount, LeaderCount int
 	// LacksRepairSpace is wire.HeartbeatResponse.LacksRepairSpace.
 	LacksRepairSpace bool
+	IsNearCapacity   bool
 	Load
 }
 
@@ -93,8 +97,10 @@ func Assess(summary *Summary) *Assessment {
 	p := newPlanner(summary)
 	a := &Assessment{Nodes: map[uint32]NodeUsage{}, CriticalDomains: map[Domain]int{}}
 	if len(p.stores.live) >= p.ReplicationFactor && len(p.witnesses.live) >= routing.WitnessCount {
-		a.Usage = p.usage.encode(p.Cell)
+		a.Usage = p.usage
 	}
+	cell := p.newOwnBin()
+	a.Load, a.IsNearCapacity = cell.load, cell.isNearCapacity()
 	countIf := func(count *int, condition bool) {
 		if condition {
 			*count++
@@ -122,6 +128,7 @@ func Assess(summary *Summary) *Assessment {
 		}
 	}
 	for id, n := range p.nodes {
+		n.holdings.IsNearCapacity = n.loadCapacity > 0 && n.isNearCapacity()
 		a.Nodes[id] = n.holdings
 	}
 	return a

@@ -4,266 +4,232 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
-// A move between cells takes three decisions. The root pairs cells from their summaries
-// (PairCells). The source picks ranges for its targets (planOutboundMigrations). The target checks each offer
-// against its own current figures (planInboundMigrations), so stale summaries and several sources at once
-// cannot overfill it.
+// A move between cells takes three decisions. The root names targets for each cell (PairCells). The
+// source picks ranges for them (cellSource). The target checks each offer against its own current
+// figures (planInboundMigrations), so stale summaries and several sources at once cannot overfill it.
 
 const (
 	maxMigrationTargets = 8
-	// overloadExcess is the excess over the mean that noise and drift do not explain.
-	overloadExcess = 0.5
-	// maxIdleLevel is the part of the policy's minimum means up to which a fleet is idle and empty.
-	maxIdleLevel = 0.25
-	// nominalReplicationFactor converts a cell's figures, which count each range once, to usage.
-	nominalReplicationFactor = 3
+	// A migration invalidates cached entries, so a cell in use tolerates negligibleStoreBytes more on each store.
+	negligibleStoreBytes = 128 << 20
+	// A cell learns of targets for its load from minPairedUtilization on, the lowest at which it can be near its capacity.
+	minPairedUtilization = highUtilization * minSaturatedUtilization
 )
 
-// cellUsage is a wire.CellUsage that planning can modify.
-type cellUsage struct {
-	storeCount    uint32
-	capacityBytes uint64
-	rangeCount    float64
-	reads, writes float64
-	sizeBytes     float64
-	isBulkLoading bool
-}
-
-func decodeUsage(u *wire.CellUsage) cellUsage {
-	return cellUsage{
-		storeCount: u.GetStoreCount(), capacityBytes: u.GetCapacityBytes(), rangeCount: float64(u.GetRangeCount()),
-		reads: u.GetReadsPerSecond(), writes: u.GetWritesPerSecond(), sizeBytes: float64(u.GetSizeBytes()),
+// newCellBin returns the bin of a cell, or of the sum of all cells.
+func newCellBin(u *wire.CellUsage, policy Policy) *bin {
+	load := Load{Reads: u.GetReadsPerSecond(), Writes: u.GetWritesPerSecond(), SizeBytes: u.GetSizeBytes()}
+	b := &bin{
+		usage: load.getCellUsage(float64(u.GetRangeCount())), id: u.GetCell(), diskBytes: float64(max(1, u.GetCapacityBytes())),
+		utilizationLimit: highUtilization,
+		// A cell of version 4 reports no load capacity.
+		loadCapacity: cmp.Or(u.GetLoadCapacity(), float64(max(1, u.GetStoreCount()))*(&Node{}).getLoadCapacity(policy)),
 	}
-}
-
-func (u *cellUsage) encode(cell uint32) *wire.CellUsage {
-	return &wire.CellUsage{
-		Cell: cell, StoreCount: u.storeCount, CapacityBytes: u.capacityBytes, RangeCount: uint32(u.rangeCount),
-		ReadsPerSecond: max(0, u.reads), WritesPerSecond: max(0, u.writes), SizeBytes: uint64(max(0, u.sizeBytes)),
-		IsBulkLoading: u.isBulkLoading,
+	if b.getUtilization() > idleUtilization {
+		b.negligibleBytes = negligibleStoreBytes * float64(u.GetStoreCount())
 	}
+	return b
 }
 
-func (u *cellUsage) addRange(load Load, factor float64) {
-	u.rangeCount += factor
-	u.reads += load.Reads * factor
-	u.writes += load.Writes * factor
-	u.sizeBytes += float64(load.SizeBytes) * factor
+// newOwnBin returns the bin of the planner's cell, after the migrations planned so far.
+func (p *planner) newOwnBin() *bin {
+	b := newCellBin(p.usage, p.policy)
+	b.utilizationLimit, b.isOverloadConfirmed = p.utilizationLimit, p.IsOverloadLasting
+	return b
 }
 
-func (u *cellUsage) limitTo(limit cellUsage) {
-	u.rangeCount, u.sizeBytes = min(u.rangeCount, limit.rangeCount), min(u.sizeBytes, limit.sizeBytes)
-	u.reads, u.writes = min(u.reads, limit.reads), min(u.writes, limit.writes)
+// addToCellUsage adds a range to u, or removes it if sign is -1.
+func addToCellUsage(u *wire.CellUsage, load Load, sign int) {
+	u.RangeCount = uint32(int(u.RangeCount) + sign)
+	u.SizeBytes = uint64(int64(u.SizeBytes) + int64(sign)*int64(load.SizeBytes))
+	u.ReadsPerSecond = max(0, u.ReadsPerSecond+float64(sign)*load.Reads)
+	u.WritesPerSecond = max(0, u.WritesPerSecond+float64(sign)*load.Writes)
 }
 
-func (u *cellUsage) getVector() vector {
-	return vector{
-		leaderLoad:   u.reads*readCost + u.writes*leaderWriteCost,
-		readLoad:     u.reads * readCost,
-		writeLoad:    u.writes * replicaWriteCost * nominalReplicationFactor,
-		storedBytes:  u.sizeBytes * nominalReplicationFactor,
-		replicaCount: u.rangeCount * nominalReplicationFactor,
-	}
+// Pairing tells the cells where to offer ranges.
+type Pairing struct {
+	// Total is the sum over all cells.
+	Total *wire.CellUsage
+	// SpaceTargets and LoadTargets are by source cell, the best first.
+	SpaceTargets, LoadTargets map[uint32][]*wire.CellUsage
+	// DrainTargets take the ranges of any draining cell.
+	DrainTargets []*wire.CellUsage
 }
 
-// fleet measures cells against the total of all cells.
-type fleet struct {
-	scale
-	total     cellUsage
-	tolerance vector
-}
-
-func newFleet(total *wire.CellUsage, policy Policy) *fleet {
-	f := &fleet{total: decodeUsage(total), tolerance: migrationTolerance}
-	f.scale = newScale(f.newBin(&f.total), policy)
-	// A migration invalidates the range's cached entries. So counts matter only in an idle and empty
-	// fleet, where they spread the ranges that were split ahead of a bulk load.
-	if max(f.meanLevel[leaderLoad], f.meanLevel[writeLoad], f.meanLevel[storedBytes]) > maxIdleLevel {
-		f.tolerance[replicaCount] = never
-	}
-	// An importer has chosen the cells of its ranges, and fills them at different times.
-	if total.GetIsBulkLoading() {
-		f.tolerance[replicaCount], f.tolerance[storedBytes] = never, never
-	}
-	return f
-}
-
-func (f *fleet) newBin(u *cellUsage) bin {
-	diskShare := float64(max(1, u.capacityBytes)) * float64(max(1, f.total.storeCount)) / float64(max(1, f.total.capacityBytes))
-	return bin{usage: u.getVector(), share: newShare(float64(max(1, u.storeCount)), diskShare)}
-}
-
-func getCellDelta(load Load, fraction float64) vector {
-	var usage cellUsage
-	usage.addRange(load, fraction)
-	return usage.getVector()
-}
-
-// PairCells returns the sum of cells, and for each cell that should give up ranges the cells to
-// which it should offer them, emptiest first.
-func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, targets map[uint32][]*wire.CellUsage) {
-	total, targets = &wire.CellUsage{}, map[uint32][]*wire.CellUsage{}
+// PairCells returns the pairing of the cells that are in service.
+func PairCells(cells []*wire.CellUsage, policy Policy) Pairing {
+	policy = policy.applyDefaults()
+	total, bins := &wire.CellUsage{}, map[*wire.CellUsage]*bin{}
 	for _, cell := range cells {
+		bins[cell] = newCellBin(cell, policy)
 		total.StoreCount += cell.StoreCount
 		total.CapacityBytes += cell.CapacityBytes
+		total.LoadCapacity += bins[cell].loadCapacity
 		total.RangeCount += cell.RangeCount
 		total.ReadsPerSecond += cell.ReadsPerSecond
 		total.WritesPerSecond += cell.WritesPerSecond
 		total.SizeBytes += cell.SizeBytes
 		total.IsBulkLoading = total.IsBulkLoading || cell.IsBulkLoading
 	}
-	type cellBin struct {
-		bin
-		summary *wire.CellUsage
+	sortCells := func(getLevel func(*bin) float64) []*wire.CellUsage {
+		return slices.SortedStableFunc(slices.Values(cells), func(a, b *wire.CellUsage) int { return cmp.Compare(getLevel(bins[a]), getLevel(bins[b])) })
 	}
-	f := newFleet(total, policy.applyDefaults())
-	bins := make([]*cellBin, len(cells))
-	for index, cell := range cells {
-		usage := decodeUsage(cell)
-		bins[index] = &cellBin{f.newBin(&usage), cell}
+	meanFill, targetCount := newCellBin(total, policy).getFill(), min(len(cells), maxMigrationTargets)
+	pairing := Pairing{
+		Total: total, SpaceTargets: map[uint32][]*wire.CellUsage{}, LoadTargets: map[uint32][]*wire.CellUsage{},
+		DrainTargets: sortCells(func(b *bin) float64 { return b.getAdditionCost(usage{}, meanFill) })[:targetCount],
 	}
-	for d := range dimensionCount {
-		slices.SortStableFunc(bins, func(a, b *cellBin) int { return cmp.Compare(f.getExcess(&b.bin, d), f.getExcess(&a.bin, d)) })
-		sourceCount := slices.IndexFunc(bins, func(b *cellBin) bool { return f.getExcess(&b.bin, d) <= 0 })
-		if sourceCount <= 0 {
-			continue
-		}
-		// The extremes meet first, and the shorter side wraps around.
-		targetCount := len(bins) - sourceCount
-		for index := range max(sourceCount, targetCount) {
-			from, to := bins[index%sourceCount], bins[len(bins)-1-index%targetCount]
-			list := targets[from.summary.Cell]
-			if len(list) < maxMigrationTargets && !slices.Contains(list, to.summary) && f.isImbalanced(&from.bin, &to.bin, d, &f.tolerance) {
-				targets[from.summary.Cell] = append(list, to.summary)
-			}
+
+	idlest := sortCells((*bin).getUtilization)[:targetCount]
+	for _, cell := range cells {
+		if bins[cell].getUtilization() >= minPairedUtilization {
+			pairing.LoadTargets[cell.Cell] = slices.DeleteFunc(slices.Clone(idlest), func(target *wire.CellUsage) bool { return target == cell })
 		}
 	}
-	return total, targets
-}
-
-// HasCellSurged reports whether current exceeds both the mean of all cells and the cell's own recent one by
-// overloadExcess, in a dimension that can cause a migration. total is the sum over all cells.
-func HasCellSurged(current, recent, total *wire.CellUsage, policy Policy) bool {
-	f, currentUsage, recentUsage := newFleet(total, policy.applyDefaults()), decodeUsage(current), decodeUsage(recent)
-	high, low := f.newBin(&currentUsage), f.newBin(&recentUsage)
-	for d := range dimensionCount {
-		if f.getExcess(&high, d)-max(0, f.getExcess(&low, d)) > max(overloadExcess, f.tolerance[d]) {
-			return true
+	if total.IsBulkLoading { // An importer has chosen the cells of its ranges, and fills them at different times.
+		return pairing
+	}
+	// Each cell starts at the target that mirrors its own rank, so that many sources use all targets.
+	byFill := sortCells((*bin).getFill)
+	for rank := range byFill {
+		cell := byFill[len(byFill)-1-rank]
+		takerCount := 0
+		for takerCount < len(byFill) && getSpaceNeed(bins[cell], bins[byFill[takerCount]], meanFill) != needsNoRange {
+			takerCount++
+		}
+		for index := range min(takerCount, maxMigrationTargets) {
+			pairing.SpaceTargets[cell.Cell] = append(pairing.SpaceTargets[cell.Cell], byFill[(rank+index)%takerCount])
 		}
 	}
-	return false
+	return pairing
 }
 
-// AreCellsImbalanced reports whether source exceeds target in a dimension that can cause a migration.
-func AreCellsImbalanced(source, target, total *wire.CellUsage, policy Policy) bool {
-	f, sourceUsage, targetUsage := newFleet(total, policy.applyDefaults()), decodeUsage(source), decodeUsage(target)
-	from, to := f.newBin(&sourceUsage), f.newBin(&targetUsage)
-	return slices.Contains(f.getGradient(&from, &to, &f.tolerance).isImbalanced[:], true)
+// cellSource offers the cell's ranges to other cells.
+type cellSource struct {
+	*planner
+	from   *bin
+	ranges []*Range
+	// copyBudgets has, by target, what that cell could still accept if it received nothing else.
+	copyBudgets map[*bin]int
 }
 
-// migrationTarget is a cell that this one offers ranges to.
-type migrationTarget struct {
-	bin
-	cell uint32
-	// copyBudget is what the cell could still accept if it received nothing else.
-	copyBudget int
-	minScore   float64
+func (p *planner) newCellSource() *cellSource {
+	s := &cellSource{planner: p, from: p.newOwnBin(), copyBudgets: map[*bin]int{}}
+	for _, r := range p.Ranges {
+		if !r.IsSystem && len(r.Stores) > 0 && (r.Target == nil || len(r.Target.Stores) > 0) {
+			s.ranges = append(s.ranges, r)
+		}
+	}
+	return s
 }
 
-func newMigrationTarget(f *fleet, summary *wire.CellUsage) *migrationTarget {
-	usage := decodeUsage(summary)
-	return &migrationTarget{bin: f.newBin(&usage), cell: summary.Cell, copyBudget: int(usage.storeCount) * copyBudget / nominalReplicationFactor}
+func (s *cellSource) addTargets(cells []*wire.CellUsage, reason Reason) (targets []*bin) {
+	for _, cell := range cells {
+		target := newCellBin(cell, s.policy)
+		s.copyBudgets[target] = int(cell.StoreCount) * getCopyBudget(reason) / typicalReplicaCount
+		targets = append(targets, target)
+	}
+	return targets
 }
 
-// planOutboundMigrations offers ranges to the migration targets in turn, until none is good enough or the copy
-// budgets are used up. If no whole range suits a target, not even after a wait, it splits one.
-func (p *planner) planOutboundMigrations() {
-	if len(p.MigrationTargets) == 0 {
+func (s *cellSource) getBin() *bin            { return s.from }
+func (s *cellSource) listRanges() []*Range    { return s.ranges }
+func (s *cellSource) getUsage(r *Range) usage { return r.getCellUsage(1) }
+
+func (s *cellSource) isPermitted(r *Range, _ *bin) bool {
+	return !r.IsInconsistent && s.hasOnlyLiveStores(r)
+}
+
+// hasSpace leaves the check to the target, which knows its disks.
+func (s *cellSource) hasSpace(*bin, uint64) bool { return true }
+
+func (s *cellSource) isReady(r *Range, to *bin, reason Reason) bool {
+	return s.Now >= r.MigratableAt && r.getCopyCost() <= s.copyBudgets[to] && s.getNode(r.Leader).canCopy(r, reason)
+}
+
+func (s *cellSource) addShift(r *Range, to *bin, reason Reason) {
+	action := s.addAction(MigrateOut, reason, r, Placement{})
+	action.Cell, action.Source = to.id, proto.CloneOf(s.usage)
+	if !r.IsSystem {
+		addToCellUsage(s.usage, r.Load, -1)
+		s.from.shiftUsage(to, s.getUsage(r))
+	}
+	s.copyBudgets[to] -= r.getCopyCost()
+}
+
+// relieveCell offers ranges to other cells if this one is near its capacity.
+func (p *planner) relieveCell() {
+	if len(p.LoadTargets) > 0 {
+		s := p.newCellSource()
+		p.relieveLoad(s, s.addTargets(p.LoadTargets, ForLoad), true)
+	}
+}
+
+// fillOtherCells offers ranges to the migration targets in turn, until they have enough or the copy budgets are used up.
+func (p *planner) fillOtherCells() {
+	if len(p.MigrationTargets) == 0 || p.usage.IsBulkLoading {
 		return
 	}
-	f, usage := newFleet(cmp.Or(p.MigrationBaseline.GetTotal(), p.Total), p.policy), p.usage
-	if minimum := p.MigrationBaseline.GetSource(); minimum != nil {
-		usage.limitTo(decodeUsage(minimum))
-	}
-	source, tolerance := f.newBin(&usage), p.getSplitTolerance()
-	remainsInCell := func(r *Range) bool {
-		return !r.IsSystem && len(r.Stores) > 0 && (p.isMovable(r) || r.Target != nil && len(r.Target.Stores) > 0)
-	}
-	isSplittable := func(r *Range) bool {
-		return p.isSplittable(r, &f.scale, float64(p.usage.storeCount)/nominalReplicationFactor)
-	}
-	var targets []*migrationTarget
-	for _, summary := range p.MigrationTargets {
-		target := newMigrationTarget(f, summary)
-		if best := p.findMigration(f.getGradient(&source, &target.bin, &f.tolerance), 1, remainsInCell); best.r != nil {
-			target.minScore, targets = best.score*minScoreRatio, append(targets, target)
-		} else if best = p.findMigration(f.getGradient(&source, &target.bin, &tolerance), splitFraction, isSplittable); best.r != nil {
-			p.addSplit(best)
-		}
-	}
-	for len(targets) > 0 {
-		target := targets[0]
-		if targets = targets[1:]; p.addMigration(f, &source, target) {
-			targets = append(targets, target)
-		}
+	s, meanFill := p.newCellSource(), newCellBin(p.Total, p.policy).getFill()
+	for targets := s.addTargets(p.MigrationTargets, ForSpace); len(targets) > 0; {
+		targets = slices.DeleteFunc(targets, func(to *bin) bool { return !p.shiftSpace(s, to, meanFill) })
 	}
 }
 
-// addMigration offers target one more range, or returns false.
-func (p *planner) addMigration(f *fleet, source *bin, target *migrationTarget) bool {
-	best := p.findMigration(f.getGradient(source, &target.bin, &f.tolerance), 1, func(r *Range) bool {
-		return p.Now >= r.MigratableAt && r.getCopyCost() <= target.copyBudget &&
-			p.isMovable(r) && p.getNode(r.Leader).canCopy(r, copyBudget)
-	})
-	if best.score < target.minScore {
-		return false
-	}
-	action := p.addAction(MigrateOut, ForBalance, best.r, Placement{})
-	action.Cell, action.Source, action.Imbalance = target.cell, p.usage.encode(p.Cell), best.cause.String()
-	p.usage.addRange(best.r.Load, -1)
-	source.shiftUsage(&target.bin, getCellDelta(best.r.Load, 1))
-	target.copyBudget -= best.r.getCopyCost()
-	return true
-}
-
-func (p *planner) findMigration(g *gradient, fraction float64, isEligible func(*Range) bool) (best shift) {
+// planCellDrain offers each range to the target that it burdens least, as far as the copy budgets
+// allow. Unlike other migrations, it needs only a majority of the range's stores.
+func (p *planner) planCellDrain() {
+	s, meanFill := p.newCellSource(), newCellBin(p.Total, p.policy).getFill()
+	targets := s.addTargets(p.MigrationTargets, ForDrain)
 	for _, r := range p.Ranges {
-		delta := getCellDelta(r.Load, fraction)
-		gain, cause := g.getGain(&delta)
-		if score := gain / float64(r.SizeBytes+moveCostBytes); score > best.score && isEligible(r) {
-			best = shift{r: r, score: score, cause: cause}
+		if r.IsSystem && !r.IsRoot || r.IsInconsistent || !p.isAvailable(r) || !p.hasQuorum(r) || !p.getNode(r.Leader).canCopy(r, ForSpace) {
+			continue
+		}
+		candidates := slices.DeleteFunc(slices.Clone(targets), func(to *bin) bool { return s.copyBudgets[to] < r.getCopyCost() })
+		if len(candidates) > 0 {
+			s.addShift(r, slices.MinFunc(candidates, func(a, b *bin) int {
+				return cmp.Compare(a.getAdditionCost(s.getUsage(r), meanFill), b.getAdditionCost(s.getUsage(r), meanFill))
+			}), ForDrain)
 		}
 	}
-	return best
 }
 
 func (p *planner) planInboundMigrations() {
-	for _, request := range p.Offers {
-		r := &Range{ID: request.Load.GetRangeId(), Load: DecodeLoad(request.Load)}
-		if p.reserved[r.ID] || !request.IsManual && !p.isOfferUseful(request, r.Load) {
+	for _, offer := range p.Offers {
+		r, reason := &Range{ID: offer.Load.GetRangeId(), Load: DecodeLoad(offer.Load)}, ForSpace
+		if offer.IsForLoad {
+			reason = ForLoad
+		}
+		if p.reserved[r.ID] || !offer.IsManual && !p.isOfferUseful(offer, r.Load) {
 			continue
 		}
-		if placement, ok := p.placeNewRange(r); ok {
-			p.addAction(MigrateIn, ForBalance, r, placement)
-			p.usage.addRange(r.Load, 1)
+		if placement, ok := p.placeNewRange(r, reason); ok {
+			p.addAction(MigrateIn, reason, r, placement)
+			addToCellUsage(p.usage, r.Load, 1)
 		}
 	}
 }
 
-func (p *planner) isOfferUseful(request *wire.OfferRange, load Load) bool {
-	f, sourceUsage := newFleet(request.Total, p.policy), decodeUsage(request.Source)
-	source, target, delta := f.newBin(&sourceUsage), f.newBin(&p.usage), getCellDelta(load, 1)
-	gain, _ := f.getGradient(&source, &target, &f.tolerance).getGain(&delta)
-	return gain > 0
+func (p *planner) isOfferUseful(offer *wire.OfferRange, load Load) bool {
+	from, to, delta := newCellBin(offer.Source, p.policy), p.newOwnBin(), load.getCellUsage(1)
+	if load.SizeBytes > smallRangeBytes { // The cell may only be the first to see a pause in the load.
+		to.load = max(to.load, p.PeakLoad)
+	}
+	if offer.IsForLoad {
+		return isLoadShiftUseful(from, to, delta.load)
+	}
+	return !p.usage.IsBulkLoading && getSpaceNeed(from, to, newCellBin(offer.Total, p.policy).getFill()) != needsNoRange && isSpaceShiftUseful(from, to, delta)
 }
 
-func (p *planner) placeNewRange(r *Range) (placement Placement, ok bool) {
+func (p *planner) placeNewRange(r *Range, reason Reason) (placement Placement, ok bool) {
 	for range p.ReplicationFactor {
-		store := p.pickStore(r, placement.Stores, 0, copyBudget)
+		store := p.pickStore(r, placement.Stores, 0, reason)
 		if store == nil {
 			return Placement{}, false
 		}

@@ -7,12 +7,14 @@
 //     replicas. Then separate replicas that share a machine, or else a zone. System ranges take part
 //     in this step only.
 //  2. Complete each witness set, and replace dead and draining witnesses.
-//  3. Migrate ranges between cells.
-//  4. Merge small, cold neighbours. Those that are not nearly empty wait longer, because a store does
+//  3. Grant the offers of other cells.
+//  4. Relieve the cell and its stores of load, if they are near their capacity.
+//  5. Merge small, cold neighbours. Those that are not nearly empty wait longer, because a store does
 //     not see the reads that hit a cache. Neighbours in different cells do not merge.
-//  5. Transfer leaders, singly or in pairs, and then move replicas.
-//  6. If nothing else is left, split a range that is too coarse to balance, or change one witness.
-//     The latter comes last because it invalidates the range's cached entries.
+//  6. Even out the stores' loads by transfers of leaders, which copy nothing.
+//  7. Move ranges for their space, to other cells and to other stores.
+//  8. If nothing else is left, split a range that is too coarse for a transfer, or change one witness.
+//     These come last because they invalidate the range's cached entries.
 //
 // Splits by size and by load are not planned here: the range's leader decides them with splitpolicy.
 //
@@ -26,30 +28,33 @@
 // few domains as they can. A move changes one voter or the whole set, and both sets of its joint
 // configuration meet the limits, so it keeps both quorums.
 //
-// # Balance
+// # Capacity
 //
-// Each store has a level in each dimension, where 1 is the cell's mean. An action must lower the
-// weighted sum of the squared levels, so a cell under steady load cannot cycle. It must also involve
-// a store that is further from the mean than the dimension's tolerance. A mean has a minimum, so a
-// small or idle cell tolerates more, and so does a cell that has settled.
+// Stores and cells follow the same rules, as bins with a capacity for load and one for bytes. The load is
+// CPU time, estimated from the ranges' rates. A store's capacity follows from its CPUs, or is its present load
+// while its writes wait. An uneven load is no reason to copy data.
 //
-// Further rules keep noise and short bursts from moving data. Two stores must differ by more than
-// the action shifts. Actions are ranked by gain per byte copied, so small hot ranges move first and
-// cold ones stay. Each move doubles the delay before the range's next one. And a range that has just
-// become hot is left to its leader to split.
+// Data moves for load only from a bin near its capacity (relief.go). Only ranges with at least the bin's
+// average load per byte move, and only if the relief pays for the copy. Load that no split can divide does not
+// count. These moves have a copy budget of their own, so cold moves never delay them.
+//
+// Data moves for space only to a bin that is far below the mean, as a new one is, or from disks that are
+// much fuller (space.go). The bytes of the last minutes' writes do not count, so a flood displaces nobody.
+//
+// Each move must lower the higher of two levels by more than noise explains, and doubles the delay before
+// the range's next one. A range that has just become hot is left to its leader to split.
 //
 // # Between cells
 //
-// The root controller pairs the fullest cells with the emptiest. The source picks ranges by the rule
-// above, with cells in place of stores, and splits one if none fits. The target checks each offer
-// against its own current figures, and answers with stores and witnesses. The range's leader then
-// changes stores, witnesses and cell in one step, and both cells report the new span to the root.
-// The source plans with its own minimum and its target's maximum over 20 s, so noise moves nothing.
-// During a bulk load anywhere in the cluster, only reads and writes cause such moves.
+// The root controller names, for each cell, the least utilized cells and those that should take its bytes.
+// The source picks ranges by the rules above. The target checks each offer against its own current figures,
+// and answers with stores and witnesses. The range's leader then changes stores, witnesses and cell in one
+// step, and both cells report the new span to the root. During a scatter or a bulk load anywhere in the
+// cluster, nothing migrates for space.
 //
 // A draining cell skips the pairing and offers every range, the root range included, to the least
 // loaded cells. It is removed once it has no range, the directory assigns it no key, and each of its
 // stores refuses replicas from other cells, which voids the placements that it granted earlier.
 //
-// journal/placement.md has the options that were tried, and the measurements.
+// journal/capacity.md has the options that were tried, and the measurements.
 package placement

@@ -1,11 +1,13 @@
 package placement
 
 import (
-	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 func runFleetUntilStable(t *testing.T, cells []*modelCell, maxRoundCount int) {
@@ -18,22 +20,17 @@ func runFleetUntilStable(t *testing.T, cells []*modelCell, maxRoundCount int) {
 	require.FailNow(t, "the fleet did not stop", "%d rounds", maxRoundCount)
 }
 
-// requireFleetBalance compares the bytes and writes per store of each cell with their means.
-func requireFleetBalance(t *testing.T, cells []*modelCell, limit float64) {
-	var total cellUsage
-	var usages []cellUsage
+// requireNoEmptyCell requires that each cell has at least minFraction of the mean fill.
+func requireNoEmptyCell(t *testing.T, cells []*modelCell, minFraction float64) {
+	var usages []*wire.CellUsage
 	for _, c := range cells {
-		usage := newPlanner(&c.Summary).usage
-		usages = append(usages, usage)
-		total.storeCount, total.sizeBytes, total.writes = total.storeCount+usage.storeCount, total.sizeBytes+usage.sizeBytes, total.writes+usage.writes
+		usages = append(usages, Assess(&c.Summary).Usage)
 	}
-	var deviation float64
+	policy := Policy{}.applyDefaults()
+	meanFill := newCellBin(PairCells(usages, policy).Total, policy).getFill()
 	for _, usage := range usages {
-		share := float64(usage.storeCount) / float64(total.storeCount)
-		deviation = max(deviation, math.Abs(usage.sizeBytes/total.sizeBytes/share-1), math.Abs(usage.writes/total.writes/share-1))
+		require.GreaterOrEqual(t, newCellBin(usage, policy).getFill()/meanFill, minFraction, "cell %d", usage.Cell)
 	}
-	t.Logf("largest deviation of a cell: %.3f", deviation)
-	require.LessOrEqual(t, deviation, limit)
 }
 
 func TestOneLargeRangeSpreadsOverEmptyCells(t *testing.T) {
@@ -41,9 +38,9 @@ func TestOneLargeRangeSpreadsOverEmptyCells(t *testing.T) {
 	for index := range uint32(10) {
 		cells = append(cells, newModelCell(index+1, 3+3*int(index%2), 3))
 	}
-	cells[0].addRange(Load{Writes: 25_000, SizeBytes: 16 << 30}, 1, 2, 3)
+	cells[0].addRange(Load{Writes: 2500, SizeBytes: 16 << 30}, 1, 2, 3)
 	runFleetUntilStable(t, cells, 500)
-	requireFleetBalance(t, cells, 0.15)
+	requireNoEmptyCell(t, cells, 0.85)
 }
 
 func TestBytesStayInTheirCellsDuringABulkLoad(t *testing.T) {
@@ -57,7 +54,7 @@ func TestBytesStayInTheirCellsDuringABulkLoad(t *testing.T) {
 
 	cells[1].Stores[0].IsBulkLoading, cells[1].stableUsage = false, nil
 	runFleetUntilStable(t, cells, 100)
-	require.InDelta(t, 10, len(cells[0].Ranges), 1)
+	requireNoEmptyCell(t, cells, 0.89)
 }
 
 func TestFloodSendsItsOwnRangesToTheOtherCell(t *testing.T) {
@@ -75,9 +72,10 @@ func TestFloodSendsItsOwnRangesToTheOtherCell(t *testing.T) {
 	}
 	cells[0].stableUsage = nil
 	runFleetUntilStable(t, cells, 20)
-	require.Equal(t, 4, cells[1].actionCounts[MigrateIn])
+	require.Equal(t, 3, cells[1].actionCounts[MigrateIn])
+	require.Len(t, slices.DeleteFunc(slices.Clone(cells[1].Ranges), func(r *Range) bool { return r.Writes < 25_000 }), 3)
+	require.Less(t, cells[0].getMaxUtilization(), highUtilization)
 	require.Zero(t, cells[0].actionCounts[MigrateIn])
-	requireFleetBalance(t, cells, 0.01)
 }
 
 func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
@@ -89,7 +87,6 @@ func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
 	var cells []*modelCell
 	for index := range uint32(cellCount) {
 		c := newModelCell(index+1, storesPerCell, 3)
-		c.Policy.MinStoreLoad = 1
 		for count := 0; index >= emptyCellCount && count < rangesPerCell; count++ {
 			c.addRange(drawLoad(random), 1+3*random.Uint32N(4), 2+3*random.Uint32N(4), 3+3*random.Uint32N(4))
 		}
@@ -99,7 +96,7 @@ func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
 		cells = append(cells, c)
 	}
 	runFleetUntilStable(t, cells, 1000)
-	requireFleetBalance(t, cells, 0.15)
+	requireNoEmptyCell(t, cells, 0.85)
 	actionCounts := map[Kind]int{}
 	for _, c := range cells {
 		for kind, count := range c.actionCounts {
@@ -110,4 +107,23 @@ func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
 	}
 	t.Logf("actions %v", actionCounts)
 	require.Less(t, actionCounts[MigrateIn], cellCount*rangesPerCell/10, "the empty cells need a twenty-fifth of the ranges")
+}
+
+// In a small fleet, a flood adds a large part of its cell's bytes within seconds.
+func TestBytesOfAFloodDisplaceNoColdRange(t *testing.T) {
+	var cells []*modelCell
+	for index := range uint32(8) {
+		c := newModelCell(index+1, 3, 3)
+		for range 13 {
+			c.addRange(Load{Reads: 10, Writes: 20, SizeBytes: 7 * mebibyte}, 1, 2, 3)
+		}
+		cells = append(cells, c)
+	}
+	flooded := cells[0].addRange(Load{Writes: 25_000}, 1, 2, 3)
+	for range 100 {
+		flooded.SizeBytes += 3 * mebibyte
+		cells[0].stableUsage = nil
+		runFleetRound(t, cells)
+	}
+	require.Zero(t, cells[0].actionCounts[MigrateOut])
 }

@@ -21,9 +21,8 @@ const (
 // unequal slices of keys, so that the halves of a range differ.
 type timedCell struct {
 	*modelCell
-	random      *rand.Rand
-	states      map[*Range]*timedRange
-	copiedBytes uint64
+	random *rand.Rand
+	states map[*Range]*timedRange
 }
 
 type timedRange struct {
@@ -83,10 +82,9 @@ func (c *timedCell) startAction(action Action) {
 	r.IsBusy, r.Target, r.IsCopying, state.doneAt = true, &action.Target, action.Kind == Move, c.Now
 	switch action.Kind {
 	case Move:
-		c.copiedBytes += r.SizeBytes
 		state.doneAt += time.Duration(r.SizeBytes) * time.Second / copyBytesPerSecond
 	case Split:
-		c.halveRange(r, state, action.IsByLoad)
+		c.halveRange(r, state, action.Reason == ForLoad)
 	default:
 	}
 }
@@ -112,57 +110,21 @@ func (c *timedCell) halveRange(r *Range, state *timedRange, isByLoad bool) {
 }
 
 func TestDoublingEvensOutCoarseRangesAndStops(t *testing.T) {
-	for seed := range uint64(20) {
+	lateActionCount, deviationSum := 0, 0.0
+	for seed := range uint64(200) {
 		c := newTimedCell(seed, 3+int(seed%5))
 		c.runFor(30 * time.Second)
 		require.LessOrEqual(t, len(c.Ranges), 15, "seed %d", seed)
 		c.Stores = newModelCell(1, 6, 1).Stores
-		addedAt := c.Now
 		c.runFor(75 * time.Second)
-		t.Logf("seed %d: %d ranges, last action after %v, %d MiB copied", seed, len(c.Ranges), c.lastChangeAt-addedAt, c.copiedBytes/mebibyte)
-		c.requireBalance(t, 0.15)
-		require.LessOrEqual(t, c.getDeviation(readLoad), 0.15, "seed %d", seed)
+		c.requireNoEmptyStore(t, nearlyEmptyFraction) // Five minutes of these writes would be a third of the data.
+		deviationSum += c.getDeviation()
 		clear(c.actionCounts)
 		c.runFor(time.Minute)
-		require.Empty(t, c.actionCounts, "seed %d", seed)
+		lateActionCount += c.actionCounts[Move] + c.actionCounts[Split]
 	}
-}
-
-// A cell may come to rest so close to a tolerance that the noise of a later measurement exceeds it.
-// So the test bounds the share of such cells.
-func TestFewDoubledCellsStayUnsteady(t *testing.T) {
-	t.Parallel()
-	const seedCount = 1000
-	var unsteadySeeds []uint64
-	for seed := range uint64(seedCount) {
-		c := newTimedCell(seed, 3+int(seed%5))
-		c.runFor(30 * time.Second)
-		require.LessOrEqual(t, len(c.Ranges), 20, "seed %d", seed)
-		isSteady := len(c.Ranges) <= 15
-		c.Stores = newModelCell(1, 6, 1).Stores
-		c.runFor(75 * time.Second)
-		c.requireBalance(t, 0.3)
-		for _, d := range []dimension{leaderLoad, readLoad, writeLoad, storedBytes} {
-			isSteady = isSteady && c.getDeviation(d) <= 0.15
-		}
-		clear(c.actionCounts)
-		c.runFor(time.Minute)
-		if !isSteady || len(c.actionCounts) > 0 {
-			unsteadySeeds = append(unsteadySeeds, seed)
-		}
-	}
-	t.Logf("%d unsteady seeds: %v", len(unsteadySeeds), unsteadySeeds)
-	require.LessOrEqual(t, len(unsteadySeeds), 35) // The mean is 22.
-}
-
-func TestExchangeOfLeadersAvoidsASplit(t *testing.T) {
-	c := newModelCell(1, 3, 1)
-	for _, reads := range []float64{13_000, 12_000} {
-		c.addRange(Load{Reads: reads, SizeBytes: 64 * mebibyte}, 1, 2, 3)
-		c.addRange(Load{Reads: reads - 4000, SizeBytes: 64 * mebibyte}, 2, 1, 3)
-		c.addRange(Load{Reads: reads - 2000, SizeBytes: 64 * mebibyte}, 3, 1, 2)
-	}
-	c.runUntilStable(t, 10)
-	require.Equal(t, map[Kind]int{Transfer: 2}, c.actionCounts)
-	require.Less(t, c.getDeviation(leaderLoad), 0.1)
+	t.Logf("mean deviation %.3f, %d late actions", deviationSum/200, lateActionCount)
+	require.Less(t, deviationSum/200, 0.12)
+	// A store can come to rest so close to underfilledFraction that the noise of a later report takes it below.
+	require.LessOrEqual(t, lateActionCount, 50) // The mean is 32.
 }

@@ -52,11 +52,10 @@ func (p *planner) planMerges() {
 }
 
 // getMaxMergedBytes returns the largest result of a merge: well below what a store splits for its
-// size, and below what splitCoarseRanges would split again.
+// size, and below what shiftSpace would split again.
 func (p *planner) getMaxMergedBytes() uint64 {
-	meanBytes := max(p.scale.meanLevel[storedBytes]/p.scale.perUnit[storedBytes], float64(p.policy.MinStoreBytes))
-	coarseBytes := max(p.policy.MinSplitBytes, uint64(minSplitLevel*meanBytes))
-	return min(p.policy.MaxRangeBytes/4, coarseBytes/2)
+	meanBytes := float64(p.usage.SizeBytes) * float64(p.ReplicationFactor) / float64(max(1, p.usage.StoreCount))
+	return min(p.policy.MaxRangeBytes/4, max(p.policy.MinSplitBytes, uint64(minSplitFraction*meanBytes))/2)
 }
 
 func (p *planner) isMergeable(left, right *Range, maxBytes uint64) bool {
@@ -79,10 +78,10 @@ func (p *planner) addMergeStep(left, right *Range) {
 	}
 	isBlocked := slices.ContainsFunc(left.Stores, func(id uint32) bool {
 		store := p.getNode(id)
-		return !slices.Contains(right.Stores, id) && (!store.canCopy(right, copyBudget) || !store.hasSpaceFor(right.SizeBytes))
+		return !slices.Contains(right.Stores, id) && (!store.canCopy(right, ForMerge) || !store.hasSpaceFor(right.SizeBytes))
 	})
 	limits := p.getVoterLimits()
-	if !isBlocked && p.getNode(right.Leader).canCopy(right, copyBudget) && p.sumConflicts(limits, left.Stores) <= p.sumConflicts(limits, right.Stores) {
+	if !isBlocked && p.getNode(right.Leader).canCopy(right, ForMerge) && p.sumConflicts(limits, left.Stores) <= p.sumConflicts(limits, right.Stores) {
 		p.addMove(ForMerge, right, Placement{Stores: left.Stores, Leader: right.Leader, Witnesses: right.Witnesses})
 	}
 }

@@ -23,8 +23,6 @@ type modelCell struct {
 	Summary
 	lastRangeID  uint64
 	actionCounts map[Kind]int
-	// lastChangeAt is the time of the last action other than a transfer.
-	lastChangeAt time.Duration
 	// stableUsage is the usage of a cell whose last plan was empty. A fleet round skips such a
 	// cell unless it has targets or offers.
 	stableUsage *wire.CellUsage
@@ -64,13 +62,13 @@ func drawLoad(random *rand.Rand) Load {
 
 // getPlan returns the next plan and counts its actions.
 func (c *modelCell) getPlan() []Action {
-	c.IsSettled = c.Now-c.lastChangeAt >= SettlePeriod
+	c.IsOverloadLasting = true
+	for index := range c.Stores {
+		c.Stores[index].IsOverloadLasting = true
+	}
 	actions := Plan(&c.Summary)
 	for _, action := range actions {
 		c.actionCounts[action.Kind]++
-		if action.Kind != Transfer {
-			c.lastChangeAt = c.Now
-		}
 	}
 	return actions
 }
@@ -112,15 +110,6 @@ func (c *modelCell) splitRange(r *Range) {
 	c.Ranges = append(c.Ranges, &right)
 }
 
-// splitHotRanges makes the splits that the planner leaves to the leaders.
-func (c *modelCell) splitHotRanges() {
-	total := Assess(&c.Summary).Usage
-	isHot := func(r *Range) bool { return r.IsHot(total) }
-	for index := slices.IndexFunc(c.Ranges, isHot); index >= 0; index = slices.IndexFunc(c.Ranges, isHot) {
-		c.splitRange(c.Ranges[index])
-	}
-}
-
 func (c *modelCell) removeRange(id uint64) *Range {
 	index := slices.IndexFunc(c.Ranges, func(r *Range) bool { return r.ID == id })
 	r := c.Ranges[index]
@@ -139,18 +128,30 @@ func (c *modelCell) runUntilStable(t testing.TB, maxPlanCount int) int {
 	return 0
 }
 
-// getDeviation returns the largest distance of a live store from the mean, as a fraction of it.
-func (c *modelCell) getDeviation(d dimension) (deviation float64) {
+// getDeviation returns the largest distance of a live store's fill from the mean, as a fraction of it.
+func (c *modelCell) getDeviation() (deviation float64) {
 	p := newPlanner(&c.Summary)
 	for _, store := range p.stores.live {
-		deviation = max(deviation, math.Abs(p.scale.getExcess(&store.bin, d))/p.scale.meanLevel[d])
+		deviation = max(deviation, math.Abs(store.getFill()/p.meanFill-1))
 	}
 	return deviation
 }
 
+func (c *modelCell) getMaxUtilization() float64 {
+	return newPlanner(&c.Summary).sortStores((*bin).getUtilization)[0].getUtilization()
+}
+
 func (c *modelCell) requireBalance(t testing.TB, limit float64) {
-	for _, d := range []dimension{leaderLoad, writeLoad, storedBytes} {
-		require.LessOrEqual(t, c.getDeviation(d), limit, "dimension %d", d)
+	t.Helper()
+	require.LessOrEqual(t, c.getDeviation(), limit)
+}
+
+// requireNoEmptyStore requires that each live store has more than minFraction of the mean fill.
+func (c *modelCell) requireNoEmptyStore(t testing.TB, minFraction float64) {
+	t.Helper()
+	p := newPlanner(&c.Summary)
+	for _, store := range p.stores.live {
+		require.Greater(t, store.getFill()/p.meanFill, minFraction, "store %d", store.ID)
 	}
 }
 
@@ -172,10 +173,10 @@ func runFleetRound(t testing.TB, cells []*modelCell) (actionCount int) {
 			usages = append(usages, Assess(&c.Summary).Usage)
 		}
 	}
-	total, targets := PairCells(usages, cells[0].Policy)
+	pairing := PairCells(usages, cells[0].Policy)
 	for _, c := range cells {
-		c.Total, c.MigrationTargets = total, targets[c.Cell]
-		if c.stableUsage != nil && len(c.MigrationTargets)+len(c.Offers) == 0 {
+		c.Total, c.MigrationTargets, c.LoadTargets = pairing.Total, pairing.SpaceTargets[c.Cell], pairing.LoadTargets[c.Cell]
+		if c.stableUsage != nil && len(c.MigrationTargets)+len(c.LoadTargets)+len(c.Offers) == 0 {
 			continue
 		}
 		sources := map[uint64]*modelCell{}
@@ -194,7 +195,7 @@ func runFleetRound(t testing.TB, cells []*modelCell) (actionCount int) {
 				target := cells[action.Cell-1]
 				target.Offers = append(target.Offers, &wire.OfferRange{
 					Load:   &wire.RangeLoad{RangeId: r.ID, ReadsPerSecond: r.Reads, WritesPerSecond: r.Writes, SizeBytes: r.SizeBytes},
-					Source: action.Source, Total: total,
+					Source: action.Source, Total: pairing.Total, IsForLoad: action.Reason == ForLoad,
 				})
 			case MigrateIn:
 				sources[r.ID].removeRange(r.ID)

@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 const (
-	// A store takes part in copies that cost at most copyBudget, or repairCopyBudget for repairs.
+	// A store takes part in copies that cost at most copyBudget, or repairCopyBudget for repairs and drains.
 	// A copy costs 1, and 1 more for each copyCostBytes, up to maxCopyCost: two large ranges at a
-	// time, or many small ones.
+	// time, or many small ones. Moves for load have reliefCopyBudget, which no other copy takes.
+	reliefCopyBudget = 64
 	copyBudget       = 32
 	repairCopyBudget = 48
 	copyCostBytes    = 4 << 20
@@ -29,8 +32,8 @@ type node struct {
 	machineIndex, zoneIndex int
 	// ranges holds the store's user ranges at the start of the plan, busy ones as at their target.
 	ranges []*Range
-	// copyCost is the cost of the copies that the store sends or receives.
-	copyCost int
+	// reliefCopyCost is the cost of the copies for load that the store sends or receives, and copyCost that of all.
+	reliefCopyCost, copyCost int
 	// incomingBytes is the size of the replicas that it is receiving.
 	incomingBytes uint64
 	// witnessLoad is the weight of a witness's ranges.
@@ -44,11 +47,15 @@ type planner struct {
 	*Summary
 	*Topology
 	policy Policy
-	scale  scale
 	// usage is the cell's total, after the migrations planned so far.
-	usage cellUsage
+	usage *wire.CellUsage
 	// total is Total, or without it the cell's usage at the start of the plan.
 	total *wire.CellUsage
+	// utilizationLimit is that of the cell's bin and of all its stores.
+	utilizationLimit float64
+	// meanFill is that of the live stores together. isLoadNegligible means that together they are below idleUtilization.
+	meanFill         float64
+	isLoadNegligible bool
 	// hasPendingChanges means that earlier actions are about to change the figures.
 	hasPendingChanges bool
 
@@ -58,27 +65,31 @@ type planner struct {
 }
 
 func newPlanner(summary *Summary) *planner {
-	p := &planner{Summary: summary, policy: summary.Policy.applyDefaults(), Topology: NewTopology(summary.Stores, summary.Witnesses), reserved: map[uint64]bool{}}
+	p := &planner{
+		Summary: summary, Topology: NewTopology(summary.Stores, summary.Witnesses), policy: summary.Policy.applyDefaults(),
+		usage: &wire.CellUsage{Cell: summary.Cell, IsBulkLoading: summary.IsScattering}, reserved: map[uint64]bool{},
+	}
 	for _, r := range summary.Ranges {
 		p.addRange(r)
 	}
-	for _, store := range p.stores.live {
-		p.usage.storeCount++
-		p.usage.isBulkLoading = p.usage.isBulkLoading || store.IsBulkLoading
-		p.usage.capacityBytes += store.getUsableBytes()
-	}
-	p.total = cmp.Or(p.Total, p.usage.encode(p.Cell))
+	p.setLoadCapacities()
 	// Beside known disks, an unknown one would count as full, and lose all its replicas.
 	hasUnknownDisk := slices.ContainsFunc(p.stores.live, func(store *node) bool { return store.CapacityBytes == 0 })
-	var total bin
+	var total usage
 	for _, store := range p.stores.live {
-		if store.share = newShare(1, 1); !hasUnknownDisk {
-			store.share[storedBytes] = float64(store.getUsableBytes()) * float64(p.usage.storeCount) / float64(p.usage.capacityBytes)
+		store.id, store.diskBytes = store.ID, unknownDiskBytes
+		store.isOverloadConfirmed = store.IsOverloadLasting
+		if !hasUnknownDisk {
+			store.diskBytes = max(1, max(0, store.sizeBytes-float64(store.incomingBytes))+float64(store.AvailableBytes))
 		}
-		total.usage.add(store.usage, 1)
-		total.share.add(store.share, 1)
+		p.usage.StoreCount++
+		p.usage.IsBulkLoading = p.usage.IsBulkLoading || store.IsBulkLoading
+		p.usage.CapacityBytes += uint64(store.diskBytes)
+		p.usage.LoadCapacity += store.loadCapacity
+		total.add(store.usage, 1)
 	}
-	p.scale = newScale(total, p.policy)
+	p.total, p.meanFill = cmp.Or(p.Total, proto.CloneOf(p.usage)), total.getFootprint()/float64(max(1, p.usage.CapacityBytes))
+	p.isLoadNegligible = total.load <= idleUtilization*p.usage.LoadCapacity
 	return p
 }
 
@@ -86,12 +97,12 @@ func (p *planner) addRange(r *Range) {
 	placement := cmp.Or(r.Target, &r.Placement)
 	p.hasPendingChanges = p.hasPendingChanges || r.Target != nil
 	if r.IsCopying {
-		p.chargeCopy(r, placement.Stores)
+		p.chargeCopy(r, placement.Stores, r.IsCopyingForLoad)
 	}
 	if r.IsSystem || len(placement.Stores) == 0 {
 		return
 	}
-	p.usage.addRange(r.Load, 1)
+	addToCellUsage(p.usage, r.Load, 1)
 	if r.Target != nil {
 		projected := *r
 		projected.Placement, r = *r.Target, &projected
@@ -108,9 +119,9 @@ func (p *planner) addUsage(r *Range, placement Placement, factor float64) {
 		return
 	}
 	for _, id := range placement.Stores {
-		p.getNode(id).usage.add(r.getReplicaUsage(), factor)
+		p.getNode(id).add(r.getReplicaUsage(), factor)
 	}
-	p.getNode(placement.Leader).usage.add(r.getLeaderUsage(), factor)
+	p.getNode(placement.Leader).add(r.getLeaderUsage(), factor)
 	for _, id := range placement.Witnesses {
 		p.getNode(id).witnessLoad += r.getWitnessLoad() * factor
 	}
@@ -119,7 +130,7 @@ func (p *planner) addUsage(r *Range, placement Placement, factor float64) {
 // addAction adds an action for r, and its effects to the model.
 func (p *planner) addAction(kind Kind, reason Reason, r *Range, target Placement) *Action {
 	if kind == Move || kind == MigrateOut || kind == MigrateIn {
-		p.chargeCopy(r, target.Stores)
+		p.chargeCopy(r, target.Stores, reason == ForLoad)
 	}
 	p.addUsage(r, r.Placement, -1)
 	p.addUsage(r, target, 1)
@@ -170,33 +181,50 @@ func (p *planner) needsRetiredStore(r *Range) bool {
 func (l Load) getCopyCost() int { return int(min(maxCopyCost, 1+l.SizeBytes/copyCostBytes)) }
 
 // chargeCopy charges the leader of r, and those of stores that have no replica yet.
-func (p *planner) chargeCopy(r *Range, stores []uint32) {
+func (p *planner) chargeCopy(r *Range, stores []uint32, isForLoad bool) {
+	charge := func(store *node) {
+		store.copyCost += r.getCopyCost()
+		if isForLoad {
+			store.reliefCopyCost += r.getCopyCost()
+		}
+	}
 	if r.Leader != 0 {
-		p.getNode(r.Leader).copyCost += r.getCopyCost()
+		charge(p.getNode(r.Leader))
 	}
 	for _, id := range stores {
 		if !slices.Contains(r.Stores, id) {
-			store := p.getNode(id)
-			store.copyCost += r.getCopyCost()
-			store.incomingBytes += r.SizeBytes
+			charge(p.getNode(id))
+			p.getNode(id).incomingBytes += r.SizeBytes
 		}
 	}
 }
 
-func (n *node) canCopy(r *Range, budget int) bool { return n.copyCost+r.getCopyCost() <= budget }
+func getCopyBudget(reason Reason) int {
+	switch reason {
+	case ForLoad:
+		return reliefCopyBudget
+	case ForRepair, ForDrain:
+		return repairCopyBudget
+	}
+	return copyBudget
+}
+
+// canCopy reports whether the store's budget allows a copy of r. Copies for load delay all others but repairs.
+func (n *node) canCopy(r *Range, reason Reason) bool {
+	cost := n.copyCost
+	switch reason {
+	case ForLoad:
+		cost = n.reliefCopyCost
+	case ForRepair, ForDrain:
+		cost -= n.reliefCopyCost
+	}
+	return cost+r.getCopyCost() <= getCopyBudget(reason)
+}
 
 func (n *node) hasSpaceFor(sizeBytes uint64) bool {
 	// The quarter beyond the store's own reserve keeps a replica that has left a full store from returning.
 	reserve := max(min(n.CapacityBytes/diskReserveDivisor, maxDiskReserveBytes), n.ReserveBytes+n.ReserveBytes/4)
 	return n.CapacityBytes == 0 || !n.IsFull && n.AvailableBytes >= reserve+n.incomingBytes+sizeBytes
-}
-
-// getUsableBytes returns the part of the disk that ranges use or could use. It is positive.
-func (n *node) getUsableBytes() uint64 {
-	if n.CapacityBytes == 0 {
-		return 1
-	}
-	return max(1, uint64(n.usage[storedBytes])-min(n.incomingBytes, uint64(n.usage[storedBytes]))+n.AvailableBytes)
 }
 
 func (p *planner) getVoterLimits() domainLimits {
@@ -205,7 +233,7 @@ func (p *planner) getVoterLimits() domainLimits {
 
 // pickStore returns the best store for a replica of r that joins members in place of replacedID, which
 // may be 0. It returns nil if there is none.
-func (p *planner) pickStore(r *Range, members []uint32, replacedID uint32, budget int) *node {
+func (p *planner) pickStore(r *Range, members []uint32, replacedID uint32, reason Reason) *node {
 	candidates := slices.DeleteFunc(p.listCandidates(&p.stores, p.ReplicationFactor, members, replacedID), func(store *node) bool {
 		return !store.hasSpaceFor(r.SizeBytes)
 	})
@@ -214,21 +242,8 @@ func (p *planner) pickStore(r *Range, members []uint32, replacedID uint32, budge
 		candidates = slices.DeleteFunc(candidates, hasFailed) // The leader may be unable to reach them.
 	}
 	return p.pickNode(p.getVoterLimits(), candidates, removeID(members, replacedID), func(store *node) (float64, bool) {
-		return p.scale.getAdditionCost(&store.bin, r.getReplicaUsage()), store.canCopy(r, budget)
+		return store.getAdditionCost(r.getReplicaUsage(), p.meanFill), store.canCopy(r, reason)
 	})
-}
-
-// pickLeader returns the live one of stores that should lead r, or 0.
-func (p *planner) pickLeader(r *Range, stores []uint32) (leader uint32) {
-	var bestCost float64
-	for _, id := range stores {
-		if store := p.getNode(id); store.State == Live && !store.IsUnfitToLead {
-			if cost := p.scale.getAdditionCost(&store.bin, r.getLeaderUsage()); leader == 0 || cost < bestCost {
-				leader, bestCost = id, cost
-			}
-		}
-	}
-	return leader
 }
 
 // replaceID returns a copy of ids with replacement instead of old.

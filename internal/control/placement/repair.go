@@ -87,7 +87,7 @@ func (p *planner) repairRange(r *Range) {
 			return
 		}
 	}
-	if !p.getNode(r.Leader).canCopy(r, repairCopyBudget) {
+	if !p.getNode(r.Leader).canCopy(r, ForRepair) {
 		return
 	}
 	if len(r.Stores) != p.ReplicationFactor && p.changeVoterCount(r) {
@@ -95,7 +95,7 @@ func (p *planner) repairRange(r *Range) {
 	}
 	// The limits can forbid the replacement of one store, whose zone is down, and allow that of the next.
 	for _, replaced := range p.listReplacedNodes(r.Stores) {
-		if store := p.pickStore(r, r.Stores, replaced.ID, repairCopyBudget); store != nil {
+		if store := p.pickStore(r, r.Stores, replaced.ID, ForRepair); store != nil {
 			target.Stores = replaceID(r.Stores, replaced.ID, store.ID)
 			p.addMove(replaced.getReplacementReason(), r, target)
 			return
@@ -149,16 +149,16 @@ func (p *planner) addMove(reason Reason, r *Range, target Placement) {
 
 // diversifyRange moves the replica whose move removes the most conflicts. A violation of the limits is as urgent as a repair.
 func (p *planner) diversifyRange(r *Range) {
-	limits, budget := p.getVoterLimits(), copyBudget
+	limits, urgency := p.getVoterLimits(), ForDiversity
 	if p.sumConflicts(limits, r.Stores) >= violationConflict {
-		budget = repairCopyBudget
+		urgency = ForRepair
 	}
-	if !p.hasOnlyLiveStores(r) || !p.getNode(r.Leader).canCopy(r, budget) {
+	if !p.hasOnlyLiveStores(r) || !p.getNode(r.Leader).canCopy(r, urgency) {
 		return
 	}
 	target, bestGain := r.Placement, 0
 	for _, id := range r.Stores {
-		store := p.pickStore(r, r.Stores, id, budget)
+		store := p.pickStore(r, r.Stores, id, urgency)
 		if store == nil {
 			continue
 		}

@@ -39,6 +39,12 @@ type Node struct {
 	// IsFull means that the available bytes are down to ReserveBytes, so that the store's ranges take no put.
 	IsFull       bool
 	ReserveBytes uint64
+	// CPUCount is 0 if unknown.
+	CPUCount int
+	// IsSaturated means that the store's writes wait, which can begin below the capacity of its CPUs.
+	IsSaturated bool
+	// IsOverloadLasting means that NodeUsage.IsNearCapacity has held for longer than a peak lasts.
+	IsOverloadLasting bool
 	// IsBulkLoading means that the store has recently received files from an importer.
 	IsBulkLoading bool
 	// IsUnfitToLead means that the store works as a follower, but that ranges under its leadership take no write.
@@ -111,6 +117,8 @@ type Range struct {
 	Target *Placement
 	// IsCopying means that the operation is still creating replicas.
 	IsCopying bool
+	// IsCopyingForLoad implies IsCopying, and means that the operation has the reason ForLoad.
+	IsCopyingForLoad bool
 
 	// IsCold means that the load has been negligible from ColdSince on.
 	IsCold    bool
@@ -126,6 +134,8 @@ type Range struct {
 	// IsFluctuating means that the load has changed recently, as it does throughout a bulk load. The
 	// imbalance may then pass, and a split would outlast it.
 	IsFluctuating bool
+	// IsCooling means that the load is falling fast, as after a flood has gone on to its next prefix. A move would relieve nothing.
+	IsCooling bool
 }
 
 // isMemberWorking reports whether the voter or witness id takes part in r. isUp is the state of its node in this cell.
@@ -135,10 +145,8 @@ func (r *Range) isMemberWorking(id uint32, isUp bool) bool {
 
 // Policy holds the thresholds that depend on the size of a deployment. Zero means the default.
 type Policy struct {
-	// MinStoreBytes and MinStoreLoad are the lowest means against which an imbalance is measured,
-	// so that a nearly empty or idle cell stays still. The load is CPU microseconds per second.
-	MinStoreBytes uint64
-	MinStoreLoad  float64
+	// CPUCapacity is the CPU microseconds per second that requests may use on each CPU of a store.
+	CPUCapacity float64
 	// MinSplitBytes is the smallest range that is split to make balancing finer.
 	MinSplitBytes uint64
 	// DisableLoadSplits allows such splits only for an imbalance of bytes.
@@ -150,16 +158,12 @@ type Policy struct {
 }
 
 func (p Policy) applyDefaults() Policy {
-	p.MinStoreBytes = cmp.Or(p.MinStoreBytes, 128<<20)
-	p.MinStoreLoad = cmp.Or(p.MinStoreLoad, 40_000)
+	p.CPUCapacity = cmp.Or(p.CPUCapacity, defaultCPUCapacity)
 	p.MinSplitBytes = cmp.Or(p.MinSplitBytes, 8<<20)
 	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, splitpolicy.DefaultMaxRangeBytes)
 	p.MergeDelay = cmp.Or(p.MergeDelay, defaultMergeDelay)
 	return p
 }
-
-// SettlePeriod is longer than the pauses within one round of balancing.
-const SettlePeriod = 8 * time.Second
 
 // Summary is the state of one cell.
 type Summary struct {
@@ -169,16 +173,19 @@ type Summary struct {
 	ReplicationFactor int
 	Stores, Witnesses []Node
 	Ranges            []*Range
-	// IsSettled means that nothing but transfers has run for SettlePeriod. Balancing then resumes
-	// only at wider tolerances, so that noise and drift do not keep it going.
-	IsSettled bool
+	// IsOverloadLasting means that Assessment.IsNearCapacity has held for longer than a peak lasts.
+	IsOverloadLasting bool
+	// PeakLoad is the highest recent Assessment.Load.
+	PeakLoad float64
+	// IsScattering means that an operator is assigning ranges to cells, as before a bulk load.
+	IsScattering bool
 	// IsDraining means that all ranges go to MigrationTargets, and that nothing is balanced or migrates in.
 	IsDraining bool
 
-	// Total, MigrationBaseline and MigrationTargets come from the root controller, and are empty without it.
-	Total             *wire.CellUsage
-	MigrationBaseline *wire.MigrationBaseline
-	MigrationTargets  []*wire.CellUsage
+	// Total and the targets come from the root controller's Pairing, and are empty without it.
+	// MigrationTargets has its SpaceTargets or DrainTargets.
+	Total                         *wire.CellUsage
+	MigrationTargets, LoadTargets []*wire.CellUsage
 	// Offers are requests of other cells. Each gets a MigrateIn action or is refused by omission.
 	Offers []*wire.OfferRange
 }
@@ -194,7 +201,7 @@ const (
 	Move
 	// ChangeWitnesses changes the witnesses to those of Target.
 	ChangeWitnesses
-	// Split halves the range.
+	// Split halves the range's bytes or, with the reason ForLoad, its load.
 	Split
 	// Merge makes the range absorb its right neighbour, which has the same stores.
 	Merge
@@ -217,6 +224,8 @@ const (
 	ForDrain     Reason = "drain"
 	ForDiversity Reason = "diversity"
 	ForBalance   Reason = "balance"
+	ForLoad      Reason = "load"
+	ForSpace     Reason = "space"
 	ForMerge     Reason = "merge"
 )
 
@@ -224,14 +233,10 @@ const (
 type Action struct {
 	Kind   Kind
 	Reason Reason
-	// Imbalance names what a transfer, move or migration for balance corrects most, such as "bytes".
-	Imbalance string
 	// Range is from the summary. For a MigrateIn it has only an ID and a load.
 	Range *Range
 	// Target is the whole placement after the action, unchanged parts included.
 	Target Placement
-	// IsByLoad makes a Split halve the range's load and not its bytes.
-	IsByLoad bool
 	// Cell is the destination of a MigrateOut.
 	Cell uint32
 	// Source is this cell's usage just before a MigrateOut.
@@ -255,9 +260,18 @@ func Plan(summary *Summary) []Action {
 		return p.actions
 	}
 	p.planInboundMigrations()
-	p.planOutboundMigrations()
+	p.relieveCell()
+	p.relieveStores(false)
 	p.planMerges()
-	if isStable := p.balanceStores(); isStable && p.isIdle() {
+	if hasTransfers := p.balanceLeaders(); !hasTransfers { // They may make the copy of a large range needless.
+		p.relieveStores(true)
+	}
+	p.fillOtherCells()
+	p.fillStores()
+	if p.isIdle() {
+		p.splitForTransfers()
+	}
+	if p.isIdle() {
 		p.balanceWitnesses()
 	}
 	return p.actions

@@ -10,7 +10,7 @@ func (p *planner) changeVoterCount(r *Range) (isPlanned bool) {
 		stores = p.pickKeptVoters(r)
 	}
 	for len(stores) < p.ReplicationFactor {
-		store := p.pickStore(r, stores, 0, repairCopyBudget)
+		store := p.pickStore(r, stores, 0, ForRepair)
 		if store == nil {
 			return false
 		}
@@ -30,7 +30,7 @@ func (p *planner) pickKeptVoters(r *Range) (kept []uint32) {
 			if store.ID == r.Leader {
 				return -1, true
 			}
-			return store.usage[storedBytes], true
+			return store.getFill(), true
 		})
 		if store == nil {
 			break

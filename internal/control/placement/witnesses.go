@@ -108,11 +108,13 @@ func (p *planner) balanceWitnesses() {
 	if max(from.witnessLoad-mean, mean-to.witnessLoad) <= witnessTolerance*max(mean, minWitnessLoad) {
 		return
 	}
+	// Ranges below the average weight cannot offset a hot one, and would only lose their cached entries.
+	minLoad := (1 - minRelativeGap) * mean * float64(len(p.witnesses.live)) / float64(routing.WitnessCount*max(1, p.usage.RangeCount))
 	var best *Range
 	limits := p.witnesses.getLimits(routing.WitnessCount)
 	for _, r := range p.Ranges {
 		if p.isMovable(r) && slices.Contains(r.Witnesses, from.ID) && !slices.Contains(r.Witnesses, to.ID) &&
-			r.getWitnessLoad() <= (from.witnessLoad-to.witnessLoad)/2 &&
+			r.getWitnessLoad() >= minLoad && r.getWitnessLoad() <= (from.witnessLoad-to.witnessLoad)/2 &&
 			p.getConflicts(limits, to, r.Witnesses, from.ID) <= p.getConflicts(limits, from, r.Witnesses, from.ID) &&
 			(best == nil || r.getWitnessLoad() > best.getWitnessLoad()) {
 			best = r

@@ -61,12 +61,22 @@ func convertToBoundaries(d *wire.Descriptor, splitKeys [][]byte) [][]byte {
 	return slices.CompactFunc(splitKeys, bytes.Equal)
 }
 
-// chooseHalvingKey returns the key, if any, that best halves units, whose loads sum to at most 1.
-func chooseHalvingKey(d *wire.Descriptor, units []loadUnit) [][]byte {
-	if slices.ContainsFunc(units, func(unit loadUnit) bool { return unit.load > maxHalvingUnitLoad }) {
+// chooseHalvingKeys returns the key, if any, that best halves units, whose loads sum to at most 1. If one unit has
+// most of the load and the range isHot, it returns the keys that give that unit a nearly empty range, which can move at once.
+func chooseHalvingKeys(d *wire.Descriptor, units []loadUnit, isHot bool) [][]byte {
+	index := slices.IndexFunc(units, func(unit loadUnit) bool { return unit.load > maxHalvingUnitLoad })
+	if index < 0 {
+		return convertToBoundaries(d, splitEvenly(units))
+	}
+	if !isHot {
 		return nil
 	}
-	return convertToBoundaries(d, splitEvenly(units))
+	unit := units[index]
+	end := append(bytes.Clone(unit.lastKey), 1)
+	if unit.isStream {
+		end = keys.GetPrefixEnd(getConstantPrefix(unit.firstKey, unit.lastKey))
+	}
+	return convertToBoundaries(d, [][]byte{unit.lastKey, end})
 }
 
 // getLoadShares returns the fraction of the load in each part that splitKeys delimit, or nil if
@@ -101,8 +111,8 @@ func findHotBucket(units []loadUnit, totalLoad float64) (start, end int) {
 }
 
 // getIsolatingKeys separates the units of one bucket from other tenants, and from the cold keys
-// before their common directory. The span extends to the end of the bucket, so that a prefix that
-// rolls over to the next date stays away from other tenants.
+// around their common directory, which would slow the moves of its parts. The rest of the bucket gets a
+// range too, so that a prefix that rolls over to the next date stays away from other tenants.
 func getIsolatingKeys(units []loadUnit) [][]byte {
 	start, end := getBucketPrefix(units[0].firstKey), keys.GetPrefixEnd(getBucketPrefix(units[len(units)-1].lastKey))
 	if !slices.ContainsFunc(units, func(unit loadUnit) bool { return unit.isStream }) {
@@ -110,6 +120,7 @@ func getIsolatingKeys(units []loadUnit) [][]byte {
 		first, last := units[outlierCount].firstKey, units[len(units)-1-outlierCount].lastKey
 		directoryLength := bytes.LastIndexByte(first[:getCommonLength(first, last)], '/') + 1
 		start = first[:max(directoryLength, len(start))]
+		return [][]byte{start, keys.GetPrefixEnd(start), end}
 	}
 	return [][]byte{start, end}
 }

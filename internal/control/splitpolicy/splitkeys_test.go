@@ -23,7 +23,7 @@ func TestScansAtAnyPositionsYieldValidBoundaries(t *testing.T) {
 		for _, position := range positions {
 			units = append(units, loadUnit{firstKey: []byte(position), lastKey: []byte(position), load: partLoad})
 		}
-		for _, key := range append(chooseSplitKeys(d, units), chooseHalvingKey(d, units)...) {
+		for _, key := range append(chooseSplitKeys(d, units), chooseHalvingKeys(d, units, true)...) {
 			require.NoError(t, keys.ValidateBoundary(key), name)
 		}
 	}

@@ -20,6 +20,12 @@ const (
 	// store's leaders if that is more: a smaller range fits on one store whole.
 	hotWritesPerSecond = 30_000
 	hotReadsPerSecond  = 60_000
+	// MinSaturatedWait is the least mean wait of the writes of a saturated store. Admission control holds it near 50 ms.
+	MinSaturatedWait = 15 * time.Millisecond
+	// DominantWriteFraction of the writes that a saturated store applies also make a range hot, from
+	// MinHotWriteRate on. The rates above assume a fast machine, and a slow one never serves as much.
+	DominantWriteFraction = 0.5
+	MinHotWriteRate       = 5000
 	// minHotDuration is how long a range must be continuously hot before it splits. It is slightly less
 	// than two evaluation intervals.
 	minHotDuration = 900 * time.Millisecond
@@ -40,18 +46,29 @@ const (
 // IsHot reports whether the leader of a range with the given rates looks for split keys. total is the
 // recent usage of all stores, or nil if it is unknown.
 func IsHot(readsPerSecond, writesPerSecond float64, total *wire.CellUsage) bool {
-	readLoad, writeLoad := getLoads(readsPerSecond, writesPerSecond, total)
+	readLoad, writeLoad := getLoads(readsPerSecond, writesPerSecond, Environment{Total: total})
 	return readLoad+writeLoad >= 1
 }
 
+// Environment is what a range's load is compared with.
+type Environment struct {
+	// Total is as in IsHot.
+	Total *wire.CellUsage
+	// SaturatedWriteRate is the writes per second that the leader's store applies, of all ranges, or 0 unless it is saturated.
+	SaturatedWriteRate float64
+}
+
 // getLoads converts the rates of a range to fractions of the load at which it is hot.
-func getLoads(readsPerSecond, writesPerSecond float64, total *wire.CellUsage) (readLoad, writeLoad float64) {
+func getLoads(readsPerSecond, writesPerSecond float64, environment Environment) (readLoad, writeLoad float64) {
 	readLoad, writeLoad = readsPerSecond/hotReadsPerSecond, writesPerSecond/hotWritesPerSecond
-	threshold := 1.0
+	threshold, total := 1.0, environment.Total
 	if storeCount := total.GetStoreCount(); storeCount > 0 {
 		// total lags by a second or two, so it may not include this range's load yet.
 		totalLoad := max(total.ReadsPerSecond/hotReadsPerSecond+total.WritesPerSecond/hotWritesPerSecond, readLoad+writeLoad)
 		threshold = max(threshold, totalLoad/float64(storeCount)/partLoad)
+	}
+	if environment.SaturatedWriteRate > 0 && writesPerSecond >= MinHotWriteRate {
+		threshold = min(threshold, DominantWriteFraction*max(environment.SaturatedWriteRate, writesPerSecond)/hotWritesPerSecond)
 	}
 	return readLoad / threshold, writeLoad / threshold
 }
@@ -84,7 +101,7 @@ type Tracker struct {
 	remainingHalvingDuration time.Duration
 }
 
-// StartHalving makes one of the next evaluations return the key that halves the load.
+// StartHalving makes one of the next evaluations return the key that halves the load, or those that cut out hot load that no key divides.
 func (t *Tracker) StartHalving() {
 	t.remainingHalvingDuration = maxHalvingDuration
 	t.reads.sampler, t.writes.sampler = &sampler{stride: 1}, &sampler{stride: 1}
@@ -103,17 +120,17 @@ func (t *Tracker) RecordScan(key []byte, cost int) {
 }
 
 // Evaluate ends an interval of length elapsed. The leader calls it about every 500 ms, while the
-// range is active and until both rates are 0. total is as in IsHot.
-func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, total *wire.CellUsage) Decision {
+// range is active and until both rates are 0.
+func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, environment Environment) Decision {
 	var decision Decision
 	if elapsed > 0 {
-		readLoad, writeLoad := getLoads(t.reads.finishInterval(elapsed), t.writes.finishInterval(elapsed), total)
+		readLoad, writeLoad := getLoads(t.reads.finishInterval(elapsed), t.writes.finishInterval(elapsed), environment)
 		t.scans.finishInterval(elapsed)
 		var units []loadUnit
 		var isFinished bool
 		if t.remainingHalvingDuration > 0 {
 			units, isFinished = t.sampleForHalving(elapsed, d, readLoad, writeLoad)
-			decision.SplitKeys, decision.EndsHalving = chooseHalvingKey(d, units), isFinished
+			decision.SplitKeys, decision.EndsHalving = chooseHalvingKeys(d, units, readLoad+writeLoad >= 1), isFinished
 		} else if units, isFinished = t.sampleLoad(elapsed, d, readLoad, writeLoad); sumLoad(units) > partLoad {
 			decision.SplitKeys = chooseSplitKeys(d, units)
 		}

@@ -37,12 +37,13 @@ func (r *simulatedRange) getLoad() float64 {
 
 // simulation applies every decision. Each resulting range gets a new tracker, as after a move.
 type simulation struct {
-	t          *testing.T
-	random     *rand.Rand
-	total      *wire.CellUsage
-	ranges     []*simulatedRange
-	now        time.Duration
-	splitTimes []time.Duration
+	t                  *testing.T
+	random             *rand.Rand
+	total              *wire.CellUsage
+	saturatedWriteRate float64
+	ranges             []*simulatedRange
+	now                time.Duration
+	splitTimes         []time.Duration
 	// maxLoad is the load of the busiest range at the last evaluation, before its split.
 	maxLoad float64
 }
@@ -78,7 +79,7 @@ func (s *simulation) evaluateRanges() {
 	var ranges []*simulatedRange
 	s.maxLoad = 0
 	for _, r := range s.ranges {
-		r.decision = r.tracker.Evaluate(evaluationInterval, r.descriptor, s.total)
+		r.decision = r.tracker.Evaluate(evaluationInterval, r.descriptor, Environment{Total: s.total, SaturatedWriteRate: s.saturatedWriteRate})
 		s.maxLoad = max(s.maxLoad, r.getLoad())
 		if len(r.decision.SplitKeys) == 0 {
 			ranges = append(ranges, r)
@@ -221,6 +222,33 @@ func TestHalvingEndsWithoutAKeyIfTheLoadIsIndivisible(t *testing.T) {
 	}
 }
 
+func TestHalvingCutsOutHotLoadThatNoKeyDivides(t *testing.T) {
+	d := &wire.Descriptor{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}
+	first, last := keys.Encode("bucket", "logs/0017"), keys.Encode("bucket", "logs/0042")
+	require.Equal(t, [][]byte{last, keys.Encode("bucket", "logs0")},
+		chooseHalvingKeys(d, []loadUnit{{firstKey: first, lastKey: last, load: 1, isStream: true}}, true))
+	require.Equal(t, [][]byte{last, keys.Encode("bucket", "logs/0042\x01")},
+		chooseHalvingKeys(d, []loadUnit{{firstKey: last, lastKey: last, load: 1}}, true))
+}
+
+func TestRangeThatSaturatesASlowStoreSplitsOnce(t *testing.T) {
+	s := newSimulation(t)
+	flood := s.newRandomFlood(func(float64) string { return "2027/01/07/" })
+	flood.ratePerSecond = 12_000
+	s.runFor(3*time.Second, flood)
+	require.Empty(t, s.splitTimes)
+	s.saturatedWriteRate = 12_000
+	s.runFor(5*time.Second, flood)
+	require.Equal(t, []time.Duration{4 * time.Second}, s.splitTimes)
+	s.requireLoadBelow(4000.0 / hotWritesPerSecond)
+}
+
+func TestColdKeysAfterTheHotDirectoryStayOutOfItsParts(t *testing.T) {
+	s := newSimulation(t)
+	s.runFor(2*time.Second, s.newRandomFlood(func(float64) string { return "2027/01/07/" }))
+	require.Zero(t, s.findRange(keys.Encode("ingest", "archive/file")).getLoad())
+}
+
 func TestNoRangeStaysHotAfterARollover(t *testing.T) {
 	for _, rolloverSeconds := range []float64{0.3, 0.5, 0.6, 0.7, 2, 2.2, 2.45} {
 		s := newSimulation(t)
@@ -319,7 +347,7 @@ func TestSystemAndFrozenRangesDoNotSplit(t *testing.T) {
 			for index := range 30_000 {
 				tracker.RecordWrite(fmt.Appendf(bytes.Clone(d.StartKey), "%d", index*7919%1000))
 			}
-			require.Empty(t, tracker.Evaluate(evaluationInterval, d, nil).SplitKeys)
+			require.Empty(t, tracker.Evaluate(evaluationInterval, d, Environment{}).SplitKeys)
 		}
 	}
 }
@@ -332,7 +360,7 @@ func TestSplitKeysEndAtCharacterBoundaries(t *testing.T) {
 		for index := range 100 {
 			tracker.RecordRead(keys.Encode("bucket", string(rune(0x4e00+index*7919%5000))), 1143)
 		}
-		decision = tracker.Evaluate(evaluationInterval, d, nil)
+		decision = tracker.Evaluate(evaluationInterval, d, Environment{})
 	}
 	require.Len(t, decision.SplitKeys, 9)
 	for _, key := range decision.SplitKeys {

@@ -21,6 +21,7 @@ import (
 )
 
 const (
+	// maxOutgoingSnapshots applies to hot and to cold ranges separately.
 	maxOutgoingSnapshots = 4
 	// A transfer keeps the memtables of its view. While this many have outlived their flush, the next
 	// one waits for a running one to end.
@@ -47,6 +48,8 @@ type Source interface {
 	GetApplied() routing.Position
 	GetLog() *raft.Log
 	IsStopped() bool
+	// GetLoad returns what the range's leader measures, or zeros on a follower.
+	GetLoad() (operationsPerSecond float64, sizeBytes uint64)
 	// ReportSnapshot receives the result of [Sender.Send].
 	ReportSnapshot(replicaID uint32, isInstalled bool)
 	// ReportRefusal precedes a result that a repetition would not change.
@@ -172,10 +175,27 @@ func canStartTransfer(runningCount, retainedMemTableCount int) bool {
 }
 
 func (s *Sender) startTransfers() {
-	for len(s.queued) > 0 && canStartTransfer(len(s.running), s.config.Engine.GetStatus().RetainedMemTableCount) {
-		s.startQueuedTransfer(0)
+	for _, isHot := range []bool{true, false} {
+		for index := s.findStartableTransfer(isHot); index >= 0; index = s.findStartableTransfer(isHot) {
+			s.startQueuedTransfer(index)
+		}
 	}
 	s.startQuorumTransfer()
+}
+
+// findStartableTransfer returns the index of the first queued transfer of a hot or a cold range if its slots allow it, or -1.
+func (s *Sender) findStartableTransfer(isHot bool) int {
+	matches := func(t *outgoingTransfer) bool { return t.getPriority().isHot() == isHot }
+	runningCount := 0
+	for _, transfer := range s.running {
+		if matches(transfer) {
+			runningCount++
+		}
+	}
+	if len(s.queued) == 0 || !canStartTransfer(runningCount, s.config.Engine.GetStatus().RetainedMemTableCount) {
+		return -1
+	}
+	return slices.IndexFunc(s.queued, matches)
 }
 
 // startQuorumTransfer gives the additional slot to the first queued transfer that isNeededForQuorum. If the slot
@@ -278,7 +298,7 @@ func (s *Sender) sendChunk(transfer *outgoingTransfer) {
 	}
 	var chunk *wire.SnapshotChunk
 	transfer.phase = sendReading
-	s.runThrottled(func() (err error) {
+	s.runThrottled(transfer.getPriority(), func() (err error) {
 		chunk, err = transfer.view.NextChunk(s.config.ChunkBytes)
 		return err
 	}, func(err error) {
@@ -299,8 +319,8 @@ func (s *Sender) sendChunk(transfer *outgoingTransfer) {
 	})
 }
 
-func (s *Sender) runThrottled(work func() error, done func(err error)) {
-	s.throttle.run(func(finish func()) {
+func (s *Sender) runThrottled(priority priority, work func() error, done func(err error)) {
+	s.throttle.run(priority, func(finish func()) {
 		s.config.Workers.Run(work, func(err error) {
 			finish()
 			done(err)

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -11,6 +12,8 @@ const (
 	cpusPerBusySlot = 4
 	// maxIdleTime keeps a pause of the process or the disk from being multiplied.
 	maxIdleTime = 200 * time.Millisecond
+	// maxPreemptionTime keeps a cold transfer well within the receiver's idleTimeout.
+	maxPreemptionTime = time.Second
 )
 
 // throttle leaves most of a store's CPUs and disk to its requests. A job runs in a slot, which then
@@ -21,7 +24,13 @@ type throttle struct {
 	freeSlotCount int
 	idleFactor    float64
 	// waiting is in the order of arrival.
-	waiting []func(finish func())
+	waiting []waitingJob
+}
+
+type waitingJob struct {
+	run      func(finish func())
+	priority priority
+	queuedAt time.Duration
 }
 
 func newThrottle(loop event.Loop, cpuCount int) *throttle {
@@ -30,9 +39,13 @@ func newThrottle(loop event.Loop, cpuCount int) *throttle {
 }
 
 // run calls job once a slot is free. job must call finish when its work has ended.
-func (t *throttle) run(job func(finish func())) {
+func (t *throttle) run(priority priority, job func(finish func())) {
+	if priority == priorityHotAndSmall {
+		job(func() {})
+		return
+	}
 	if t.freeSlotCount == 0 {
-		t.waiting = append(t.waiting, job)
+		t.waiting = append(t.waiting, waitingJob{job, priority, t.loop.Now()})
 		return
 	}
 	t.freeSlotCount--
@@ -44,8 +57,11 @@ func (t *throttle) run(job func(finish func())) {
 
 func (t *throttle) releaseSlot() {
 	if t.freeSlotCount++; len(t.waiting) > 0 {
-		next := t.waiting[0]
-		t.waiting = t.waiting[1:]
-		t.run(next)
+		index := max(0, slices.IndexFunc(t.waiting, func(job waitingJob) bool {
+			return job.priority.isHot() || t.loop.Now()-job.queuedAt >= maxPreemptionTime
+		}))
+		next := t.waiting[index]
+		t.waiting = slices.Delete(t.waiting, index, index+1)
+		t.run(next.priority, next.run)
 	}
 }

@@ -49,6 +49,8 @@ func (f *fixture) GetApplied() routing.Position    { return routing.Position(f.s
 func (f *fixture) GetLog() *raft.Log               { return &f.log }
 func (f *fixture) IsStopped() bool                 { return false }
 
+func (f *fixture) GetLoad() (operationsPerSecond float64, sizeBytes uint64) { return 0, 0 }
+
 func (f *fixture) ReportRefusal(uint32) {}
 
 func (f *fixture) ReportSnapshot(_ uint32, isInstalled bool) {
@@ -155,8 +157,13 @@ func TestRepeatedRequestsShareOneTransfer(t *testing.T) {
 // otherRange is a source with the data of the fixture and its own voters.
 type otherRange struct {
 	*fixture
-	descriptor *wire.Descriptor
-	results    []bool
+	descriptor          *wire.Descriptor
+	results             []bool
+	operationsPerSecond float64
+}
+
+func (r *otherRange) GetLoad() (operationsPerSecond float64, sizeBytes uint64) {
+	return r.operationsPerSecond, 0
 }
 
 func (r *otherRange) GetDescriptor() *wire.Descriptor { return r.descriptor }
@@ -183,7 +190,7 @@ func TestQuorumSlotIsReassignedInEveryPhaseOfATransfer(t *testing.T) {
 		f.installErr = ErrNotNeeded
 		f.sender.config.IsLive = func(storeID uint32) bool { return storeID != downID }
 		for range maxOutgoingSnapshots {
-			f.sender.running = append(f.sender.running, &outgoingTransfer{peer: rpc.NewPeer(f.senderProcess, "hung")})
+			f.sender.running = append(f.sender.running, &outgoingTransfer{source: f, peer: rpc.NewPeer(f.senderProcess, "hung")})
 		}
 		second, first := f.sendOtherRange(1, 4), f.sendOtherRange(1, 3)
 		require.True(t, f.RunUntil(func() bool { return f.sender.quorumTransfer.phase == phase }, time.Second))
@@ -251,4 +258,19 @@ func TestTransferThatFillsTheDiskEndsAndIsRepeatedLater(t *testing.T) {
 	f.startTransfer()
 	f.RunFor(time.Second)
 	require.Equal(t, []bool{false, false, true}, f.results)
+}
+
+func TestHotRangeIsSentWhileColdOnesHoldAllSlots(t *testing.T) {
+	f := newFixture(t)
+	f.installErr = ErrNotNeeded
+	for range maxOutgoingSnapshots {
+		f.sender.running = append(f.sender.running, &outgoingTransfer{source: f, peer: rpc.NewPeer(f.senderProcess, "hung")})
+	}
+	cold := f.sendOtherRange(1, 3)
+	hot := f.sendOtherRange(1, 3)
+	hot.operationsPerSecond = minHotRate
+	f.sender.HandleLivenessChange()
+	f.RunFor(time.Second)
+	require.Empty(t, cold.results)
+	require.Equal(t, []bool{true}, hot.results)
 }

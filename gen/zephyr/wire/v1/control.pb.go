@@ -1751,6 +1751,10 @@ type StoreReport struct {
 	DiskCapacityBytes  uint64       `protobuf:"varint,6,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
 	DiskAvailableBytes uint64       `protobuf:"varint,7,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	ShedPerSecond      float64      `protobuf:"fixed64,8,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
+	// The CPUs that the store may use. 0 from version 4.
+	CpuCount uint32 `protobuf:"varint,100,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	// By how much the mean latency of the last half second's writes has exceeded the lowest recent one.
+	WriteWaitMilliseconds uint32 `protobuf:"varint,101,opt,name=write_wait_milliseconds,json=writeWaitMilliseconds,proto3" json:"write_wait_milliseconds,omitempty"`
 	// The store is about to stop and must not be given leaders or replicas.
 	IsStopping        bool     `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	PositionHolderIds []uint32 `protobuf:"varint,170,rep,packed,name=position_holder_ids,json=positionHolderIds,proto3" json:"position_holder_ids,omitempty"`
@@ -1871,6 +1875,20 @@ func (x *StoreReport) GetDiskAvailableBytes() uint64 {
 func (x *StoreReport) GetShedPerSecond() float64 {
 	if x != nil {
 		return x.ShedPerSecond
+	}
+	return 0
+}
+
+func (x *StoreReport) GetCpuCount() uint32 {
+	if x != nil {
+		return x.CpuCount
+	}
+	return 0
+}
+
+func (x *StoreReport) GetWriteWaitMilliseconds() uint32 {
+	if x != nil {
+		return x.WriteWaitMilliseconds
 	}
 	return 0
 }
@@ -2653,10 +2671,8 @@ type CellReport struct {
 	// The cell has every change of the directory up to this version.
 	DirectoryVersion uint64 `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Continues a full listing. directory_version is then the version at which the listing began.
-	ListingKey []byte `protobuf:"bytes,7,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
-	// By how much migrations have changed usage since the previous report.
-	MigratedLoad     *LoadChange `protobuf:"bytes,20,opt,name=migrated_load,json=migratedLoad,proto3" json:"migrated_load,omitempty"`
-	SettingsRevision uint64      `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	ListingKey       []byte `protobuf:"bytes,7,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
+	SettingsRevision uint64 `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2740,76 +2756,9 @@ func (x *CellReport) GetListingKey() []byte {
 	return nil
 }
 
-func (x *CellReport) GetMigratedLoad() *LoadChange {
-	if x != nil {
-		return x.MigratedLoad
-	}
-	return nil
-}
-
 func (x *CellReport) GetSettingsRevision() uint64 {
 	if x != nil {
 		return x.SettingsRevision
-	}
-	return 0
-}
-
-type LoadChange struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ReadsPerSecond  float64                `protobuf:"fixed64,1,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
-	WritesPerSecond float64                `protobuf:"fixed64,2,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
-	SizeBytes       int64                  `protobuf:"zigzag64,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *LoadChange) Reset() {
-	*x = LoadChange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LoadChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LoadChange) ProtoMessage() {}
-
-func (x *LoadChange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LoadChange.ProtoReflect.Descriptor instead.
-func (*LoadChange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *LoadChange) GetReadsPerSecond() float64 {
-	if x != nil {
-		return x.ReadsPerSecond
-	}
-	return 0
-}
-
-func (x *LoadChange) GetWritesPerSecond() float64 {
-	if x != nil {
-		return x.WritesPerSecond
-	}
-	return 0
-}
-
-func (x *LoadChange) GetSizeBytes() int64 {
-	if x != nil {
-		return x.SizeBytes
 	}
 	return 0
 }
@@ -2822,14 +2771,14 @@ type CellReportResponse struct {
 	DirectoryVersion uint64   `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	ListingKey       []byte   `protobuf:"bytes,3,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
 	RootAddresses    []string `protobuf:"bytes,4,rep,name=root_addresses,json=rootAddresses,proto3" json:"root_addresses,omitempty"`
-	// The sum over all cells, and the cells to which this one should offer ranges.
+	// The sum over all cells, and the cells to which this one should offer ranges for their space, or all if it is draining.
 	Total            *CellUsage   `protobuf:"bytes,5,opt,name=total,proto3" json:"total,omitempty"`
 	MigrationTargets []*CellUsage `protobuf:"bytes,6,rep,name=migration_targets,json=migrationTargets,proto3" json:"migration_targets,omitempty"`
 	// No span tells a cell that the root range has left it, so this does.
 	RootRange *Descriptor `protobuf:"bytes,7,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
-	// Set together with migration_targets, unless the cell is draining.
-	MigrationBaseline *MigrationBaseline `protobuf:"bytes,8,opt,name=migration_baseline,json=migrationBaseline,proto3" json:"migration_baseline,omitempty"`
-	ClusterVersion    uint32             `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The cells to which this one should offer ranges if it nears its capacity.
+	LoadTargets    []*CellUsage `protobuf:"bytes,100,rep,name=load_targets,json=loadTargets,proto3" json:"load_targets,omitempty"`
+	ClusterVersion uint32       `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if CellReport.settings_revision is older.
 	Settings      *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2838,7 +2787,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2799,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2812,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -2915,9 +2864,9 @@ func (x *CellReportResponse) GetRootRange() *Descriptor {
 	return nil
 }
 
-func (x *CellReportResponse) GetMigrationBaseline() *MigrationBaseline {
+func (x *CellReportResponse) GetLoadTargets() []*CellUsage {
 	if x != nil {
-		return x.MigrationBaseline
+		return x.LoadTargets
 	}
 	return nil
 }
@@ -2936,61 +2885,6 @@ func (x *CellReportResponse) GetSettings() *Settings {
 	return nil
 }
 
-// MigrationBaseline replaces the current usages when a cell chooses ranges for its migration targets.
-type MigrationBaseline struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The recent minimum of the cell. Unset after a surge of its usage.
-	Source *CellUsage `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	// The recent maximum of the sum over all cells.
-	Total         *CellUsage `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MigrationBaseline) Reset() {
-	*x = MigrationBaseline{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MigrationBaseline) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MigrationBaseline) ProtoMessage() {}
-
-func (x *MigrationBaseline) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MigrationBaseline.ProtoReflect.Descriptor instead.
-func (*MigrationBaseline) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *MigrationBaseline) GetSource() *CellUsage {
-	if x != nil {
-		return x.Source
-	}
-	return nil
-}
-
-func (x *MigrationBaseline) GetTotal() *CellUsage {
-	if x != nil {
-		return x.Total
-	}
-	return nil
-}
-
 // CellUsage sums up a cell's live stores and its user ranges, with the moves in progress counted
 // at their targets.
 type CellUsage struct {
@@ -3004,6 +2898,8 @@ type CellUsage struct {
 	WritesPerSecond float64 `protobuf:"fixed64,6,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	// Of one replica of each range.
 	SizeBytes uint64 `protobuf:"varint,7,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The CPU microseconds per second that requests may use on all stores together. 0 from version 4.
+	LoadCapacity float64 `protobuf:"fixed64,100,opt,name=load_capacity,json=loadCapacity,proto3" json:"load_capacity,omitempty"`
 	// A store reports is_bulk_loading.
 	IsBulkLoading bool `protobuf:"varint,31,opt,name=is_bulk_loading,json=isBulkLoading,proto3" json:"is_bulk_loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3012,7 +2908,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +2920,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +2933,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -3089,6 +2985,13 @@ func (x *CellUsage) GetSizeBytes() uint64 {
 	return 0
 }
 
+func (x *CellUsage) GetLoadCapacity() float64 {
+	if x != nil {
+		return x.LoadCapacity
+	}
+	return 0
+}
+
 func (x *CellUsage) GetIsBulkLoading() bool {
 	if x != nil {
 		return x.IsBulkLoading
@@ -3106,14 +3009,16 @@ type OfferRange struct {
 	// An operator has chosen the cell, so the balance does not matter.
 	IsManual bool `protobuf:"varint,4,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`
 	// The range's start key if that is a manual split, which the cell must not merge away. Otherwise empty.
-	PinnedKey     []byte `protobuf:"bytes,5,opt,name=pinned_key,json=pinnedKey,proto3" json:"pinned_key,omitempty"`
+	PinnedKey []byte `protobuf:"bytes,5,opt,name=pinned_key,json=pinnedKey,proto3" json:"pinned_key,omitempty"`
+	// The source is near its capacity. Otherwise the range moves for its space.
+	IsForLoad     bool `protobuf:"varint,100,opt,name=is_for_load,json=isForLoad,proto3" json:"is_for_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3030,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3043,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -3174,6 +3079,13 @@ func (x *OfferRange) GetPinnedKey() []byte {
 		return x.PinnedKey
 	}
 	return nil
+}
+
+func (x *OfferRange) GetIsForLoad() bool {
+	if x != nil {
+		return x.IsForLoad
+	}
+	return false
 }
 
 // MembershipRecord is the persistent membership of a cell.
@@ -3212,7 +3124,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3136,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3149,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -3376,7 +3288,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3300,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3313,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -3453,7 +3365,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3377,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3390,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -3539,7 +3451,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3463,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3476,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -3611,7 +3523,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +3535,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +3548,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -3692,7 +3604,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3616,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3629,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -3782,7 +3694,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3706,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3719,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -3974,7 +3886,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xf0\b\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc5\t\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -3984,7 +3896,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05loads\x18\x05 \x03(\v2\x19.zephyr.wire.v1.RangeLoadR\x05loads\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x06 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\a \x01(\x04R\x12diskAvailableBytes\x12&\n" +
-	"\x0fshed_per_second\x18\b \x01(\x01R\rshedPerSecond\x12\x1f\n" +
+	"\x0fshed_per_second\x18\b \x01(\x01R\rshedPerSecond\x12\x1b\n" +
+	"\tcpu_count\x18d \x01(\rR\bcpuCount\x126\n" +
+	"\x17write_wait_milliseconds\x18e \x01(\rR\x15writeWaitMilliseconds\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
 	"isStopping\x12/\n" +
 	"\x13position_holder_ids\x18\xaa\x01 \x03(\rR\x11positionHolderIds\x12%\n" +
@@ -4055,7 +3969,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0fmigrating_range\x18F \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0emigratingRange\x12'\n" +
 	"\x0frestore_version\x18G \x01(\x04R\x0erestoreVersion\"!\n" +
 	"\vLookupSpans\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\x9f\x03\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xe4\x02\n" +
 	"\n" +
 	"CellReport\x12\x1d\n" +
 	"\n" +
@@ -4066,15 +3980,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12+\n" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
 	"\vlisting_key\x18\a \x01(\fR\n" +
-	"listingKey\x12?\n" +
-	"\rmigrated_load\x18\x14 \x01(\v2\x1a.zephyr.wire.v1.LoadChangeR\fmigratedLoad\x12+\n" +
-	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x81\x01\n" +
-	"\n" +
-	"LoadChange\x12(\n" +
-	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
-	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x03 \x01(\x12R\tsizeBytes\"\xa5\x04\n" +
+	"listingKey\x12+\n" +
+	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevisionJ\x04\b\x14\x10\x15\"\x97\x04\n" +
 	"\x12CellReportResponse\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
@@ -4084,13 +3991,10 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05total\x18\x05 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12F\n" +
 	"\x11migration_targets\x18\x06 \x03(\v2\x19.zephyr.wire.v1.CellUsageR\x10migrationTargets\x129\n" +
 	"\n" +
-	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12P\n" +
-	"\x12migration_baseline\x18\b \x01(\v2!.zephyr.wire.v1.MigrationBaselineR\x11migrationBaseline\x12'\n" +
+	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12<\n" +
+	"\fload_targets\x18d \x03(\v2\x19.zephyr.wire.v1.CellUsageR\vloadTargets\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
-	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"w\n" +
-	"\x11MigrationBaseline\x121\n" +
-	"\x06source\x18\x01 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
-	"\x05total\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\"\xa5\x02\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettingsJ\x04\b\b\x10\t\"\xca\x02\n" +
 	"\tCellUsage\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vstore_count\x18\x02 \x01(\rR\n" +
@@ -4101,8 +4005,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x05 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x06 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12&\n" +
-	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\"\xdb\x01\n" +
+	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12#\n" +
+	"\rload_capacity\x18d \x01(\x01R\floadCapacity\x12&\n" +
+	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\"\xfb\x01\n" +
 	"\n" +
 	"OfferRange\x12-\n" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
@@ -4110,7 +4015,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
 	"\tis_manual\x18\x04 \x01(\bR\bisManual\x12\x1d\n" +
 	"\n" +
-	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xb2\a\n" +
+	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\x12\x1e\n" +
+	"\vis_for_load\x18d \x01(\bR\tisForLoad\"\xb2\a\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -4192,7 +4098,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                   // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),                 // 1: zephyr.wire.v1.Control
@@ -4219,145 +4125,140 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*LookupRange)(nil),             // 22: zephyr.wire.v1.LookupRange
 	(*LookupSpans)(nil),             // 23: zephyr.wire.v1.LookupSpans
 	(*CellReport)(nil),              // 24: zephyr.wire.v1.CellReport
-	(*LoadChange)(nil),              // 25: zephyr.wire.v1.LoadChange
-	(*CellReportResponse)(nil),      // 26: zephyr.wire.v1.CellReportResponse
-	(*MigrationBaseline)(nil),       // 27: zephyr.wire.v1.MigrationBaseline
-	(*CellUsage)(nil),               // 28: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),              // 29: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),        // 30: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),           // 31: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),          // 32: zephyr.wire.v1.RecoveryRecord
-	(*DrainOrder)(nil),              // 33: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),      // 34: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),            // 35: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),         // 36: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),     // 37: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),         // 38: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),         // 39: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),        // 40: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),       // 41: zephyr.v1.RecoverRequest
-	(*Span)(nil),                    // 42: zephyr.wire.v1.Span
-	(*GetSettings)(nil),             // 43: zephyr.wire.v1.GetSettings
-	(*v1.ChangeSettingRequest)(nil), // 44: zephyr.v1.ChangeSettingRequest
-	(*v1.GetStatusResponse)(nil),    // 45: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),        // 46: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),        // 47: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),       // 48: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),      // 49: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),             // 50: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                   // 51: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),           // 52: zephyr.wire.v1.RoutingUpdate
-	(*Settings)(nil),                // 53: zephyr.wire.v1.Settings
-	(*v1.Release)(nil),              // 54: zephyr.v1.Release
-	(*Bootstrap)(nil),               // 55: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil),    // 56: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),                  // 57: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 58: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 59: zephyr.wire.v1.PositionHolders
-	(*v1.NamedLoad)(nil),            // 60: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 61: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 62: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),              // 63: zephyr.wire.v1.Descriptor
-	(CellState)(0),                  // 64: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 65: zephyr.wire.v1.Recover
+	(*CellReportResponse)(nil),      // 25: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),               // 26: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),              // 27: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),        // 28: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),           // 29: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),          // 30: zephyr.wire.v1.RecoveryRecord
+	(*DrainOrder)(nil),              // 31: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),      // 32: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),            // 33: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),         // 34: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),     // 35: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),         // 36: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),         // 37: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),        // 38: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),       // 39: zephyr.v1.RecoverRequest
+	(*Span)(nil),                    // 40: zephyr.wire.v1.Span
+	(*GetSettings)(nil),             // 41: zephyr.wire.v1.GetSettings
+	(*v1.ChangeSettingRequest)(nil), // 42: zephyr.v1.ChangeSettingRequest
+	(*v1.GetStatusResponse)(nil),    // 43: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 44: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 45: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 46: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 47: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 48: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 49: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 50: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 51: zephyr.wire.v1.Settings
+	(*v1.Release)(nil),              // 52: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 53: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 54: zephyr.wire.v1.StoreDurablePosition
+	(*Roster)(nil),                  // 55: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 56: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 57: zephyr.wire.v1.PositionHolders
+	(*v1.NamedLoad)(nil),            // 58: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 59: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 60: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),              // 61: zephyr.wire.v1.Descriptor
+	(CellState)(0),                  // 62: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 63: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	7,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	37, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	35, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
 	16, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
 	18, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	38, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	39, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	40, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	41, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	36, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	37, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	38, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	39, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
 	24, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	29, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	27, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
 	22, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
 	20, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
 	23, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
 	3,  // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
 	10, // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
 	21, // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
-	42, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
-	42, // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
+	40, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
+	40, // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
 	2,  // 18: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
-	43, // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
-	44, // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
+	41, // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
+	42, // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
 	9,  // 21: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	45, // 22: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	43, // 22: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
 	17, // 23: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
 	19, // 24: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	46, // 25: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	47, // 26: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	48, // 27: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	49, // 28: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	26, // 29: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	50, // 30: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	51, // 31: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	44, // 25: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	45, // 26: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	46, // 27: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	47, // 28: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	25, // 29: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	48, // 30: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	49, // 31: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
 	8,  // 32: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	52, // 33: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	50, // 33: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
 	11, // 34: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	53, // 35: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	51, // 35: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
 	0,  // 36: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	54, // 37: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	52, // 37: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
 	0,  // 38: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	55, // 39: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	56, // 40: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	31, // 41: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	53, // 42: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	53, // 39: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	54, // 40: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	29, // 41: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	51, // 42: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
 	5,  // 43: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
 	13, // 44: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
 	15, // 45: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	57, // 46: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	28, // 47: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	55, // 46: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	26, // 47: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
 	12, // 48: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
 	5,  // 49: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	31, // 50: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	58, // 51: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	58, // 52: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	59, // 53: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	53, // 54: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	42, // 55: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	51, // 56: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	29, // 50: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	56, // 51: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	56, // 52: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
+	57, // 53: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	51, // 54: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	40, // 55: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	49, // 56: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
 	14, // 57: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	60, // 58: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	60, // 59: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	61, // 60: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	62, // 61: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	63, // 62: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	61, // 63: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	28, // 64: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	42, // 65: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	25, // 66: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	52, // 67: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	28, // 68: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	28, // 69: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	63, // 70: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	27, // 71: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	53, // 72: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	28, // 73: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	28, // 74: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	14, // 75: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	28, // 76: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	28, // 77: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	35, // 78: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	34, // 79: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	33, // 80: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	64, // 81: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	31, // 82: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	35, // 83: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	42, // 84: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	63, // 85: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	65, // 86: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	49, // 87: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	63, // 88: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	58, // 89: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	5,  // 90: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	58, // 58: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	58, // 59: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	59, // 60: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	60, // 61: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	61, // 62: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	59, // 63: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	26, // 64: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	40, // 65: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	50, // 66: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	26, // 67: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	26, // 68: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	61, // 69: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	26, // 70: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	51, // 71: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	14, // 72: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	26, // 73: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	26, // 74: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	33, // 75: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	32, // 76: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	31, // 77: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	62, // 78: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	29, // 79: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	33, // 80: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	40, // 81: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	61, // 82: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	63, // 83: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	47, // 84: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	61, // 85: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	56, // 86: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	5,  // 87: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -4416,7 +4317,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

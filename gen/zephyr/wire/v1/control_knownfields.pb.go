@@ -613,22 +613,6 @@ func (m *CellReport) CheckKnownFields() error {
 			return err
 		}
 	}
-	if err := m.GetMigratedLoad().CheckKnownFields(); err != nil {
-		return err
-	}
-	return nil
-}
-
-// CheckKnownFields implements knownfields.Checker.
-func (m *LoadChange) CheckKnownFields() error {
-	if m == nil {
-		return nil
-	}
-	if len(m.unknownFields) > 0 {
-		if err := knownfields.CheckTopLevel(m); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
@@ -656,29 +640,12 @@ func (m *CellReportResponse) CheckKnownFields() error {
 	if err := m.GetRootRange().CheckKnownFields(); err != nil {
 		return err
 	}
-	if err := m.GetMigrationBaseline().CheckKnownFields(); err != nil {
-		return err
-	}
-	if err := m.GetSettings().CheckKnownFields(); err != nil {
-		return err
-	}
-	return nil
-}
-
-// CheckKnownFields implements knownfields.Checker.
-func (m *MigrationBaseline) CheckKnownFields() error {
-	if m == nil {
-		return nil
-	}
-	if len(m.unknownFields) > 0 {
-		if err := knownfields.CheckTopLevel(m); err != nil {
+	for _, element := range m.LoadTargets {
+		if err := element.CheckKnownFields(); err != nil {
 			return err
 		}
 	}
-	if err := m.GetSource().CheckKnownFields(); err != nil {
-		return err
-	}
-	if err := m.GetTotal().CheckKnownFields(); err != nil {
+	if err := m.GetSettings().CheckKnownFields(); err != nil {
 		return err
 	}
 	return nil

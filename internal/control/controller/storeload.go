@@ -1,0 +1,51 @@
+package controller
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
+)
+
+const (
+	// minSaturatedPeriod is how long a store must report waiting writes: two of its intervals, which one slow fsync does not span.
+	minSaturatedPeriod = 750 * time.Millisecond
+	// lastingOverloadPeriod is how long a store or cell must be near its capacity before large ranges leave it.
+	lastingOverloadPeriod = 10 * time.Second
+)
+
+// storeLoad holds the fields of placement.Node that tell how near a store is to its capacity.
+type storeLoad struct {
+	cpuCount int
+	// wait lasts while the store reports waiting writes, and overload while the assessments find it near its capacity.
+	wait, overload                 fault
+	isSaturated, isOverloadLasting bool
+}
+
+func (m *membership) updateLoad(store *node, report *wire.StoreReport) {
+	c, load := m.cell, &store.load
+	wasSaturated, assessment := load.isSaturated, c.scheduler.assessment
+	load.cpuCount = int(report.CpuCount)
+	load.wait.update(time.Duration(report.WriteWaitMilliseconds)*time.Millisecond >= splitpolicy.MinSaturatedWait, c.uptime)
+	load.overload.update(assessment != nil && assessment.Nodes[store.Id].IsNearCapacity, c.uptime)
+	load.isSaturated = load.wait.getDuration(c.uptime) >= minSaturatedPeriod
+	load.isOverloadLasting = load.overload.getDuration(c.uptime) >= lastingOverloadPeriod
+	if load.isSaturated != wasSaturated {
+		c.scheduler.requestPlan()
+	}
+}
+
+// recentMaximum is the highest value of the last one or two periods of lastingOverloadPeriod.
+type recentMaximum struct {
+	current, previous float64
+	periodStartedAt   time.Duration
+}
+
+func (m *recentMaximum) add(value float64, now time.Duration) {
+	if now-m.periodStartedAt >= lastingOverloadPeriod {
+		m.current, m.previous, m.periodStartedAt = 0, m.current, now
+	}
+	m.current = max(m.current, value)
+}
+
+func (m *recentMaximum) get() float64 { return max(m.current, m.previous) }

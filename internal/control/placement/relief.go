@@ -1,0 +1,111 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
+)
+
+const (
+	// minReliefPerByte is the load that a copy must shift for each byte. A copied byte costs about 9 ns of
+	// CPU, so the move pays for itself within an hour. A range of 12 GiB needs 3,200 lookups per second.
+	minReliefPerByte = 2.5e-6
+	// minReliefFraction is the part of its source's capacity below which a range relieves nothing.
+	minReliefFraction = 0.005
+	// A range of at most smallRangeBytes is copied within about a second.
+	smallRangeBytes = 64 << 20
+	// splitFraction is the part of a range whose shift must be useful to justify a split: what two successive splits make available.
+	splitFraction = 0.25
+)
+
+func (r *Range) isSmall() bool { return r.SizeBytes <= smallRangeBytes }
+
+// relieveLoad shifts ranges from a source that is near its capacity to the least utilized of targets.
+//
+// A saturated bin shows only the load that it serves, not what is offered. So its small ranges spread
+// until the bins are even. A large one moves only if includesLarge, if its load is steady, and
+// while the source is still near its capacity and has been for some time.
+func (p *planner) relieveLoad(s source, targets []*bin, includesLarge bool) {
+	from := s.getBin()
+	for _, r := range p.listReliefCandidates(s) {
+		if !p.isMovable(r) || r.IsCooling || !r.isSmall() && (!includesLarge || !from.isNearCapacity() || !from.isOverloadConfirmed) {
+			continue
+		}
+		switch to := findReliefTarget(s, r, targets, 1); {
+		case to == nil:
+			if includesLarge && p.isIdle() && p.isSplittableByLoad(r) && findReliefTarget(s, r, targets, splitFraction) != nil {
+				p.addSplit(r, ForLoad)
+			}
+		case !r.isSmall() && p.isHotOn(s, r) && !p.policy.DisableLoadSplits:
+			if p.Now >= r.MovableAt {
+				p.addSplit(r, ForLoad) // Its load is on one key or one stream, which the leader cuts out.
+			}
+		case (r.isSmall() || !r.IsFluctuating) && s.isReady(r, to, ForLoad):
+			s.addShift(r, to, ForLoad)
+		}
+	}
+}
+
+// listReliefCandidates returns the ranges that are worth a copy, by descending load per byte, or none
+// unless the source is near its capacity. They have at least the source's average load per byte, so
+// cold ranges never make way for hot ones.
+func (p *planner) listReliefCandidates(s source) (candidates []*Range) {
+	from := s.getBin()
+	if !from.isNearCapacity() {
+		return nil
+	}
+	getDensity := func(r *Range) float64 {
+		delta := s.getUsage(r)
+		return delta.load / delta.getFootprint()
+	}
+	minDensity := max(minReliefPerByte, (1-minRelativeGap)*from.load/from.getFootprint())
+	isOverloadDivisible := p.getDivisibleLoad(s)/from.loadCapacity > from.utilizationLimit
+	for _, r := range s.listRanges() {
+		isWorthCopying := getDensity(r) >= minDensity && s.getUsage(r).load >= minReliefFraction*from.loadCapacity
+		if p.isHotOn(s, r) || isOverloadDivisible && isWorthCopying {
+			candidates = append(candidates, r)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *Range) int { return cmp.Compare(getDensity(b), getDensity(a)) })
+	return candidates
+}
+
+// isHotOn reports whether the leader of r looks for split keys: because of its rates, or because its writes dominate a saturated bin.
+func (p *planner) isHotOn(s source, r *Range) bool {
+	from := s.getBin()
+	return r.IsHot(p.total) || from.isNearCapacity() && s.getUsage(r).writes > splitpolicy.DominantWriteFraction*from.writes && r.Writes >= splitpolicy.MinHotWriteRate
+}
+
+// getDivisibleLoad returns the load of s without its hottest range. That range's leader is about to split it,
+// or has found that no split divides its load. It would then burden any other bin as much.
+func (p *planner) getDivisibleLoad(s source) float64 {
+	var hottestLoad float64
+	for _, r := range s.listRanges() {
+		if p.isHotOn(s, r) {
+			hottestLoad = max(hottestLoad, s.getUsage(r).load)
+		}
+	}
+	return s.getBin().load - hottestLoad
+}
+
+// findReliefTarget returns the least utilized of targets to which a fraction of r should move, or nil.
+func findReliefTarget(s source, r *Range, targets []*bin, fraction float64) (best *bin) {
+	load := fraction * s.getUsage(r).load
+	for _, to := range targets {
+		if (best == nil || to.getUtilization() < best.getUtilization()) && isLoadShiftUseful(s.getBin(), to, load) &&
+			s.isPermitted(r, to) && s.hasSpace(to, uint64(fraction*float64(r.SizeBytes))) {
+			best = to
+		}
+	}
+	return best
+}
+
+// isSplittableByLoad leaves a hot range to its leader, which samples its keys.
+func (p *planner) isSplittableByLoad(r *Range) bool {
+	return !p.policy.DisableLoadSplits && !r.IsFluctuating && !r.IsHot(p.total) && r.SizeBytes >= p.policy.MinSplitBytes &&
+		p.Now >= r.MovableAt && p.isMovable(r)
+}
+
+// addSplit halves the load of r or its bytes, as reason says.
+func (p *planner) addSplit(r *Range, reason Reason) { p.addAction(Split, reason, r, r.Placement) }
