@@ -749,13 +749,13 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\vlacks_state\x18\x0e \x01(\bR\n" +
 	"lacksState\x122\n" +
 	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\x12#\n" +
-	"\rlacks_garbage\x18\x10 \x01(\bR\flacksGarbage\"l\n" +
+	"\rlacks_garbage\x18\x10 \x01(\bR\flacksGarbage\"z\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bpositionJ\x04\b\x04\x10\x05\"\xc1\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bpositionJ\x04\b\x04\x10\x05R\flast_version\"\xc1\x01\n" +
 	"\n" +
 	"BackupFile\x12#\n" +
 	"\rbackup_number\x18\x01 \x01(\rR\fbackupNumber\x12\x1a\n" +
