@@ -65,7 +65,7 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 func (s *Store) openReplicas(ranges []*wire.RangeState) {
 	for _, rangeState := range ranges {
 		s.adoptClusterVersion(clusterversion.GetRangeVersion(rangeState.Range)) // The identity file may be an older copy.
-		s.addReplica(rangeState, nil, recovery.Fence{})
+		s.addReplica(rangeState, nil, recovery.VoteConstraint{})
 	}
 	s.createFoundingRanges()
 }
@@ -86,7 +86,7 @@ func (s *Store) createFoundingRanges() {
 			s.fail(fmt.Errorf("create range %d: %w", d.RangeId, err))
 			return
 		}
-		s.addReplica(rangeState, nil, recovery.Fence{})
+		s.addReplica(rangeState, nil, recovery.VoteConstraint{})
 	}
 }
 

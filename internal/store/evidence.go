@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -34,7 +33,8 @@ func (s *Store) getDurablePosition() *wire.DurableLogPosition { return s.log.dur
 
 // checkDurablePosition retires the store unless its disk has reached a durable position that it once advertised.
 func (s *Store) checkDurablePosition(durablePosition *wire.DurableLogPosition, holderAddress string) (isReached bool) {
-	if isReached = s.log.file.HasReached(durablePosition); !isReached {
+	isReached = s.log.file.HasReached(durablePosition)
+	if !isReached {
 		s.retire(fmt.Sprintf("the disk is an old or damaged one: %s has seen it at boot epoch %d, sequence %d",
 			holderAddress, durablePosition.BootEpoch, durablePosition.Sequence))
 	}
@@ -58,11 +58,11 @@ func (s *Store) tickRecovery() {
 	s.protection.Tick()
 	s.recovery.Tick()
 	// A range that has lost its quorum must not keep the store from serving the others.
-	if !s.hasRecovered && (s.recovery.CountInquiries() == 0 || s.tickCount > countTicks(s.config.DeadTimeout)) {
+	if !s.hasRecovered && (s.recovery.CountAttempts() == 0 || s.tickCount > countTicks(s.config.DeadTimeout)) {
 		s.hasRecovered = true
 		s.link.ScheduleHeartbeat()
 	}
-	s.metrics.recoveringReplicas.Set(float64(s.recovery.CountInquiries()))
+	s.metrics.recoveringReplicas.Set(float64(s.recovery.CountAttempts()))
 }
 
 func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
@@ -87,7 +87,7 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 			response.Replicas = append(response.Replicas, evidence)
 			if request.From != nil {
 				s.recovery.AddContact(rangeID, request.From)
-				r.execute(r.HandleInquiry(request.From.Id))
+				r.execute(r.HandleEvidenceRequest(request.From.Id))
 			}
 		case r != nil:
 		case !s.replicas.hasUnclaimedLog(rangeID):
@@ -99,13 +99,13 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 	c.Reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
 }
 
-// getFenceOfNewReplica admits the replica of d at once if its range is younger than the boot.
+// getConstraintOfNewReplica admits the replica of d at once if its range is younger than the boot.
 // Otherwise the store may have had it before, whether it now comes from a split or a snapshot.
-func (s *Store) getFenceOfNewReplica(d *wire.Descriptor) recovery.Fence {
-	if left := s.replicas.findBefore(d.StartKey); left != nil && bytes.Compare(d.StartKey, left.GetFence().EndKey) < 0 {
-		return recovery.Fence{IsAdmitted: true, EndKey: left.GetFence().EndKey}
+func (s *Store) getConstraintOfNewReplica(d *wire.Descriptor) recovery.VoteConstraint {
+	if left := s.replicas.findBefore(d.StartKey); left != nil {
+		return left.GetVoteConstraint().GetConstraintAt(d.StartKey)
 	}
-	return recovery.Fence{}
+	return recovery.VoteConstraint{}
 }
 
 // recoveringReplica implements recovery.Replica.
@@ -115,9 +115,11 @@ func (r recoveringReplica) HandleCommittedDescriptor(d *wire.Descriptor) {
 	r.execute(r.Replica.HandleCommittedDescriptor(d))
 }
 
-func (r recoveringReplica) SetFence(fence recovery.Fence) { r.execute(r.Replica.SetFence(fence)) }
-func (r recoveringReplica) SendSnapshot(storeID uint32)   { r.execute(r.HandleReplicaMissing(storeID)) }
-func (r recoveringReplica) HasLeader() bool               { return r.GetLeaderID() != 0 }
+func (r recoveringReplica) SetVoteConstraint(constraint recovery.VoteConstraint) {
+	r.execute(r.Replica.SetVoteConstraint(constraint))
+}
+func (r recoveringReplica) SendSnapshot(storeID uint32) { r.execute(r.HandleReplicaMissing(storeID)) }
+func (r recoveringReplica) HasLeader() bool             { return r.GetLeaderID() != 0 }
 
 func (s *Store) holdVote(r *localReplica, action replica.HoldVote) {
 	candidate := s.self
@@ -144,69 +146,16 @@ func (s *Store) mayHaveLastCopy() bool {
 func (s *Store) listBlockingVoters() (waits []recovery.Wait) {
 	for _, r := range s.scheduler.ticking {
 		for _, store := range r.ListBlockingVoters() {
-			waits = append(waits, recovery.Wait{Store: store, Veto: "it went down while another voter was absent"})
+			waits = append(waits, recovery.Wait{Store: store, BlockingReason: "it went down while another voter was absent"})
 		}
 		for _, store := range s.listUnwitnessedVoters(r) {
-			waits = append(waits, recovery.Wait{Store: store, Veto: "a commit needs every voter while the range's witnesses do not answer"})
+			waits = append(waits, recovery.Wait{Store: store, BlockingReason: "a commit needs every voter while the range's witnesses do not answer"})
 		}
 	}
 	return waits
 }
 
-func (s *Store) handleDeclareLost(c call, request *wire.DeclareLost) {
-	reply := func(err error) {
-		if err != nil {
-			c.Fail(wire.Code_CODE_UNAVAILABLE, "save the loss of a node on %s: %v", s.self.Address, err)
-		} else {
-			c.Reply(&wire.Message{})
-		}
-	}
-	switch storeID := request.GetStoreId(); {
-	case storeID == 0:
-		s.forgetWitness(request.GetWitnessAddress(), reply)
-	case s.peers.IsLive(storeID):
-		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d is not lost: %s exchanges heartbeats with it", storeID, s.self.Address)
-	default:
-		s.saveDeclaredLoss(storeID, true, func(err error) {
-			if reply(err); s.peers.IsLive(storeID) { // It has returned meanwhile.
-				s.withdrawDeclaredLoss(storeID)
-			}
-		})
-	}
-}
-
-// forgetWitness lasts until a controller sends its list of witnesses.
-func (s *Store) forgetWitness(address string, done func(err error)) {
-	s.workers.Run(func() error {
-		return s.config.Identity.Update(func(identity *wire.Identity) *wire.Identity {
-			identity.WitnessAddresses = slices.DeleteFunc(identity.WitnessAddresses, func(other string) bool { return other == address })
-			return identity
-		})
-	}, done)
-}
-
-// withdrawDeclaredLoss makes later restarts wait again for a store that has returned after all.
-func (s *Store) withdrawDeclaredLoss(storeID uint32) {
-	if slices.Contains(s.config.Identity.Get().LostStoreIds, storeID) {
-		s.saveDeclaredLoss(storeID, false, func(err error) {
-			s.logger.Warn("a store that was declared lost has returned", "store_id", storeID, "save_error", err)
-		})
-	}
-}
-
-func (s *Store) saveDeclaredLoss(storeID uint32, isLost bool, done func(err error)) {
-	s.workers.Run(func() error {
-		return s.config.Identity.Update(func(identity *wire.Identity) *wire.Identity {
-			identity.LostStoreIds = slices.DeleteFunc(identity.LostStoreIds, func(id uint32) bool { return id == storeID })
-			if isLost {
-				identity.LostStoreIds = append(identity.LostStoreIds, storeID)
-			}
-			return identity
-		})
-	}, done)
-}
-
-// getRecoveryStatus sums up, per store, the local replicas that wait for it.
+// getRecoveryStatus returns the nodes for which the local replicas wait.
 func (s *Store) getRecoveryStatus() *wire.RecoveryStatus {
 	waits := s.recovery.ListWaits()
 	for _, wait := range s.listBlockingVoters() {
@@ -214,16 +163,5 @@ func (s *Store) getRecoveryStatus() *wire.RecoveryStatus {
 			waits = append(waits, wait)
 		}
 	}
-	status := &wire.RecoveryStatus{}
-	for _, wait := range waits {
-		index := slices.IndexFunc(status.Waits, func(sum *wire.RecoveryWait) bool { return sum.Store.EqualVT(wait.Store) })
-		if index < 0 {
-			index, status.Waits = len(status.Waits), append(status.Waits, &wire.RecoveryWait{Store: wait.Store})
-		}
-		sum := status.Waits[index]
-		sum.RangeCount++
-		sum.SkippedInMilliseconds = max(sum.SkippedInMilliseconds, uint32(int64(wait.TicksLeft)*tickInterval.Milliseconds()))
-		sum.Veto = max(sum.Veto, wait.Veto)
-	}
-	return status
+	return recovery.SummarizeWaits(waits, tickInterval)
 }

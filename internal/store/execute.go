@@ -26,7 +26,7 @@ func (s *Store) execute(r *localReplica, actions replica.Actions) {
 		switch action := actions.Next().(type) {
 		case nil:
 			if !r.leader.waiveWitnesses() {
-				r.published.SetReadable(r.IsServing() && !r.lacksKeys)
+				r.published.SetReadable(r.CanRead() && !r.lacksKeys)
 				return
 			}
 			actions = r.leader.HandleWitnessed(r.leader.gate.GetWitnessedIndex())

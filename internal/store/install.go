@@ -125,7 +125,7 @@ func (s *Store) awaitInstall(offered *wire.RangeState, done func(err error)) {
 // installSnapshot requires that checkInstall passes.
 func (s *Store) installSnapshot(writer *apply.SnapshotWriter, done func()) {
 	d := writer.GetState().Range
-	fence, replaced := s.getFenceOfNewReplica(d), s.replicas.findOverlapping(d)
+	constraint, replaced := s.getConstraintOfNewReplica(d), s.replicas.findOverlapping(d)
 	s.replicas.reserve(d)
 	var descriptors []*wire.Descriptor
 	var previous *localReplica
@@ -149,7 +149,7 @@ func (s *Store) installSnapshot(writer *apply.SnapshotWriter, done func()) {
 		if previous != nil {
 			s.continueReplica(previous, writer.GetState()).ResetLeaderTimeout()
 		} else {
-			s.addReplica(writer.GetState(), nil, fence).ResetLeaderTimeout()
+			s.addReplica(writer.GetState(), nil, constraint).ResetLeaderTimeout()
 		}
 		s.metrics.snapshots.Inc()
 		done()

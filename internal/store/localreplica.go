@@ -47,15 +47,15 @@ func (r *localReplica) hasWaitingRequests() bool {
 }
 
 // addReplica starts a replica from its applied state. It continues previous, or else the log
-// that was recovered for it at boot. Unless fence admits it, it starts by collecting evidence.
-func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, fence recovery.Fence) *localReplica {
+// that was recovered for it at boot. Unless constraint admits it, it starts by collecting evidence.
+func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, constraint recovery.VoteConstraint) *localReplica {
 	isFirstStart := previous == nil
 	if isFirstStart {
 		previous = s.replicas.claimRecoveredLog(raftlog.GetGroupID(state.Range, s.self.Id))
 	}
 	owner := readpath.Owner{ClusterID: s.loop.GetIdentity().ClusterID, StoreID: s.self.Id}
 	r := &localReplica{executor: s.executor, published: s.reads.source.AddReplica(owner, state)}
-	actions := r.Start(s.replicaEnvironment, s.self.Id, state, previous, fence)
+	actions := r.Start(s.replicaEnvironment, s.self.Id, state, previous, constraint)
 	if r.apply.queuedIndex, r.lacksKeys = r.GetApplied().Index(), state.LacksKeys; r.lacksKeys {
 		r.apply.phase = applyEnded
 		defer s.awaitSnapshot(r)
@@ -75,7 +75,7 @@ func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, 
 func (s *Store) continueReplica(stopped *localReplica, state *wire.RangeState) *localReplica {
 	log := stopped.GetLog()
 	previous := &raftlog.Recovered{HardState: log.HardState, Base: log.GetBase(), Entries: log.GetEntriesAfter(log.GetBase().Index())}
-	r := s.addReplica(state, previous, stopped.GetFence())
+	r := s.addReplica(state, previous, stopped.GetVoteConstraint())
 	r.lastWrite = max(r.lastWrite, stopped.lastWrite) // The log may not be synced yet.
 	s.replicas.trackReplay(r, stopped.replayIndex)
 	return r

@@ -23,7 +23,7 @@ func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosit
 		CheckDurablePosition:   s.checkDurablePosition,
 		OnLivenessChange:       s.handleLivenessChange,
 		TakeBacklogFlag:        func() bool { return s.applier.takeBacklogFlag() },
-		OnLongDown:             s.handleLongDown,
+		OnAbsenceTimeout:       s.handleAbsenceTimeout,
 		OnRosterChange:         s.handleRosterChange,
 		HandOffLeaderships:     s.handOffLeaderships,
 	})
@@ -74,8 +74,8 @@ func (s *Store) handleLivenessChange(storeID uint32, isLive bool) {
 	s.replicas.changed.Signal()
 }
 
-func (s *Store) handleLongDown(storeID uint32) {
+func (s *Store) handleAbsenceTimeout(storeID uint32) {
 	for _, r := range s.replicas.list() {
-		r.execute(r.HandleLongDown(storeID))
+		r.execute(r.HandleAbsenceTimeout(storeID))
 	}
 }

@@ -59,7 +59,8 @@ func (q *protectionQueue) handleSynced(r *localReplica, message *raft.Message) r
 }
 
 func (q *protectionQueue) addMessage(r *localReplica, message raft.Message) {
-	if q.Request(); len(q.messages) < maxUnprotectedMessages {
+	q.Request()
+	if len(q.messages) < maxUnprotectedMessages {
 		q.messages = append(q.messages, unprotectedMessage{waitingMessage{r, message}, q.log.durablePosition.Sequence})
 	}
 }
@@ -92,7 +93,7 @@ func (s *Store) savePositionHolders(holders *wire.PositionHolders, done func()) 
 	s.log.open.advancesDurablePosition = true
 	s.log.runAfterSync(func() {
 		done()
-		s.peers.RepeatLongDown()
+		s.peers.RepeatAbsenceTimeouts()
 		s.link.ScheduleHeartbeat()
 	})
 }
@@ -104,7 +105,7 @@ func (s *Store) changePositionHolders(holders *wire.PositionHolders) {
 	}
 	s.protection.ChangeHolders(holders.Current, func() bool {
 		return !s.replicas.isReplaying() && s.reporter.changedRanges.Len() == 0 && !slices.ContainsFunc(s.replicas.list(), func(r *localReplica) bool {
-			return !r.GetFence().IsCoveredBy(r.GetLog().GetLastPosition())
+			return !r.GetVoteConstraint().IsCoveredBy(r.GetLog().GetLastPosition())
 		})
 	})
 }

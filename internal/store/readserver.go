@@ -43,7 +43,7 @@ func (s *readServer) handleRequest(c call, request *wire.ReadRequest) {
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a read needs keys or a scan, and one account for each")
 	case r == nil:
 		s.redirect(c, request, wire.Code_CODE_RANGE_MISMATCH)
-	case !r.IsServing():
+	case !r.CanRead():
 		c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d on %s is not in service", request.RangeId, s.self.Address)
 	case request.UseReadIndex:
 		s.confirmAndRead(r, c, request)
@@ -108,7 +108,7 @@ func (s *readServer) reply(item *readpath.Read) {
 
 // expediteApply is readpath.Config.OnWait.
 func (s *readServer) expediteApply(rangeID, index uint64) {
-	if r := s.replicas.get(rangeID); r != nil && r.IsServing() {
+	if r := s.replicas.get(rangeID); r != nil && r.CanRead() {
 		r.execute(r.AwaitCommit(index))
 		s.applier.schedule(r)
 	}

@@ -81,7 +81,7 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	}, func() {
 		s.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.GetApplied())
 		s.forgetReplica(r, replica.RangeTombstone)
-		route := s.addReplica(recovered, nil, recovery.Fence{IsAdmitted: true}).GetRoute()
+		route := s.addReplica(recovered, nil, recovery.VoteConstraint{IsAdmitted: true}).GetRoute()
 		c.Reply(&wire.Message{Body: &wire.Message_Route{Route: route}})
 	})
 }

@@ -26,7 +26,7 @@ func newTestSet(logs map[raftlog.GroupID]*raftlog.Recovered) (*replicaSet, []*lo
 	for _, d := range []*wire.Descriptor{newSpan("b", "d"), newSpan("d", "f"), newSpan("h", "k")} {
 		r := &localReplica{}
 		routing.AssignVoters(d, []*wire.Member{{Id: 1}})
-		r.Start(environment, 1, &wire.RangeState{Range: d}, nil, recovery.Fence{})
+		r.Start(environment, 1, &wire.RangeState{Range: d}, nil, recovery.VoteConstraint{})
 		replicas = append(replicas, r)
 	}
 	for _, index := range []int{2, 0, 1} {

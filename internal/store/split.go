@@ -66,7 +66,7 @@ func (s *Store) startChildren(parent *localReplica, d *wire.Descriptor, children
 		s.announcer.OfferHistory(d)
 	}
 	for _, childState := range children {
-		child := s.addReplica(childState, nil, s.getFenceOfNewReplica(childState.Range))
+		child := s.addReplica(childState, nil, s.getConstraintOfNewReplica(childState.Range))
 		child.execute(child.StartFirstElection(&parent.Replica))
 		s.preVotes.deliverTo(child, s.handleRaftMessage)
 	}

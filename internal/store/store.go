@@ -61,7 +61,7 @@ type Store struct {
 
 	onDrained            func()
 	isStopping, isClosed bool
-	// hasRecovered is set once no replica has an inquiry, and at the latest after the dead timeout.
+	// hasRecovered is set once no replica has a recovery attempt, and at the latest after the dead timeout.
 	hasRecovered bool
 	// acceptsMigrations is from the last heartbeat response, and false before the first. See isMigration.
 	acceptsMigrations                          bool

@@ -51,7 +51,8 @@ func searchStates[S comparable](model system[S]) searchResult[S] {
 	result := searchResult[S]{states: []S{initial}}
 	isSeen, parentIndexes := map[S]struct{}{initial: {}}, []int32{0}
 	for index := 0; index < len(result.states); index++ {
-		if result.violation = model.findViolation(result.states[index]); result.violation != "" {
+		result.violation = model.findViolation(result.states[index])
+		if result.violation != "" {
 			result.trace = buildTrace(model, result.states, parentIndexes, index)
 			break
 		}

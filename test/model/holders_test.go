@@ -149,7 +149,8 @@ func (m holderModel) isReplicated(s *holderState, frame uint8) bool {
 func (m holderModel) visitHolderSteps(s holderState, holder uint8, visit func(step, holderState)) {
 	held := s.heldFrames[holder]
 	next := s
-	if next.isRetired = held != 0 && !s.disk.frames.contains(held); !next.isRetired {
+	next.isRetired = held != 0 && !s.disk.frames.contains(held)
+	if !next.isRetired {
 		next.responders = s.responders.add(holder)
 		if m.isChecked(&s) {
 			next.ackedFrames[holder] = max(s.ackedFrames[holder], held)

@@ -108,7 +108,8 @@ func (m inSyncModel) visitElections(s inSyncState, candidate uint8, visit func(s
 		*leader = inSyncTerm{leader: candidate, isRunning: true, awaited: members}
 		for replica := range uint8(inSyncReplicaCount) {
 			if disk := &next.disks[replica]; fenced.contains(replica) {
-				if disk.term = next.term; disk.log.getLastPosition() > leader.log.getLastPosition() {
+				disk.term = next.term
+				if disk.log.getLastPosition() > leader.log.getLastPosition() {
 					leader.log = disk.log
 				}
 			}
@@ -122,7 +123,8 @@ func (m inSyncModel) visitAppend(s inSyncState, replica, term uint8, visit func(
 	for length := uint8(1); length <= leader.log.getLength() && term >= s.disks[replica].term; length++ {
 		next := s
 		disk := &next.disks[replica]
-		if disk.term = term; !disk.log.hasPrefix(leader.log.getPrefix(length)) {
+		disk.term = term
+		if !disk.log.hasPrefix(leader.log.getPrefix(length)) {
 			disk.log = leader.log.getPrefix(length)
 		}
 		next.terms[term-1].ackLengths[replica] = max(leader.ackLengths[replica], length)
@@ -164,7 +166,8 @@ func (m inSyncModel) visitSetChange(s inSyncState, term, replica uint8, visit fu
 		visit(newStep("the leader of term %d starts or stops waiting for replica %d", term, replica), next)
 	}
 	next := s
-	switch next.excluded ^= bit; {
+	next.excluded ^= bit
+	switch {
 	case term != s.term:
 	case isMember && (s.excluded == 0 || m.allowsSetOfOne):
 		next.terms[term-1].awaited &^= bit

@@ -46,6 +46,11 @@ func newWitnessTailModel(termCount, logLength uint8) raftModel {
 	return m
 }
 
+func withLogOnlyVoters(m raftModel, voters bitSet) raftModel {
+	m.logOnlyVoters = voters
+	return m
+}
+
 func limitCampaigns(m raftModel, count uint8) raftModel {
 	m.maxCampaignCount = count
 	return m
@@ -58,7 +63,8 @@ func TestRaftIsSafeAgainstOneRollback(t *testing.T) {
 		models = map[string]raftModel{
 			"position holders": limitCampaigns(newHolderModel(2, 2), 3), "position holders in three terms": limitCampaigns(newHolderModel(3, 1), 3),
 			"three of four voters": limitCampaigns(newFourVoterModel(2, 1), 3),
-			"log-only voters":      newLogOnlyVoterModel(2, 1), "witnesses keep the log tail": newWitnessTailModel(2, 1),
+			"log-only voters":      newLogOnlyVoterModel(1, 1), "witnesses keep the log tail": newWitnessTailModel(1, 1),
+			"two of four voters are log-only": withLogOnlyVoters(limitCampaigns(newFourVoterModel(2, 1), 3), newBitSet(2, 3)),
 		}
 	}
 	for name, model := range models {

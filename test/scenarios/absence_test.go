@@ -63,7 +63,7 @@ func TestAbsentVoterFormsNoQuorum(t *testing.T) {
 	second.CutPower()
 	appends.stop()
 	s.requireNoWrite(leftKey, 2*member.DefaultDeadTimeout)
-	require.Equal(t, "it went down while another voter was absent", s.getWait(leader, second).GetVeto())
+	require.Equal(t, "it went down while another voter was absent", s.getWait(leader, second).GetBlockingReason())
 	second.Start()
 	s.requireWriteWithin(leftKey, 2*maxRecoveryDuration)
 }

@@ -77,7 +77,7 @@ func TestUndetectedOldDiskWaitsForItsPeer(t *testing.T) {
 	s.restartWithDisk(restored, image)
 	lagging.Start()
 	s.requireNoWrite(rightKey, 10*time.Second)
-	require.Contains(t, s.getWait(restored, current).GetVeto(), "knows of entry")
+	require.Contains(t, s.getWait(restored, current).GetBlockingReason(), "knows of entry")
 	require.False(t, restored.IsReady())
 
 	current.Start()
@@ -353,7 +353,7 @@ func TestSilentVoterIsNotSkippedWithoutTheWitnesses(t *testing.T) {
 	}
 	restarted.Start()
 	s.requireNoWrite(leftKey, 2*member.DefaultDeadTimeout)
-	require.Contains(t, s.getWait(restarted, silent).GetVeto(), "only 1 of 3 witnesses answer")
+	require.Contains(t, s.getWait(restarted, silent).GetBlockingReason(), "only 1 of 3 witnesses answer")
 }
 
 func TestWitnessThatKnowsALaterEntryLeavesTheSkipToTheOperator(t *testing.T) {
@@ -370,7 +370,7 @@ func TestWitnessThatKnowsALaterEntryLeavesTheSkipToTheOperator(t *testing.T) {
 	appends.stop()
 	s.StartAll()
 	s.requireNoWrite(leftKey, 2*member.DefaultDeadTimeout)
-	require.Contains(t, s.getWait(first, leader).GetVeto(), "knows of entry")
+	require.Contains(t, s.getWait(first, leader).GetBlockingReason(), "knows of entry")
 
 	// The declaration outlasts a restart.
 	first.Kill()

@@ -42,7 +42,7 @@ func TestHungVoterWithAnAnnouncedEntryIsNamed(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	hung, restarted := s.hangLeaderWithLongestLog()
 	s.requireNoWrite(leftKey, member.DefaultDeadTimeout)
-	require.Contains(t, s.getWait(restarted, hung).GetVeto(), "knows of entry")
+	require.Contains(t, s.getWait(restarted, hung).GetBlockingReason(), "knows of entry")
 	hung.Kill()
 	s.DeclareLost(hung.GetID())
 	s.requireWriteWithin(leftKey, maxSkipDuration)

@@ -101,7 +101,7 @@ func TestPowerLossWithALostMachineWaitsForIt(t *testing.T) {
 			restoreDisks(secondMachine, images)
 			startNodes(append(secondMachine, thirdMachine...)...)
 			s.requireNoWrite(rightKey, 10*time.Second)
-			require.NotEmpty(t, s.getWait(second, first).GetVeto())
+			require.NotEmpty(t, s.getWait(second, first).GetBlockingReason())
 			startNodes(lostMachine...)
 			require.Equal(t, latest, s.getValue(leftKey))
 		})

@@ -56,7 +56,7 @@ func TestWriteWithoutAVoterNeedsTheHoldersOfBothOthers(t *testing.T) {
 			positions := s.holdPositionsOf(cutOff)
 			lost.CutPower()
 			s.requireNoWrite(leftKey, 5*time.Second)
-			require.Contains(t, s.getWait(cutOff, lost).GetVeto(), "position holders")
+			require.Contains(t, s.getWait(cutOff, lost).GetBlockingReason(), "position holders")
 			positions.stop()
 			s.requireWriteWithin(leftKey, maxOverlapOutage)
 		})
@@ -162,7 +162,7 @@ func TestRemovalOfLostHoldersEndsTheWait(t *testing.T) {
 	cutPower(lost)
 	s.requireNoWrite(rightKey, 5*time.Second)
 	for _, store := range lost {
-		require.Contains(t, s.getWait(leader, store).GetVeto(), "position holders")
+		require.Contains(t, s.getWait(leader, store).GetBlockingReason(), "position holders")
 	}
 	s.DeclareLost(lost[0].GetID())
 	s.requireWriteWithin(rightKey, maxOverlapOutage)

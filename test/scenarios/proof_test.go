@@ -109,7 +109,7 @@ func TestPowerLossWithALostStoreWaitsForTheOperator(t *testing.T) {
 	lost.Destroy()
 	s.StartAll()
 	s.requireNoWrite(rightKey, 2*member.DefaultDeadTimeout)
-	require.Contains(t, s.getWait(restarted, lost).GetVeto(), "has restarted")
+	require.Contains(t, s.getWait(restarted, lost).GetBlockingReason(), "has restarted")
 	s.DeclareLost(lost.GetID())
 	s.requireWriteWithin(rightKey, member.DefaultDeadTimeout/2)
 	require.Equal(t, latest, s.getValue(leftKey))
@@ -130,7 +130,7 @@ func TestWitnessesKnowOfAControllerRecord(t *testing.T) {
 	s.restartWithDisk(followers[1], image)
 	followers[0].Start()
 	s.requireNoElection(route.Range.RangeId)
-	require.Contains(t, s.getWait(followers[1], current).GetVeto(), "knows of entry")
+	require.Contains(t, s.getWait(followers[1], current).GetBlockingReason(), "knows of entry")
 }
 
 func TestWitnessesKnowOfAChangeOfVoters(t *testing.T) {
@@ -268,7 +268,7 @@ func TestOutdatedWitnessVerifiesNoRolledBackCell(t *testing.T) {
 				s.restartWithDisk(store, older[store])
 			}
 			s.requireNoElection(s.getRangeID(leftKey))
-			require.Contains(t, s.getWait(stores[0], witnesses[2]).GetVeto(), "majority of the witnesses")
+			require.Contains(t, s.getWait(stores[0], witnesses[2]).GetBlockingReason(), "majority of the witnesses")
 			for _, store := range stores {
 				s.restartWithDisk(store, current[store])
 			}
@@ -350,7 +350,7 @@ func TestKnownBugRestartedCellWaitsForDrainedWitnesses(t *testing.T) {
 	restartNodes(stores...)
 	s.requireNoWrite(leftKey, 2*member.DefaultDeadTimeout)
 	for _, store := range stores {
-		require.NotEmpty(t, s.getWait(store, drained[0]).GetVeto())
+		require.NotEmpty(t, s.getWait(store, drained[0]).GetBlockingReason())
 	}
 	for _, witness := range drained {
 		for _, store := range stores {

@@ -46,7 +46,7 @@ func TestLeaderWithRevokedWitnessesKeepsNamingTheDeadVoter(t *testing.T) {
 	dead := s.revokeWitnessesBesideDeadVoter()
 	leader := s.getLeader(leftKey)
 	for range 100 {
-		require.NotEmpty(t, s.getWait(leader, dead).GetVeto())
+		require.NotEmpty(t, s.getWait(leader, dead).GetBlockingReason())
 		s.RunFor(100 * time.Millisecond)
 	}
 }

@@ -89,7 +89,7 @@ func TestElectionAfterASkipNeedsWitnessesOrEveryVoter(t *testing.T) {
 			voter.Process.Resume()
 			s.RunFor(4 * maxSkipDuration)
 			require.False(t, appends.hasMatched())
-			s.pollUntil("the status names the wait", func() bool { return s.getWait(voter, silent).GetVeto() != "" })
+			s.pollUntil("the status names the wait", func() bool { return s.getWait(voter, silent).GetBlockingReason() != "" })
 			endWait(s, silent)
 			require.True(t, s.RunUntil(appends.hasMatched, 2*maxSkipDuration))
 			silent.Process.Resume()
@@ -112,7 +112,7 @@ func TestStatusBlamesNoAnsweringWitnessForAHeldVote(t *testing.T) {
 	})
 	for deadline := s.Now() + 2*maxSkipDuration; !appends.hasMatched(); s.RunFor(10 * time.Millisecond) {
 		require.Less(t, s.Now(), deadline)
-		require.Empty(t, s.getWait(voter, leader).GetVeto())
+		require.Empty(t, s.getWait(voter, leader).GetBlockingReason())
 	}
 }
 

@@ -123,7 +123,7 @@ func (s *scenario) requireWaitBesideReturnedVoter() {
 	second.Kill()
 	absent.Start()
 	s.requireNoWrite(leftKey, time.Minute)
-	require.NotEmpty(s.t, s.getWait(leader, second).GetVeto())
+	require.NotEmpty(s.t, s.getWait(leader, second).GetBlockingReason())
 	s.DeclareLost(second.GetID())
 	s.putValue(leftKey)
 }

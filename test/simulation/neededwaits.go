@@ -17,7 +17,7 @@ func (c *Cluster) removeAwaitedStores() {
 	for _, store := range c.GetNodes(0, RoleStore) {
 		c.Operator.CallStore(store.Address, query, func(reply *wire.Message) {
 			for _, wait := range reply.GetRecoveryStatus().GetWaits() {
-				if wait.Veto != "" && !slices.Contains(getAddresses(c.Nodes), wait.Store.Address) {
+				if wait.BlockingReason != "" && !slices.Contains(getAddresses(c.Nodes), wait.Store.Address) {
 					c.removeIfNeeded(store, wait)
 				}
 			}
@@ -33,7 +33,7 @@ func (c *Cluster) removeIfNeeded(waiting *Node, wait *wire.RecoveryWait) {
 	}
 	c.collectEvidence(request, func(evidence clusterEvidence) {
 		reason := evidence.explainWait(waiting, wait.Store)
-		c.logger.Info("a store waits for a destroyed node", "store", waiting.Name, "target", wait.Store.Address, "veto", wait.Veto, "reason", reason)
+		c.logger.Info("a store waits for a destroyed node", "store", waiting.Name, "target", wait.Store.Address, "blocking_reason", wait.BlockingReason, "reason", reason)
 		if reason != "" {
 			c.declareLoss(&wire.DeclareLost{StoreId: wait.Store.Id, WitnessAddress: wait.Store.Address})
 		}

@@ -88,7 +88,8 @@ func (m *membership) probeReturningWitness(r request, n *node) {
 	witness.peer.Close() // The connection may lead to an earlier run, or be in TCP's backoff.
 	witness.sendPing()
 	event.Every(m.cell.loop, probeInterval, func() bool {
-		if pingCount++; !witness.hasAnswered && pingCount < returnPingCount {
+		pingCount++
+		if !witness.hasAnswered && pingCount < returnPingCount {
 			witness.sendPing()
 			return true
 		}

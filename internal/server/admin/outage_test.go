@@ -171,7 +171,7 @@ func TestStatusNamesTheAwaitedStoreAndRemoveNeedsNoController(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		service := startService(t, func(cluster *simulation.Cluster) {
 			stores := cluster.GetNodes(2, simulation.RoleStore)
-			wait := &wire.RecoveryWait{Store: stores[1].GetMember(), RangeCount: 7, Veto: "a mark shows a rollback"}
+			wait := &wire.RecoveryWait{Store: stores[1].GetMember(), RangeCount: 7, BlockingReason: "a mark shows a rollback"}
 			killNodes(cluster, "store-2b", "store-2c")
 			var request *wire.StoreRequest
 			cluster.Filter = func(packet *simloop.Packet) bool {

@@ -91,7 +91,7 @@ func (s *service) listAwaitedStores(ctx context.Context, nodes []*zephyrv1.NodeS
 			}
 			a := awaited[index]
 			a.WaitingStores = append(a.WaitingStores, stores[storeIndex].Name)
-			a.RangeCount, a.Veto = max(a.RangeCount, wait.RangeCount), cmp.Or(a.Veto, wait.Veto)
+			a.RangeCount, a.Veto = max(a.RangeCount, wait.RangeCount), cmp.Or(a.Veto, wait.BlockingReason)
 			if a.SkippedInMilliseconds = max(a.SkippedInMilliseconds, wait.SkippedInMilliseconds); a.Veto != "" {
 				a.SkippedInMilliseconds = 0
 			}

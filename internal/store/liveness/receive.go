@@ -57,7 +57,7 @@ func (t *Tracker) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
 		t.sendHeartbeat(p)
 	}
 	if p.heartbeat.GetHasPositionHolders() && !heartbeat.HasPositionHolders {
-		t.RepeatLongDown()
+		t.RepeatAbsenceTimeouts()
 	}
 	p.heartbeat, p.hasConfirmed = heartbeat, p.hasConfirmed || hasSeenBoot
 	if p.timer.intervalTicks = HeartbeatTicks; heartbeat.IsReplicating {

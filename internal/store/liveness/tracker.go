@@ -29,7 +29,7 @@ const (
 // Config connects a [Tracker] to its store.
 type Config struct {
 	Cell uint32
-	// AbsenceTicks is how long a peer must be down for OnLongDown.
+	// AbsenceTicks is how long a peer must be down for OnAbsenceTimeout.
 	AbsenceTicks int
 	// DurablePositions has the peers' durable positions that the store had saved before its boot.
 	DurablePositions map[uint32]*wire.DurableLogPosition
@@ -53,7 +53,7 @@ type Config struct {
 	// store and returns false if the disk has not reached durablePosition.
 	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
 	OnLivenessChange     func(storeID uint32, isLive bool)
-	OnLongDown           func(storeID uint32)
+	OnAbsenceTimeout     func(storeID uint32)
 	OnRosterChange       func()
 	// HandOffLeaderships starts transfers to stores that are not degraded, and returns their number.
 	HandOffLeaderships func(abandonsRepairs bool) (rangeCount int)
@@ -151,14 +151,14 @@ func (t *Tracker) CanLead(storeID uint32) bool {
 	return t.IsLive(storeID) && !t.findPeer(storeID).heartbeat.IsStopping
 }
 
-// IsLongDown reports whether another store has been live neither for this one nor for its peers for Config.AbsenceTicks.
-func (t *Tracker) IsLongDown(storeID uint32) bool {
+// HasExceededAbsenceTimeout reports whether another store has been live neither for this one nor for its peers for Config.AbsenceTicks.
+func (t *Tracker) HasExceededAbsenceTimeout(storeID uint32) bool {
 	p := t.findPeer(storeID)
 	return p != nil && p.downTicks >= t.config.AbsenceTicks
 }
 
-// IsLongUnreachable is like IsLongDown, but disregards whether other stores reach storeID.
-func (t *Tracker) IsLongUnreachable(storeID uint32) bool {
+// HasExceededLinkTimeout is like HasExceededAbsenceTimeout, but disregards whether other stores reach storeID.
+func (t *Tracker) HasExceededLinkTimeout(storeID uint32) bool {
 	p := t.findPeer(storeID)
 	return p != nil && !p.isLive && p.unreachableTicks >= t.config.AbsenceTicks
 }
@@ -171,12 +171,12 @@ func (t *Tracker) HasPositionHolders(storeID uint32) bool {
 	return t.findPeer(storeID).heartbeat.HasPositionHolders
 }
 
-// RepeatLongDown calls Config.OnLongDown again for each peer that is long down. It is for a store that has given
+// RepeatAbsenceTimeouts calls Config.OnAbsenceTimeout again for each peer that has exceeded it. It is for a store that has given
 // up its position holders, and now depends on absences.
-func (t *Tracker) RepeatLongDown() {
+func (t *Tracker) RepeatAbsenceTimeouts() {
 	for _, p := range t.ordered {
-		if t.IsLongDown(p.member.Id) {
-			t.config.OnLongDown(p.member.Id)
+		if t.HasExceededAbsenceTimeout(p.member.Id) {
+			t.config.OnAbsenceTimeout(p.member.Id)
 		}
 	}
 }
@@ -234,25 +234,29 @@ func (t *Tracker) Tick() {
 }
 
 func (t *Tracker) tickPeer(p *peer) {
-	if p.timer.tick(); p.timer.isExpired() {
+	p.timer.tick()
+	if p.timer.isExpired() {
 		t.markSilent(p)
 	}
 	if p.replicationTicksLeft > 0 {
 		p.replicationTicksLeft--
 		t.sendHeartbeat(p)
 	}
-	if p.unreachableTicks++; p.isLive {
+	p.unreachableTicks++
+	if p.isLive {
 		p.unreachableTicks = 0
 	}
+	p.downTicks++
 	if p.isLive || t.isLiveForAnotherPeer(p) {
 		p.downTicks = 0
-	} else if p.downTicks++; p.downTicks == t.config.AbsenceTicks {
-		t.config.OnLongDown(p.member.Id)
+	} else if p.downTicks == t.config.AbsenceTicks {
+		t.config.OnAbsenceTimeout(p.member.Id)
 	}
 	if t.tickCount%redialTicks == 0 {
 		p.checkConnections()
 	}
-	if p.unneededTicks++; p.rangeCount > 0 {
+	p.unneededTicks++
+	if p.rangeCount > 0 {
 		p.unneededTicks = 0
 	} else if p.unneededTicks >= retentionTicks {
 		p.close()
@@ -285,7 +289,8 @@ func (t *Tracker) setLive(p *peer, isLive bool) {
 		return
 	}
 	t.recordLiveness(p.member.Id, isLive)
-	if p.isLive, p.downTicks = isLive, 0; isLive {
+	p.isLive, p.downTicks = isLive, 0
+	if isLive {
 		p.bulk.sendPing() // connects before the first append
 	} else {
 		p.bulk.conn.Close()

@@ -131,7 +131,8 @@ func (n *Node) GetReplicatedIndex() uint64 {
 
 // Tick advances the leader's timers. It steps down if no quorum has responded for QuorumTicks.
 func (n *Node) Tick() {
-	if n.quorumTicks++; n.quorumTicks >= QuorumTicks {
+	n.quorumTicks++
+	if n.quorumTicks >= QuorumTicks {
 		if !n.members.hasQuorum(func(member *progress) bool { return member.isActive || member.ID == n.id }) {
 			n.setRole(roleFollower)
 			return
@@ -141,7 +142,8 @@ func (n *Node) Tick() {
 			follower.isActive = false
 		}
 	}
-	if n.heartbeatTicks++; n.heartbeatTicks < HeartbeatTicks {
+	n.heartbeatTicks++
+	if n.heartbeatTicks < HeartbeatTicks {
 		return
 	}
 	n.heartbeatTicks = 0
@@ -159,7 +161,8 @@ func (n *Node) Tick() {
 func (n *Node) Quiesce() {
 	n.heartbeatTicks, n.quorumTicks = 0, 0
 	for follower := range n.listFollowers {
-		if follower.hasAdvanced = false; follower.matchIndex == n.log.Commit {
+		follower.hasAdvanced = false
+		if follower.matchIndex == n.log.Commit {
 			n.sendHeartbeat(follower, true)
 		}
 	}

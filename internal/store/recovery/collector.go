@@ -56,9 +56,9 @@ type Collector struct {
 	sender    *event.Trigger
 	isClosed  bool
 
-	inquiries map[uint64]*Inquiry
-	// ordered holds the values of inquiries, and closed ones until the next tick.
-	ordered []*Inquiry
+	attempts map[uint64]*RecoveryAttempt
+	// ordered holds the values of attempts, and closed ones until the next tick.
+	ordered []*RecoveryAttempt
 	// sources has a few elements: the cell's witnesses, and the stores that somebody waits for.
 	sources []*source
 	// callCount numbers the calls to all sources.
@@ -84,9 +84,9 @@ type Collector struct {
 	isAskingController map[string]bool
 }
 
-// NewCollector returns a collector without inquiries.
+// NewCollector returns a collector without attempts.
 func NewCollector(loop event.Loop, config Config) *Collector {
-	c := &Collector{loop: loop, config: config, inquiries: map[uint64]*Inquiry{}, controllers: rpc.NewPool(loop), isAskingController: map[string]bool{}}
+	c := &Collector{loop: loop, config: config, attempts: map[uint64]*RecoveryAttempt{}, controllers: rpc.NewPool(loop), isAskingController: map[string]bool{}}
 	c.sender, c.voteChecker = event.NewTrigger(loop, c.sendCalls), event.NewTrigger(loop, c.checkChangedVotes)
 	c.votes = map[uint64][]*heldVote{}
 	c.offerDurablePosition()
@@ -102,17 +102,18 @@ func (c *Collector) Close() {
 	}
 }
 
-// CountInquiries returns the number of replicas that have yet to recover.
-func (c *Collector) CountInquiries() int { return len(c.inquiries) }
+// CountAttempts returns the number of replicas that have yet to recover.
+func (c *Collector) CountAttempts() int { return len(c.attempts) }
 
 // Tick repeats failed calls and open requests.
 func (c *Collector) Tick() {
 	c.tickCount++
 	isPoll := c.tickCount%pollTicks == 0
-	c.ordered = slices.DeleteFunc(c.ordered, func(i *Inquiry) bool { return i.isClosed })
-	for _, i := range c.ordered {
-		if i.closeIfRecovered(); isPoll && i.isWaiting() {
-			i.advance(true)
+	c.ordered = slices.DeleteFunc(c.ordered, func(attempt *RecoveryAttempt) bool { return attempt.isClosed })
+	for _, attempt := range c.ordered {
+		attempt.closeIfRecovered()
+		if isPoll && attempt.isWaiting() {
+			attempt.advance(true)
 		}
 	}
 	c.tickVotes(isPoll)
@@ -244,15 +245,16 @@ func (c *Collector) sendCall(s *source) {
 
 func (c *Collector) startRound() {
 	c.round++
-	for _, i := range c.ordered {
-		i.answers, i.asked = nil, nil
-		i.advance(false)
+	for _, attempt := range c.ordered {
+		attempt.answers, attempt.asked = nil, nil
+		attempt.advance(false)
 	}
 }
 
 // handleReply takes a nil response for a failed call.
 func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequest, response *wire.EvidenceResponse) {
-	if s.isFailing = response == nil; s.isFailing {
+	s.isFailing = response == nil
+	if s.isFailing {
 		s.isDue = true
 		for _, rangeID := range request.RangeIds {
 			s.rangeIDs.Push(rangeID)
@@ -271,24 +273,24 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 		c.startRound()
 	}
 	for _, evidence := range response.Replicas {
-		switch i := c.inquiries[evidence.RangeId]; {
-		case i == nil || s.isLost:
+		switch attempt := c.attempts[evidence.RangeId]; {
+		case attempt == nil || s.isLost:
 		case s.storeID == 0:
-			i.recordWitnessAnswer(s.peer.Address(), response.ConfirmedWitnessId, evidence)
+			attempt.recordWitnessAnswer(s.peer.Address(), response.ConfirmedWitnessId, evidence)
 		case round == c.round:
-			i.record(s, evidence)
+			attempt.record(s, evidence)
 		}
 	}
 	c.recordVoteEvidence(s, request.RangeIds, response.Replicas)
 	for _, rangeID := range response.MissingRangeIds {
-		if i := c.inquiries[rangeID]; i != nil && !s.isLost {
-			i.replica.SendSnapshot(s.storeID)
+		if attempt := c.attempts[rangeID]; attempt != nil && !s.isLost {
+			attempt.replica.SendSnapshot(s.storeID)
 		}
 	}
 	c.updateVerification()
 	for _, rangeID := range request.RangeIds {
-		if i := c.inquiries[rangeID]; i != nil {
-			i.advance(false)
+		if attempt := c.attempts[rangeID]; attempt != nil {
+			attempt.advance(false)
 		}
 	}
 	c.sendCall(s)

@@ -13,7 +13,7 @@
 //
 // Whatever a replica once promised, it promised as part of a quorum, so some other voter has a term
 // and a log at least as new. The replica therefore asks every other voter, and does nothing else
-// until all have answered. The answers become its [Fence]: it grants no vote in the highest term,
+// until all have answered. The answers become its [VoteConstraint]: it grants no vote in the highest term,
 // and votes only for a log that reaches the highest position. That is safe even if the disk is old
 // and nobody ever notices.
 //
@@ -40,7 +40,7 @@
 //   - The set of holders is a record of the log, so an old disk asks an old set. A new set therefore protects
 //     nothing until the previous one has a position that includes the change.
 //   - A lost holder counts towards protection, and never towards a proof.
-//   - A fence lasts for one boot. So a store takes its first holders only when its logs cover their fences, and
+//   - A constraint lasts for one boot. So a store takes its first holders only when its logs cover their constraints, and
 //     the controller has seen that it lacks no replica.
 //
 // The other rules stay in force beside these, because a disk may be from before its first holders.
@@ -66,6 +66,9 @@
 // Positions on a witness's disk would prove nothing: that may be the very disk that lost its last
 // writes. See journal/bugs/skip-without-proof.md.
 //
-// evaluate is the rule as a pure function. A [Collector] gathers the answers for all replicas of a
-// store, and exchanges the store's durable positions with the witnesses.
+// # Types
+//
+// A replica asks its [VoteConstraint] what it may do, and knows none of these rules. evaluate computes that as a pure
+// function. A [Collector] gathers the answers for all replicas of a store, and exchanges the store's durable
+// positions with the witnesses.
 package recovery

@@ -12,6 +12,9 @@ import (
 // elections with votes that the replica has forgotten, and committed nothing, so that nobody else knows.
 const SkippedTermCount = 1 << 10
 
+// IsSkip reports whether term is so far after previousTerm that a replica has left out the terms between them.
+func IsSkip(previousTerm, term uint64) bool { return term >= previousTerm+SkippedTermCount }
+
 // GetWitnesses returns the witnesses that learn of the entries of d.
 func GetWitnesses(d *wire.Descriptor) []*wire.Member {
 	if len(d.Witnesses) > 0 {
@@ -29,33 +32,33 @@ type witnessAnswer struct {
 }
 
 // recordWitnessAnswer keeps the first complete position. Later entries are younger than the boot.
-func (i *Inquiry) recordWitnessAnswer(address string, confirmedID uint32, evidence *wire.ReplicaEvidence) {
-	if i.witnessAnswers == nil {
-		i.witnessAnswers = map[string]witnessAnswer{}
+func (attempt *RecoveryAttempt) recordWitnessAnswer(address string, confirmedID uint32, evidence *wire.ReplicaEvidence) {
+	if attempt.witnessAnswers == nil {
+		attempt.witnessAnswers = map[string]witnessAnswer{}
 	}
-	a := i.witnessAnswers[address]
+	a := attempt.witnessAnswers[address]
 	if !a.isComplete {
 		a.position, a.isComplete = routing.Position(evidence.LastPosition), evidence.IsComplete
 	}
 	a.confirmedID = cmp.Or(confirmedID, a.confirmedID)
-	i.witnessAnswers[address] = a
+	attempt.witnessAnswers[address] = a
 }
 
 // queryWitnesses returns why the timed-out voters of v must not be skipped, or "" if the witnesses
 // prove that the reachable logs have every committed entry.
-func (i *Inquiry) queryWitnesses(v verdict, ownPosition routing.Position, repeatsRequests bool) (veto string) {
+func (attempt *RecoveryAttempt) queryWitnesses(v evaluationResult, ownPosition routing.Position, repeatsRequests bool) (blockingReason string) {
 	for _, d := range v.configurations {
 		for _, witness := range GetWitnesses(d) {
-			i.requestEvidence(&wire.Member{Address: witness.Address}, repeatsRequests)
+			attempt.requestEvidence(&wire.Member{Address: witness.Address}, repeatsRequests)
 		}
-		veto = cmp.Or(veto, checkProof(d, i.witnessAnswers, max(ownPosition, v.fence.Floor)))
+		blockingReason = cmp.Or(blockingReason, checkProof(d, attempt.witnessAnswers, max(ownPosition, v.constraint.Floor)))
 	}
-	return veto
+	return blockingReason
 }
 
 // checkProof returns "" if no quorum of the witnesses of d can have acknowledged an entry above
 // reachable, and otherwise the reason.
-func checkProof(d *wire.Descriptor, answers map[string]witnessAnswer, reachable routing.Position) (veto string) {
+func checkProof(d *wire.Descriptor, answers map[string]witnessAnswer, reachable routing.Position) (blockingReason string) {
 	witnesses := GetWitnesses(d)
 	answerCount, proofCount, unconfirmedCount := 0, 0, 0
 	for _, witness := range witnesses {
@@ -65,14 +68,14 @@ func checkProof(d *wire.Descriptor, answers map[string]witnessAnswer, reachable 
 		}
 		switch answerCount++; {
 		case a.position > reachable:
-			veto = fmt.Sprintf("witness %s knows of entry %s of range %d, and the reachable logs end at %s", witness.Address, a.position, d.RangeId, reachable)
+			blockingReason = fmt.Sprintf("witness %s knows of entry %s of range %d, and the reachable logs end at %s", witness.Address, a.position, d.RangeId, reachable)
 		case !a.isComplete:
-			veto = cmp.Or(veto, fmt.Sprintf("witness %s has restarted since range %d last had a leader", witness.Address, d.RangeId))
+			blockingReason = cmp.Or(blockingReason, fmt.Sprintf("witness %s has restarted since range %d last had a leader", witness.Address, d.RangeId))
 		case witness.Id == 0:
 			unconfirmedCount++
 		case a.confirmedID != witness.Id:
 			unconfirmedCount++
-			veto = cmp.Or(veto, fmt.Sprintf("no controller confirms that witness %s is not revoked", witness.Address))
+			blockingReason = cmp.Or(blockingReason, fmt.Sprintf("no controller confirms that witness %s is not revoked", witness.Address))
 		default:
 			proofCount++
 		}
@@ -83,8 +86,8 @@ func checkProof(d *wire.Descriptor, answers map[string]witnessAnswer, reachable 
 		return ""
 	case len(witnesses) == 0:
 		return fmt.Sprintf("range %d has no witnesses, so an old disk could go unnoticed", d.RangeId)
-	case answerCount < routing.WitnessQuorum || veto == "":
+	case answerCount < routing.WitnessQuorum || blockingReason == "":
 		return fmt.Sprintf("only %d of %d witnesses answer, so an old disk could go unnoticed", answerCount, len(witnesses))
 	}
-	return veto
+	return blockingReason
 }

@@ -123,7 +123,7 @@ func (p *Protector) Request() {
 }
 
 // ChangeHolders switches to members, which may be empty, unless the last change has not ended. A store whose disk
-// is not proven takes holders only if hasRecovered: its disk then has all that the fences of its replicas stand for.
+// is not proven takes holders only if hasRecovered: its disk then has all that the constraints of its replicas stand for.
 func (p *Protector) ChangeHolders(members []*wire.Member, hasRecovered func() bool) {
 	needsRecovery := len(members) > 0 && !p.isDiskProven
 	if !p.config.CanAdvertisePosition() || p.isSaving || len(p.previous) > 0 || needsRecovery && !hasRecovered() {
@@ -140,7 +140,8 @@ func (p *Protector) Tick() {
 	if !p.isEnabled() {
 		return
 	}
-	if p.tickCount++; p.tickCount%backgroundTicks == 0 {
+	p.tickCount++
+	if p.tickCount%backgroundTicks == 0 {
 		p.Request()
 	}
 	for _, h := range p.listHolders() {
@@ -177,7 +178,7 @@ func (p *Protector) CanProtect() bool {
 func (p *Protector) ListWaits() (waits []Wait) {
 	for _, h := range p.listHolders() {
 		if h.isSilent() && !p.isLost(h) && !p.CanProtect() {
-			waits = append(waits, Wait{Store: h.member, Veto: "it keeps the log position of a store that reaches fewer than three of its five position holders"})
+			waits = append(waits, Wait{Store: h.member, BlockingReason: "it keeps the log position of a store that reaches fewer than three of its five position holders"})
 		}
 	}
 	return waits
@@ -287,7 +288,8 @@ func (p *Protector) sendCall(h *holder) {
 	h.callCount, h.sentSequence = h.callCount+1, sequence
 	message := &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: &wire.StoreRequest{Operation: &wire.StoreRequest_HoldPosition{HoldPosition: request}}}}
 	h.peer.Call(message, callTimeout, func(reply *wire.Message) {
-		if h.callCount--; !p.isClosed {
+		h.callCount--
+		if !p.isClosed {
 			p.handleReply(h, sequence, reply.GetEvidenceResponse())
 		}
 	})
@@ -295,10 +297,12 @@ func (p *Protector) sendCall(h *holder) {
 
 // handleReply takes a nil response for a failed call.
 func (p *Protector) handleReply(h *holder, sequence uint64, response *wire.EvidenceResponse) {
-	if h.isFailing = response == nil; h.isFailing {
+	h.isFailing = response == nil
+	if h.isFailing {
 		return
 	}
-	if h.isLost, h.failingTicks = response.StoreId != h.member.Id, 0; !h.isLost {
+	h.isLost, h.failingTicks = response.StoreId != h.member.Id, 0
+	if !h.isLost {
 		if !p.config.CheckDurablePosition(response.DurablePosition, h.member.Address) {
 			return
 		}
@@ -326,7 +330,8 @@ func (p *Protector) updateQuorums() {
 	if protectedSequence == p.protectedSequence {
 		return
 	}
-	if p.protectedSequence = protectedSequence; len(p.previous) > 0 && !p.isSaving && protectedSequence >= p.changeSequence {
+	p.protectedSequence = protectedSequence
+	if len(p.previous) > 0 && !p.isSaving && protectedSequence >= p.changeSequence {
 		p.saveHolders(&wire.PositionHolders{Current: listMembers(p.current)})
 	}
 	p.config.OnProtected()

@@ -165,11 +165,11 @@ func TestOnlyARecoveredStoreTakesItsFirstHolders(t *testing.T) {
 	}
 }
 
-func TestLogCoversAFenceOnlyFromItsFloorAndTermOn(t *testing.T) {
-	fence := Fence{IsAdmitted: true, Term: 5, Floor: routing.NewPosition(4, 9)}
-	require.False(t, fence.IsCoveredBy(routing.NewPosition(4, 10)), "the replica could vote again in term 5")
-	require.True(t, fence.IsCoveredBy(routing.NewPosition(5, 10)))
-	fence.Floor = routing.NewPosition(5, 11)
-	require.False(t, fence.IsCoveredBy(routing.NewPosition(5, 10)))
-	require.False(t, Fence{}.IsCoveredBy(routing.InitialPosition))
+func TestLogCoversAConstraintOnlyFromItsFloorAndTermOn(t *testing.T) {
+	constraint := VoteConstraint{IsAdmitted: true, Term: 5, Floor: routing.NewPosition(4, 9)}
+	require.False(t, constraint.IsCoveredBy(routing.NewPosition(4, 10)), "the replica could vote again in term 5")
+	require.True(t, constraint.IsCoveredBy(routing.NewPosition(5, 10)))
+	constraint.Floor = routing.NewPosition(5, 11)
+	require.False(t, constraint.IsCoveredBy(routing.NewPosition(5, 10)))
+	require.False(t, VoteConstraint{}.IsCoveredBy(routing.InitialPosition))
 }

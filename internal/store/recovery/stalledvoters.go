@@ -17,7 +17,7 @@ func (c *Collector) isStalled(store *wire.Member) bool {
 }
 
 // evaluateAnswers is evaluate, with the stalled voters timed out if the range would otherwise wait for them.
-func (c *Collector) evaluateAnswers(answers answerList) verdict {
+func (c *Collector) evaluateAnswers(answers answerList) evaluationResult {
 	complete := evaluate(answers, c.getVoterState)
 	if !slices.ContainsFunc(complete.voters, c.isStalled) {
 		return complete
@@ -28,17 +28,17 @@ func (c *Collector) evaluateAnswers(answers answerList) verdict {
 		}
 		return c.getVoterState(store)
 	})
-	if complete.fence.IsAdmitted && complete.fence.Floor <= max(skipping.fence.Floor, routing.Position(answers[0].LastPosition)) {
+	if complete.constraint.IsAdmitted && complete.constraint.Floor <= max(skipping.constraint.Floor, routing.Position(answers[0].LastPosition)) {
 		return complete
 	}
 	return skipping
 }
 
 // listStalledWaits returns the stalled voters that the witnesses do not let the replica skip.
-func (i *Inquiry) listStalledWaits() (waits []Wait) {
-	for _, store := range i.timedOut {
-		if i.veto != "" && i.collector.isStalled(store) {
-			waits = append(waits, Wait{Store: store, Veto: i.veto + "; the store runs but takes no part in Raft, so stop it first"})
+func (attempt *RecoveryAttempt) listStalledWaits() (waits []Wait) {
+	for _, store := range attempt.timedOut {
+		if attempt.blockingReason != "" && attempt.collector.isStalled(store) {
+			waits = append(waits, Wait{Store: store, BlockingReason: attempt.blockingReason + "; the store runs but takes no part in Raft, so stop it first"})
 		}
 	}
 	return waits

@@ -16,7 +16,7 @@ import (
 // requestRecoveryList asks all stores of the system range at once, so that a silent one delays nothing.
 func (c *Collector) requestRecoveryList() {
 	storeID := c.config.GetIdentity().NodeId
-	if c.recoveryList != nil || len(c.inquiries) == 0 || storeID == 0 {
+	if c.recoveryList != nil || len(c.attempts) == 0 || storeID == 0 {
 		return
 	}
 	control := &wire.Control{Cell: routing.GetIssuingCell(storeID), Body: &wire.Control_ListRecoveries{ListRecoveries: &wire.ListRecoveries{StoreId: storeID}}}
@@ -37,9 +37,9 @@ func (c *Collector) requestRecoveryList() {
 func (c *Collector) setRecoveryList(list *wire.RecoveryList) {
 	c.recoveryList = list
 	c.loop.Post(c.controllers.Close)
-	for _, i := range c.ordered {
-		if i.isWaiting() {
-			i.advance(false)
+	for _, attempt := range c.ordered {
+		if attempt.isWaiting() {
+			attempt.advance(false)
 		}
 	}
 }

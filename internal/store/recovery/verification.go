@@ -28,8 +28,8 @@ func (c *Collector) HandleVerificationStep() {
 	c.sentPosition = nil // The witnesses get no position of a disk that is not verified.
 	c.offerDurablePosition()
 	c.config.Protector.Request()
-	for _, i := range c.ordered {
-		i.advance(false)
+	for _, attempt := range c.ordered {
+		attempt.advance(false)
 	}
 }
 
@@ -49,7 +49,7 @@ func (c *Collector) recordDurablePositions(s *source, response *wire.EvidenceRes
 	}
 }
 
-// updateVerification lets the inquiries conclude once a majority of the witnesses has shown a durable
+// updateVerification lets the attempts conclude once a majority of the witnesses has shown a durable
 // position. Fewer may all have been down, or have been rolled back, together with the stores. Without that
 // majority it takes a verified store of the cell, or an answer from every witness.
 func (c *Collector) updateVerification() {
@@ -70,7 +70,8 @@ func (c *Collector) updateVerification() {
 		}
 	}
 	isVerifiedByStore := slices.ContainsFunc(c.sources, func(s *source) bool { return s.storeID != 0 && s.hasVerifiedDisk })
-	if c.isDiskVerified = 2*verifierCount > len(addresses) || pendingCount == 0 && (isVerifiedByStore || failingCount == 0); c.isDiskVerified {
+	c.isDiskVerified = 2*verifierCount > len(addresses) || pendingCount == 0 && (isVerifiedByStore || failingCount == 0)
+	if c.isDiskVerified {
 		c.HandleVerificationStep()
 	}
 }
@@ -83,7 +84,7 @@ func (c *Collector) listWitnessWaits() (waits []Wait) {
 	for _, address := range c.config.GetIdentity().WitnessAddresses {
 		witness := &wire.Member{Address: address}
 		if s := c.findSource(witness); s != nil && !s.hasAnswered && !s.isEmptyWitness {
-			waits = append(waits, Wait{Store: witness, Veto: "all stores have restarted, and only a majority of the witnesses can rule out that their disks are old copies"})
+			waits = append(waits, Wait{Store: witness, BlockingReason: "all stores have restarted, and only a majority of the witnesses can rule out that their disks are old copies"})
 		}
 	}
 	return waits

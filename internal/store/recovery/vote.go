@@ -19,6 +19,11 @@ import (
 //
 // See journal/bugs/forgotten-vote-after-skip.md.
 
+// MustHoldVote reports whether a vote in term needs [Collector.HoldVote], if the voter's last committed entry is at committed.
+func MustHoldVote(term uint64, committed routing.Position) bool {
+	return term > committed.Term()+SkippedTermCount
+}
+
 // Vote is a vote that a replica has granted and synced.
 type Vote struct {
 	RangeID, Term uint64
@@ -231,7 +236,7 @@ func (c *Collector) listVoteWaits() (waits []Wait) {
 		v := c.votes[rangeID][len(c.votes[rangeID])-1]
 		for _, store := range c.listMissingStores(v) {
 			if v.hasFailingWitness && c.getStoreState(store) == storeTimedOut && store.Id != v.Candidate.Id {
-				waits = append(waits, Wait{Store: store, Veto: "an election after a restart needs every voter while the range's witnesses do not answer"})
+				waits = append(waits, Wait{Store: store, BlockingReason: "an election after a restart needs every voter while the range's witnesses do not answer"})
 			}
 		}
 	}

@@ -49,7 +49,7 @@ func (l *Leader) updateAbsences() {
 	isOutdated := func(member *wire.Replica) bool { return member.IsAbsent && peers.IsLive(member.Store.Id) }
 	if !slices.ContainsFunc(d.Replicas, isOutdated) {
 		isOutdated = func(member *wire.Replica) bool {
-			return routing.IsVoter(member) && !member.IsAbsent && peers.IsLongDown(member.Store.Id) && r.hasVoterWithoutHolders()
+			return routing.IsVoter(member) && !member.IsAbsent && peers.HasExceededAbsenceTimeout(member.Store.Id) && r.hasVoterWithoutHolders()
 		}
 	}
 	// A frozen range must stay in the generation that its merge names.
@@ -63,8 +63,8 @@ func (l *Leader) updateAbsences() {
 	l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
 }
 
-// HandleLongDown lets a leader record the absence of the store with storeID.
-func (r *Replica) HandleLongDown(storeID uint32) Actions {
+// HandleAbsenceTimeout lets a leader record the absence of the store with storeID.
+func (r *Replica) HandleAbsenceTimeout(storeID uint32) Actions {
 	if r.leader != nil && routing.FindReplicaOnStore(r.GetDescriptor(), storeID) != nil {
 		r.wake()
 	}

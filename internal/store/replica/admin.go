@@ -54,7 +54,8 @@ func (l *Leader) finishAdminEntry() {
 	if entry == nil || entry.index != r.applied.Index() {
 		return
 	}
-	if l.adminEntry = nil; entry.onApplied != nil {
+	l.adminEntry = nil
+	if entry.onApplied != nil {
 		r.outbox.add(entry.onApplied)
 	} else {
 		r.outbox.addRouteReply(entry.call, r.GetRoute())

@@ -60,7 +60,7 @@ func (r *Replica) setState(state *wire.RangeState) {
 
 func (r *Replica) adoptDescriptor(previous *wire.Descriptor) {
 	d := r.GetDescriptor()
-	r.fence.ExtendTo(d)
+	r.constraint.ExtendTo(d)
 	r.outbox.add(ReportRoute{})
 	for _, member := range previous.Replicas {
 		if r.leader != nil && routing.FindReplica(d, member.Id) == nil {

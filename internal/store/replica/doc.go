@@ -17,7 +17,7 @@
 //
 // # Lifecycle
 //
-//	Recovering --SetFence--> Awake <--> Quiescent
+//	Recovering --SetVoteConstraint--> Awake <--> Quiescent
 //	     |                     |            |
 //	     +-------------------> Stopped <----+
 //

@@ -16,12 +16,12 @@ func (r *Replica) expectElection() {
 	r.wake()
 }
 
-// HandleInquiry takes a request for evidence from the store with storeID. Its replica may have just come from a split, so
+// HandleEvidenceRequest takes a request for evidence from the store with storeID. Its replica may have just come from a split, so
 // earlier campaigns say nothing about the next. Only the first request counts, because the store repeats it.
-func (r *Replica) HandleInquiry(storeID uint32) Actions {
+func (r *Replica) HandleEvidenceRequest(storeID uint32) Actions {
 	index := slices.IndexFunc(r.GetDescriptor().Replicas, func(member *wire.Replica) bool { return member.Store.Id == storeID })
-	if index >= 0 && r.IsServing() && r.leaderID == 0 && r.election.failureCount > 0 && r.election.inquirers&(1<<index) == 0 {
-		r.election.inquirers |= 1 << index
+	if index >= 0 && r.IsServing() && r.leaderID == 0 && r.election.failureCount > 0 && r.election.evidenceRequesters&(1<<index) == 0 {
+		r.election.evidenceRequesters |= 1 << index
 		r.handleMemberUp()
 	}
 	return r.getActions()
@@ -57,7 +57,7 @@ func (r *Replica) handleLeaderContact(message *raft.Message) {
 func (r *Replica) campaign() {
 	r.forgetLeader()
 	if r.isSkipPending() && r.HasLiveQuorum() {
-		r.adoptFenceTerm()
+		r.adoptConstraintTerm()
 	}
 	canStoreLead := r.env.Peers.CanLead(r.storeID) && r.env.Peers.IsLive(r.storeID) && r.canWinElection()
 	if r.env.campaignCount >= maxCampaignsPerTick || !canStoreLead || !r.CanCampaign() || r.hasUnappliedConfiguration() || r.isSkipPending() {
@@ -72,7 +72,7 @@ func (r *Replica) campaign() {
 
 // CanCampaign reports whether the replica may vote for its own log.
 func (r *Replica) CanCampaign() bool {
-	return r.IsServing() && r.log.GetLastPosition() >= r.fence.Floor
+	return !r.IsStopped() && r.constraint.CanCampaign(r.log.GetLastPosition())
 }
 
 func (r *Replica) receiveVoteRequest(message *raft.Message) {
@@ -84,7 +84,7 @@ func (r *Replica) receiveVoteRequest(message *raft.Message) {
 	}
 	r.election.isLeaderQuiescent = false
 	r.wake() // a leader answers with heartbeats, and a follower starts to expect them
-	if r.isVoteFenced(message) {
+	if !r.constraint.CanVote(message) {
 		return
 	}
 	r.step(message)
@@ -97,11 +97,6 @@ func (r *Replica) receiveVoteRequest(message *raft.Message) {
 	case message.Term > r.log.Term && message.Position < r.log.GetLastPosition():
 		r.campaign()
 	}
-}
-
-// isVoteFenced reports whether granting request could contradict what the replica has forgotten.
-func (r *Replica) isVoteFenced(request *raft.Message) bool {
-	return request.Position < r.fence.Floor || request.Type == raft.MsgVote && request.Term <= r.fence.Term
 }
 
 // forgetLeader lets the replica grant votes, which it refuses while it has a leader.

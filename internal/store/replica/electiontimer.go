@@ -36,8 +36,8 @@ type electionTimer struct {
 	ticksLeft    int
 	failureCount int
 	cause        electionCause
-	// inquirers has a bit for each index in the descriptor whose replica has asked for evidence.
-	inquirers uint32
+	// evidenceRequesters has a bit for each index in the descriptor whose replica has asked for evidence.
+	evidenceRequesters uint32
 	// isLeaderQuiescent means that the leader has announced the end of its heartbeats.
 	isLeaderQuiescent bool
 	// hasIgnoredCandidate means that a vote request has arrived since the leader's last message.
@@ -68,7 +68,8 @@ func (t *electionTimer) getRetryTicks() int {
 
 // tickTimeout reports whether the replica must campaign.
 func (t *electionTimer) tickTimeout() (isExpired bool) {
-	if t.ticksLeft--; t.ticksLeft > 0 {
+	t.ticksLeft--
+	if t.ticksLeft > 0 {
 		return false
 	}
 	t.cause = causeFailover
@@ -80,7 +81,8 @@ func (t *electionTimer) tickTransfer() {
 	if t.transfer == nil {
 		return
 	}
-	if t.transfer.ticksLeft--; t.transfer.ticksLeft == 0 {
+	t.transfer.ticksLeft--
+	if t.transfer.ticksLeft == 0 {
 		t.transfer = nil
 	}
 }

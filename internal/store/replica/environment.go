@@ -27,8 +27,8 @@ type Peers interface {
 	IsLive(storeID uint32) bool
 	CanLead(storeID uint32) bool
 	IsDegraded(storeID uint32) bool
-	IsLongDown(storeID uint32) bool
-	IsLongUnreachable(storeID uint32) bool
+	HasExceededAbsenceTimeout(storeID uint32) bool
+	HasExceededLinkTimeout(storeID uint32) bool
 	HasPositionHolders(storeID uint32) bool
 	ReachesWitnessQuorum(storeID uint32, witnesses []*wire.Member) bool
 	CanSend(storeID uint32, isBulk bool) bool

@@ -32,7 +32,7 @@ type fakeStore struct {
 	group *group
 	env   Environment
 
-	isDown, isLongDown bool
+	isDown, hasExceededAbsenceTimeout bool
 
 	inbox         []*wire.RaftMessage
 	unsynced      []raft.Message
@@ -63,13 +63,13 @@ func newInitialState() *wire.RangeState {
 func newGroup() *group {
 	g := &group{stores: map[uint32]*fakeStore{}}
 	for id := range uint32(3) {
-		g.startStore(id+1, newInitialState(), recovery.Fence{IsAdmitted: true})
+		g.startStore(id+1, newInitialState(), recovery.VoteConstraint{IsAdmitted: true})
 	}
 	return g
 }
 
 // startStore replaces the store with id by one that has state and an empty log.
-func (g *group) startStore(id uint32, state *wire.RangeState, fence recovery.Fence) {
+func (g *group) startStore(id uint32, state *wire.RangeState, constraint recovery.VoteConstraint) {
 	s := &fakeStore{group: g, env: Environment{
 		Clock: g, Peers: g, Random: rand.New(rand.NewPCG(1, uint64(id))),
 		IsWitnessRevoked: func(uint32) bool { return false },
@@ -80,7 +80,7 @@ func (g *group) startStore(id uint32, state *wire.RangeState, fence recovery.Fen
 		AllocateRangeIDs: func(int) uint64 { return 100 },
 	}}
 	g.stores[id] = s
-	s.execute(s.Start(&s.env, id, state, nil, fence))
+	s.execute(s.Start(&s.env, id, state, nil, constraint))
 }
 
 func (g *group) listStores() (stores []*fakeStore) {
@@ -92,15 +92,19 @@ func (g *group) listStores() (stores []*fakeStore) {
 	return stores
 }
 
-func (g *group) Now() time.Duration                               { return g.now }
-func (g *group) WallTime() time.Time                              { return time.Unix(0, int64(g.now)) }
-func (g *group) IsLive(id uint32) bool                            { return g.stores[id] == nil || !g.stores[id].isDown }
-func (g *group) CanLead(id uint32) bool                           { return g.IsLive(id) }
-func (g *group) CanSend(id uint32, _ bool) bool                   { return g.IsLive(id) }
-func (g *group) CanSendCatchUp(uint32) bool                       { return true }
-func (g *group) HasPositionHolders(uint32) bool                   { return false }
-func (g *group) IsLongDown(id uint32) bool                        { return g.stores[id].isLongDown }
-func (g *group) IsLongUnreachable(id uint32) bool                 { return !g.IsLive(id) && g.IsLongDown(id) }
+func (g *group) Now() time.Duration             { return g.now }
+func (g *group) WallTime() time.Time            { return time.Unix(0, int64(g.now)) }
+func (g *group) IsLive(id uint32) bool          { return g.stores[id] == nil || !g.stores[id].isDown }
+func (g *group) CanLead(id uint32) bool         { return g.IsLive(id) }
+func (g *group) CanSend(id uint32, _ bool) bool { return g.IsLive(id) }
+func (g *group) CanSendCatchUp(uint32) bool     { return true }
+func (g *group) HasPositionHolders(uint32) bool { return false }
+func (g *group) HasExceededAbsenceTimeout(id uint32) bool {
+	return g.stores[id].hasExceededAbsenceTimeout
+}
+func (g *group) HasExceededLinkTimeout(id uint32) bool {
+	return !g.IsLive(id) && g.HasExceededAbsenceTimeout(id)
+}
 func (g *group) IsDegraded(uint32) bool                           { return false }
 func (g *group) ReachesWitnessQuorum(uint32, []*wire.Member) bool { return true }
 

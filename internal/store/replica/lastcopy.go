@@ -62,7 +62,7 @@ func (r *Replica) recordSkip(entries []raft.Entry) {
 	r.skipPositions = slices.DeleteFunc(r.skipPositions, func(skip uint64) bool { return routing.Position(skip).Index() >= firstIndex })
 	for _, entry := range entries {
 		// A term starts with an entry without data.
-		if len(entry.Data) == 0 && entry.Position.Term() >= r.log.GetPosition(entry.Position.Index()-1).Term()+recovery.SkippedTermCount {
+		if len(entry.Data) == 0 && recovery.IsSkip(r.log.GetPosition(entry.Position.Index()-1).Term(), entry.Position.Term()) {
 			r.skipPositions = mergeSkipPositions(r.skipPositions, []uint64{uint64(entry.Position)})
 		}
 	}

@@ -169,7 +169,8 @@ func (l *Leader) tick(hasWaitingRequests bool) {
 	l.raiseVersion()
 	r.replicatedIndex = max(r.replicatedIndex, r.raft.GetReplicatedIndex())
 	r.TruncateLog(r.replicatedIndex)
-	if l.idleTicks++; l.idleTicks >= quiesceTicks && !hasWaitingRequests && l.canQuiesce() {
+	l.idleTicks++
+	if l.idleTicks >= quiesceTicks && !hasWaitingRequests && l.canQuiesce() {
 		// A follower that misses the last heartbeat times out, and its pre-vote wakes the leader.
 		r.lifecycle = Quiescent
 		r.raft.Quiesce()

@@ -34,7 +34,8 @@ func newMemoryLog(recovered *raftlog.Recovered, applied routing.Position) (log m
 	base, entries := applied, []raft.Entry(nil)
 	if recovered != nil {
 		state.Term, state.Vote = recovered.Term, recovered.Vote
-		if isContinued = recovered.ContainsPosition(applied); isContinued {
+		isContinued = recovered.ContainsPosition(applied)
+		if isContinued {
 			state.Commit, base, entries = recovered.Commit, recovered.Base, recovered.Entries
 		}
 	}

@@ -74,7 +74,8 @@ func (l *Leader) resumeAbandonedMerge() {
 		l.frozenTicks = 0
 		return
 	}
-	if l.frozenTicks++; l.frozenTicks < abandonedMergeTicks || !l.CanPropose() {
+	l.frozenTicks++
+	if l.frozenTicks < abandonedMergeTicks || !l.CanPropose() {
 		return
 	}
 	d := r.GetDescriptor()

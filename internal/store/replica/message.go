@@ -128,7 +128,7 @@ func (r *Replica) handleMissing(member *wire.Replica) {
 func (r *Replica) receiveFromMember(encoded *wire.RaftMessage) {
 	message := decodeMessage(encoded, r.env.entryBuffer[:0])
 	if r.isSkipPending() && (message.Type != raft.MsgPreVote || r.HasLiveQuorum()) {
-		r.adoptFenceTerm()
+		r.adoptConstraintTerm()
 	}
 	switch message.Type {
 	case raft.MsgAppend, raft.MsgHeartbeat:
@@ -142,8 +142,9 @@ func (r *Replica) receiveFromMember(encoded *wire.RaftMessage) {
 		if r.leader != nil {
 			r.leader.recordApplyBacklog(message.From, encoded.UnappliedCount)
 		}
-		followsSkip := message.IsRejection && message.Term >= r.log.Term+recovery.SkippedTermCount
-		if r.step(&message); followsSkip { // The sender has only now begun to vote, so the backoff starts again.
+		followsSkip := message.IsRejection && recovery.IsSkip(r.log.Term, message.Term)
+		r.step(&message)
+		if followsSkip { // The sender has only now begun to vote, so the backoff starts again.
 			r.handleMemberUp()
 		}
 	default:

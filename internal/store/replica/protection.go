@@ -69,7 +69,10 @@ func (l *Leader) transferIfUnprotected() {
 	r, timer := l.replica, &l.unprotectedCommit
 	if commit := r.log.Commit; commit != timer.commitIndex || commit == r.log.GetLastIndex() || r.env.CanProtect() {
 		*timer = replicationTimer{commitIndex: commit}
-	} else if timer.ticks++; timer.ticks%unprotectedTicks == 0 && !r.areAllMembersLive() {
+		return
+	}
+	timer.ticks++
+	if timer.ticks%unprotectedTicks == 0 && !r.areAllMembersLive() {
 		if successor := l.findBestFollower(func(*wire.Replica) bool { return true }); successor != nil {
 			r.raft.SendTimeoutNow(successor.Id)
 		}

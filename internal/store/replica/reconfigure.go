@@ -94,7 +94,7 @@ func (l *Leader) advanceReconfiguration() {
 		l.abortReconfiguration(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	}
 	if l.reconfiguration != nil && slices.ContainsFunc(r.GetDescriptor().Replicas, func(member *wire.Replica) bool {
-		return member.Role == roleLearner && r.env.Peers.IsLongUnreachable(member.Store.Id)
+		return member.Role == roleLearner && r.env.Peers.HasExceededLinkTimeout(member.Store.Id)
 	}) {
 		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, "the store of a learner is down")
 	}

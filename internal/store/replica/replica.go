@@ -58,9 +58,9 @@ type Replica struct {
 	// awaitedIndex is the highest index for which the replica has requested a commit notice.
 	awaitedIndex uint64
 
-	// fence covers what the replica may have forgotten, if the store's disk is an old one.
-	fence     recovery.Fence
-	createdAt time.Duration
+	// constraint covers what the replica may have forgotten, if the store's disk is an old one.
+	constraint recovery.VoteConstraint
+	createdAt  time.Duration
 	// deferredPreVote is the last request that arrived before the admission, or nil. Its sender may
 	// have a backoff of several seconds by then.
 	deferredPreVote *wire.RaftMessage
@@ -71,22 +71,23 @@ type Replica struct {
 }
 
 // Start initializes the replica of the store with storeID from its applied state. It continues the
-// log recovered, which may be nil. Unless fence admits the replica, it starts as [Recovering].
-func (r *Replica) Start(env *Environment, storeID uint32, state *wire.RangeState, recovered *raftlog.Recovered, fence recovery.Fence) Actions {
-	*r = Replica{env: env, id: routing.FindReplicaOnStore(state.Range, storeID).GetId(), storeID: storeID, fence: fence, createdAt: env.Clock.Now()}
+// log recovered, which may be nil. Unless constraint admits the replica, it starts as [Recovering].
+func (r *Replica) Start(env *Environment, storeID uint32, state *wire.RangeState, recovered *raftlog.Recovered, constraint recovery.VoteConstraint) Actions {
+	*r = Replica{env: env, id: routing.FindReplicaOnStore(state.Range, storeID).GetId(), storeID: storeID, constraint: constraint, createdAt: env.Clock.Now()}
 	r.outbox.pool = &env.actionQueues
 	r.setState(state)
 	r.index.update(state.Range)
-	r.fence.ExtendTo(state.Range) // state may come from a snapshot or a recovery.
-	if r.isRemoved() {            // It applied its own removal before the last shutdown.
+	r.constraint.ExtendTo(state.Range) // state may come from a snapshot or a recovery.
+	if r.isRemoved() {                 // It applied its own removal before the last shutdown.
 		r.log, _ = newMemoryLog(nil, r.applied) // The store reads the log until the deletion has ended.
 		return r.Destroy(state.Range.NextReplicaId - 1)
 	}
-	if fence.IsAdmitted {
+	if constraint.CanAcknowledge() {
 		r.lifecycle = Awake
 	}
 	var isContinued bool
-	if r.log, isContinued = newMemoryLog(recovered, r.applied); !isContinued {
+	r.log, isContinued = newMemoryLog(recovered, r.applied)
+	if !isContinued {
 		r.outbox.add(ResetLog{r.log.GetBase()})
 		raftHost{r}.SaveHardState(true)
 	} else if len(recovered.Entries) > 0 {
@@ -101,13 +102,14 @@ func (r *Replica) Start(env *Environment, storeID uint32, state *wire.RangeState
 	return r.getActions()
 }
 
-// SetFence admits a recovering replica, or lowers the floor of an admitted one.
-func (r *Replica) SetFence(fence recovery.Fence) Actions {
-	if r.fence = fence; r.lifecycle == Recovering {
+// SetVoteConstraint admits a recovering replica, or lowers the floor of an admitted one.
+func (r *Replica) SetVoteConstraint(constraint recovery.VoteConstraint) Actions {
+	r.constraint = constraint
+	if r.lifecycle == Recovering {
 		r.lifecycle = Awake
 	}
-	if fence.Term < r.log.Term+recovery.SkippedTermCount || r.HasLiveQuorum() {
-		r.adoptFenceTerm()
+	if !recovery.IsSkip(r.log.Term, constraint.Term) || r.HasLiveQuorum() {
+		r.adoptConstraintTerm()
 	}
 	if request := r.deferredPreVote; request != nil && r.IsServing() {
 		r.deferredPreVote = nil
@@ -119,10 +121,10 @@ func (r *Replica) SetFence(fence recovery.Fence) Actions {
 // isSkipPending reports whether the replica has yet to leave out the terms of a skipped voter. It does so
 // before it takes part in any term, but not while no election is possible: a store that keeps restarting
 // without its peers would use up the terms of a position.
-func (r *Replica) isSkipPending() bool { return r.fence.Term > r.log.Term }
+func (r *Replica) isSkipPending() bool { return r.constraint.Term > r.log.Term }
 
-func (r *Replica) adoptFenceTerm() {
-	r.raft.AdoptTerm(r.fence.Term)
+func (r *Replica) adoptConstraintTerm() {
+	r.raft.AdoptTerm(r.constraint.Term)
 	r.handleRaftChanges()
 }
 
@@ -163,8 +165,11 @@ func (r *Replica) endQuiescence() {
 	}
 }
 
-// IsServing reports whether the replica may vote and answer.
-func (r *Replica) IsServing() bool { return r.lifecycle == Awake || r.lifecycle == Quiescent }
+// IsServing reports whether the replica takes part in Raft.
+func (r *Replica) IsServing() bool { return !r.IsStopped() && r.constraint.CanAcknowledge() }
+
+// CanRead reports whether the replica may answer reads.
+func (r *Replica) CanRead() bool { return !r.IsStopped() && r.constraint.CanRead() }
 
 // NeedsTicks reports whether a timeout is running.
 func (r *Replica) NeedsTicks() bool { return r.lifecycle == Awake || r.lifecycle == Recovering }
@@ -184,8 +189,8 @@ func (r *Replica) GetLeaderID() uint32 { return r.leaderID }
 // GetLog returns the log. The caller must not modify it.
 func (r *Replica) GetLog() *raft.Log { return &r.log.Log }
 
-// GetFence returns the last fence that was passed to Start or SetFence.
-func (r *Replica) GetFence() recovery.Fence { return r.fence }
+// GetVoteConstraint returns the last constraint that was passed to Start or SetVoteConstraint.
+func (r *Replica) GetVoteConstraint() recovery.VoteConstraint { return r.constraint }
 
 // GetRoute names a term only together with its leader. A candidate's term may end with the
 // candidate, and would then outrank every later hint of the actual leader.
@@ -199,8 +204,8 @@ func (r *Replica) GetRoute() *wire.Route {
 
 // GetEvidence returns what the replica tells a recovering voter.
 func (r *Replica) GetEvidence() *wire.ReplicaEvidence {
-	evidence := &wire.ReplicaEvidence{RangeId: r.GetRangeID(), Term: r.log.Term, LastPosition: uint64(r.log.GetLastPosition()), IsAdmitted: r.fence.IsAdmitted}
-	evidence.IsRecovered = r.fence.IsAdmitted && r.log.GetLastPosition() >= r.fence.Floor
+	evidence := &wire.ReplicaEvidence{RangeId: r.GetRangeID(), Term: r.log.Term, LastPosition: uint64(r.log.GetLastPosition()), IsAdmitted: r.constraint.CanAcknowledge()}
+	evidence.IsRecovered = r.constraint.CanCampaign(r.log.GetLastPosition())
 	for d, isCommitted := range r.log.listDescriptors(r.GetDescriptor()) {
 		if isCommitted {
 			evidence.Committed = d
@@ -221,7 +226,8 @@ func (r *Replica) getStoreID(replicaID uint32) uint32 {
 
 // PrefetchIndirect starts loading what the replica points to into the CPU's cache.
 func (r *Replica) PrefetchIndirect() {
-	if r.log.Prefetch(); r.leader != nil {
+	r.log.Prefetch()
+	if r.leader != nil {
 		prefetch.ForWrite(r.leader)
 	}
 }

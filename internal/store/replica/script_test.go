@@ -131,19 +131,19 @@ func (s *fakeStore) runCommand(c scriptCommand) {
 	case "await-commit": // index=N
 		s.execute(s.AwaitCommit(uint64(c.getNumber("index"))))
 	case "set-down", "set-up": // [long]
-		s.isDown, s.isLongDown = c.Cmd == "set-down", c.HasArg("long")
+		s.isDown, s.hasExceededAbsenceTimeout = c.Cmd == "set-down", c.HasArg("long")
 		for _, other := range g.listStores() {
-			if other.execute(other.HandleLivenessChange(s.storeID, !s.isDown)); s.isLongDown {
-				other.execute(other.HandleLongDown(s.storeID))
+			if other.execute(other.HandleLivenessChange(s.storeID, !s.isDown)); s.hasExceededAbsenceTimeout {
+				other.execute(other.HandleAbsenceTimeout(s.storeID))
 			}
 		}
 	case "roll-back-disk":
-		g.startStore(s.storeID, newInitialState(), recovery.Fence{})
+		g.startStore(s.storeID, newInitialState(), recovery.VoteConstraint{})
 	case "admit": // [term=N floor=INDEX]
 		term := uint64(c.getNumber("term"))
-		s.execute(s.SetFence(recovery.Fence{IsAdmitted: true, Term: term, Floor: routing.NewPosition(term, uint64(c.getNumber("floor")))}))
+		s.execute(s.SetVoteConstraint(recovery.VoteConstraint{IsAdmitted: true, Term: term, Floor: routing.NewPosition(term, uint64(c.getNumber("floor")))}))
 	case "send-snapshot": // to=STORE
-		g.startStore(c.getNumber("to"), s.GetState(), recovery.Fence{IsAdmitted: true})
+		g.startStore(c.getNumber("to"), s.GetState(), recovery.VoteConstraint{IsAdmitted: true})
 		s.execute(s.HandleSnapshotSent(c.getNumber("to"), true))
 	default:
 		require.NotNil(c.t, s.leader, "%s: store %d does not lead", c.Pos, s.storeID)

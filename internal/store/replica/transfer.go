@@ -54,7 +54,10 @@ func (l *Leader) transferIfGateIsBlocked() {
 	timer.witnessedIndex = l.witnessedIndex
 	if successor == nil {
 		timer.ticks = 0
-	} else if timer.ticks++; timer.ticks >= timer.limitTicks {
+		return
+	}
+	timer.ticks++
+	if timer.ticks >= timer.limitTicks {
 		timer.ticks, timer.limitTicks = 0, min(2*timer.limitTicks, 16*blockedGateTicks)
 		r.raft.SendTimeoutNow(successor.Id)
 	}
@@ -66,7 +69,10 @@ func (l *Leader) resignIfReplicationIsStalled() {
 	r, timer := l.replica, &l.stalledReplication
 	if commit := r.log.Commit; commit != timer.commitIndex || commit == r.log.GetLastIndex() || !l.isAwaitingLiveFollowers() {
 		*timer = replicationTimer{commitIndex: commit}
-	} else if timer.ticks++; timer.ticks >= stalledReplicationTicks {
+		return
+	}
+	timer.ticks++
+	if timer.ticks >= stalledReplicationTicks {
 		timer.ticks = 0
 		if successor := l.findBestFollower(func(member *wire.Replica) bool { return !r.env.Peers.IsDegraded(member.Store.Id) }); successor != nil {
 			r.env.OnReplicationStall()

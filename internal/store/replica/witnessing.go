@@ -95,7 +95,7 @@ func (r *Replica) hasOnlyRevokedWitnesses() bool {
 
 // needsDeadVoter reports whether an entry needs every voter under any leader, and no store reaches one of them.
 func (r *Replica) needsDeadVoter() bool {
-	return r.hasOnlyRevokedWitnesses() && slices.ContainsFunc(r.ListCountedVoters(), func(voter *wire.Replica) bool { return r.env.Peers.IsLongDown(voter.Store.Id) })
+	return r.hasOnlyRevokedWitnesses() && slices.ContainsFunc(r.ListCountedVoters(), func(voter *wire.Replica) bool { return r.env.Peers.HasExceededAbsenceTimeout(voter.Store.Id) })
 }
 
 func (l *Leader) canChangeWitnesses() bool {

@@ -718,12 +718,12 @@ type RecoveryWait struct {
 	Store *Member `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	// Local replicas that take no part in their ranges until the store answers or is skipped.
 	RangeCount uint32 `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	// When the store is skipped without an operator. Meaningless if veto is set.
+	// When the store is skipped without an operator. Meaningless if blocking_reason is set.
 	SkippedInMilliseconds uint32 `protobuf:"varint,3,opt,name=skipped_in_milliseconds,json=skippedInMilliseconds,proto3" json:"skipped_in_milliseconds,omitempty"`
 	// Why the store is never skipped without an operator, or empty.
-	Veto          string `protobuf:"bytes,4,opt,name=veto,proto3" json:"veto,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlockingReason string `protobuf:"bytes,4,opt,name=blocking_reason,json=blockingReason,proto3" json:"blocking_reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryWait) Reset() {
@@ -777,9 +777,9 @@ func (x *RecoveryWait) GetSkippedInMilliseconds() uint32 {
 	return 0
 }
 
-func (x *RecoveryWait) GetVeto() string {
+func (x *RecoveryWait) GetBlockingReason() string {
 	if x != nil {
-		return x.Veto
+		return x.BlockingReason
 	}
 	return ""
 }
@@ -840,13 +840,13 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\x0fwitness_address\x18\x02 \x01(\tR\x0ewitnessAddress\"\x13\n" +
 	"\x11GetRecoveryStatus\"D\n" +
 	"\x0eRecoveryStatus\x122\n" +
-	"\x05waits\x18\x01 \x03(\v2\x1c.zephyr.wire.v1.RecoveryWaitR\x05waits\"\xa9\x01\n" +
+	"\x05waits\x18\x01 \x03(\v2\x1c.zephyr.wire.v1.RecoveryWaitR\x05waits\"\xbe\x01\n" +
 	"\fRecoveryWait\x12,\n" +
 	"\x05store\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\rR\n" +
 	"rangeCount\x126\n" +
-	"\x17skipped_in_milliseconds\x18\x03 \x01(\rR\x15skippedInMilliseconds\x12\x12\n" +
-	"\x04veto\x18\x04 \x01(\tR\x04vetoB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x17skipped_in_milliseconds\x18\x03 \x01(\rR\x15skippedInMilliseconds\x12'\n" +
+	"\x0fblocking_reason\x18\x04 \x01(\tR\x0eblockingReasonB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_recovery_proto_rawDescOnce sync.Once

@@ -270,7 +270,7 @@ func (m *RecoveryWait) CloneVT() *RecoveryWait {
 	r.Store = m.Store.CloneVT()
 	r.RangeCount = m.RangeCount
 	r.SkippedInMilliseconds = m.SkippedInMilliseconds
-	r.Veto = m.Veto
+	r.BlockingReason = m.BlockingReason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -664,7 +664,7 @@ func (this *RecoveryWait) EqualVT(that *RecoveryWait) bool {
 	if this.SkippedInMilliseconds != that.SkippedInMilliseconds {
 		return false
 	}
-	if this.Veto != that.Veto {
+	if this.BlockingReason != that.BlockingReason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1348,10 +1348,10 @@ func (m *RecoveryWait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Veto) > 0 {
-		i -= len(m.Veto)
-		copy(dAtA[i:], m.Veto)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Veto)))
+	if len(m.BlockingReason) > 0 {
+		i -= len(m.BlockingReason)
+		copy(dAtA[i:], m.BlockingReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BlockingReason)))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -1631,7 +1631,7 @@ func (m *RecoveryWait) SizeVT() (n int) {
 	if m.SkippedInMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedInMilliseconds))
 	}
-	l = len(m.Veto)
+	l = len(m.BlockingReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3239,7 +3239,7 @@ func (m *RecoveryWait) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Veto", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockingReason", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3267,7 +3267,7 @@ func (m *RecoveryWait) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Veto = string(dAtA[iNdEx:postIndex])
+			m.BlockingReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4899,7 +4899,7 @@ func (m *RecoveryWait) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Veto", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockingReason", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -4931,7 +4931,7 @@ func (m *RecoveryWait) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Veto = stringValue
+			m.BlockingReason = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -46,7 +46,7 @@ func TestWitnessesVetoTheSkipOfTheLastCopy(t *testing.T) {
 				}
 				s.requireNoWrite(rightKey, 10*time.Second)
 			}
-			require.Contains(t, s.getWait(leader, current).GetVeto(), "knows of entry")
+			require.Contains(t, s.getWait(leader, current).GetBlockingReason(), "knows of entry")
 			current.Process.Resume()
 			require.Equal(t, latest, s.getValue(leftKey))
 		})

@@ -109,21 +109,21 @@ func TestEvaluate(t *testing.T) {
 				}
 				return storeExpected
 			})
-			require.Equal(t, test.isAdmitted, v.fence.IsAdmitted)
+			require.Equal(t, test.isAdmitted, v.constraint.IsAdmitted)
 			require.Equal(t, test.voters, formatStores(v.voters))
 			require.Equal(t, test.timedOut, formatStores(v.timedOut))
 			if test.isAdmitted {
-				require.Equal(t, test.floorIndex, v.fence.Floor.Index())
+				require.Equal(t, test.floorIndex, v.constraint.Floor.Index())
 			}
 		})
 	}
 }
 
-func TestFenceHasHighestTermAndLowestEndKey(t *testing.T) {
+func TestConstraintHasHighestTermAndLowestEndKey(t *testing.T) {
 	initial, split := parseDescriptor(1, "a b c"), parseDescriptor(2, "a b c")
 	split.EndKey = []byte("m")
 	candidate := newAnswer('c', 5, initial)
 	candidate.Term = 7
 	v := evaluate(answerList{newAnswer('a', 5, initial), newAnswer('b', 6, initial, split), candidate}, func(*wire.Member) storeState { return storeExpected })
-	require.Equal(t, Fence{IsAdmitted: true, Term: 7, Floor: routing.NewPosition(1, 6), EndKey: []byte("m"), Generation: 2}, v.fence)
+	require.Equal(t, VoteConstraint{IsAdmitted: true, Term: 7, Floor: routing.NewPosition(1, 6), EndKey: []byte("m"), Generation: 2}, v.constraint)
 }

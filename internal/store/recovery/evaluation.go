@@ -8,34 +8,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
-// Fence stands in for everything that a replica may have forgotten. The zero value permits nothing.
-type Fence struct {
-	// IsAdmitted means that the replica may take part in Raft and answer reads.
-	IsAdmitted bool
-	// Term is the highest term in which the replica may have voted before the boot.
-	Term uint64
-	// Floor is at or above every committed entry that the replica acknowledged before the boot. The
-	// replica votes for no log below it, not even its own.
-	Floor routing.Position
-	// EndKey is where the range ended at some time after the boot. Any range that starts between
-	// the range's start and this key is younger than the boot, and needs no evidence.
-	EndKey []byte
-	// Generation is at or above that of every descriptor that the range had committed before the boot.
-	Generation uint64
-}
-
-// ExtendTo takes a descriptor that the replica has applied, which may be that of a merge.
-func (f *Fence) ExtendTo(d *wire.Descriptor) {
-	if f.IsAdmitted && d.Generation >= f.Generation && bytes.Compare(d.EndKey, f.EndKey) > 0 {
-		f.EndKey = d.EndKey
-	}
-}
-
-// IsCoveredBy reports whether a log that ends at lastPosition makes Raft itself refuse all that the fence does.
-func (f Fence) IsCoveredBy(lastPosition routing.Position) bool {
-	return f.IsAdmitted && lastPosition >= f.Floor && lastPosition.Term() >= f.Term
-}
-
 // NeedsAbsentVoters reports whether lost voters leave d without a quorum, unless its absent voters count again.
 func NeedsAbsentVoters(d *wire.Descriptor, isLost func(store *wire.Member) bool) bool {
 	return !routing.HasQuorum(d, func(replica *wire.Replica) bool { return !replica.IsAbsent && !isLost(replica.Store) })
@@ -83,30 +55,30 @@ func (l answerList) hasQuorums(configurations []*wire.Descriptor) bool {
 	})
 }
 
-// verdict is the conclusion from the answers so far.
-type verdict struct {
-	// fence is admitted if no further answer is needed, provided that timedOut may be skipped.
-	fence Fence
+// evaluationResult is the conclusion from the answers so far.
+type evaluationResult struct {
+	// constraint is admitted if no further answer is needed, provided that timedOut may be skipped.
+	constraint VoteConstraint
 	// newest is the newest committed descriptor in any answer.
 	newest *wire.Descriptor
 	// configurations are the descriptors under which the range may have committed its last entry.
 	configurations []*wire.Descriptor
 	// voters are the stores whose answers matter. timedOut has those whose logs the witnesses must vouch for.
 	voters, timedOut []*wire.Member
-	// isTermUnknown means that one of voters is skipped, which may have a later term than fence.
+	// isTermUnknown means that one of voters is skipped, which may have a later term than constraint.
 	isTermUnknown bool
 }
 
 // evaluate applies the package's rule. The first of answers is that of the replica itself.
-func evaluate(answers answerList, getState func(store *wire.Member) storeState) verdict {
-	v := verdict{fence: Fence{IsAdmitted: true}}
+func evaluate(answers answerList, getState func(store *wire.Member) storeState) evaluationResult {
+	v := evaluationResult{constraint: VoteConstraint{IsAdmitted: true}}
 	for _, a := range answers {
 		if a.Committed.GetGeneration() > v.newest.GetGeneration() {
 			v.newest = a.Committed
 		}
-		v.fence.Term = max(v.fence.Term, a.Term)
+		v.constraint.Term = max(v.constraint.Term, a.Term)
 	}
-	v.fence.EndKey, v.fence.Generation = v.newest.EndKey, v.newest.Generation
+	v.constraint.EndKey, v.constraint.Generation = v.newest.EndKey, v.newest.Generation
 
 	// The replica may have committed and applied a change that the others only have in their logs.
 	// They may as well overwrite it, so such a change adds voters and removes none.
@@ -115,19 +87,20 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 		for _, d := range a.Uncommitted {
 			if d.Generation > v.newest.Generation {
 				configurations = append(configurations, d)
-				v.fence.EndKey = slices.MinFunc([][]byte{v.fence.EndKey, d.EndKey}, bytes.Compare)
-				v.fence.Generation = max(v.fence.Generation, d.Generation)
+				v.constraint.EndKey = slices.MinFunc([][]byte{v.constraint.EndKey, d.EndKey}, bytes.Compare)
+				v.constraint.Generation = max(v.constraint.Generation, d.Generation)
 			}
 		}
 	}
 	// A tombstone is not a position. It proves that there is a later configuration, which must be found.
-	if configurations = slices.DeleteFunc(configurations, answers.hasDestroyedVoter); len(configurations) == 0 {
-		configurations, v.fence.IsAdmitted = []*wire.Descriptor{v.newest}, false
+	configurations = slices.DeleteFunc(configurations, answers.hasDestroyedVoter)
+	if len(configurations) == 0 {
+		configurations, v.constraint.IsAdmitted = []*wire.Descriptor{v.newest}, false
 	}
 
 	// A promotion is committed by a quorum, so a replica that no quorum has seen promoted has never
 	// voted. That lets a move go on beside a dead voter. A voter that has yet to recover may have forgotten the promotion.
-	isLearner := len(configurations) == 1 && v.fence.IsAdmitted && configurations[0] == v.newest &&
+	isLearner := len(configurations) == 1 && v.constraint.IsAdmitted && configurations[0] == v.newest &&
 		!routing.IsVoter(routing.FindReplicaOnStore(v.newest, answers[0].storeID))
 	if isLearner && routing.HasQuorum(v.newest, func(replica *wire.Replica) bool { return answers.find(replica.Store.Id).GetIsRecovered() }) {
 		return v
@@ -145,12 +118,13 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 			v.isTermUnknown = true
 			return nil
 		case storeTimedOut:
-			if v.isTermUnknown = true; needsLog {
+			v.isTermUnknown = true
+			if needsLog {
 				v.timedOut = append(v.timedOut, store)
 			}
 			return nil
 		}
-		v.fence.IsAdmitted = v.fence.IsAdmitted && evidence != nil
+		v.constraint.IsAdmitted = v.constraint.IsAdmitted && evidence != nil
 		return evidence
 	}
 	isLost := func(store *wire.Member) bool { return getState(store) == storeLost }
@@ -166,7 +140,7 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 			evidence := require(replica.Store, true)
 			if view := evidence.GetCommitted(); view != nil {
 				if routing.IsVoter(routing.FindReplicaOnStore(view, replica.Store.Id)) {
-					v.fence.Floor = max(v.fence.Floor, routing.Position(evidence.LastPosition))
+					v.constraint.Floor = max(v.constraint.Floor, routing.Position(evidence.LastPosition))
 				}
 				laggingViews = append(laggingViews, view)
 			}
