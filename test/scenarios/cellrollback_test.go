@@ -200,3 +200,31 @@ func TestBeyondFaultModelCrashedWitnessesMissARollbackOfTheLastWrite(t *testing.
 	s.StartAll()
 	require.Zero(t, s.getValue("lost"))
 }
+
+// Only the designated witnesses have the position of the last write, and the others are a majority that answers first.
+func TestDesignatedWitnessesRevealARollbackOfTheLastWrite(t *testing.T) {
+	s := newScenario(t, simulation.Options{WitnessCount: 7})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	s.RunFor(2 * settleDelay)
+	s.holdMessages(func(p *simloop.Packet) bool { // the polls
+		return p.Message.CallId != 0 && p.Message.GetEvidenceRequest().GetDurablePosition() != nil
+	})
+	published := s.observeMessages(func(p *simloop.Packet) bool { return p.Message.GetEvidenceRequest().GetDurablePosition() != nil })
+	older := saveDisks(stores)
+	latest := s.putValue(leftKey)
+	s.RunFor(10 * time.Millisecond)
+	current := saveDisks(stores)
+	restoreDisks(stores, older)
+
+	designated := map[string]bool{}
+	for _, packet := range published.packets {
+		designated[packet.To] = true
+		for _, store := range stores {
+			s.SetLinkDelay(packet.To, store.Address, 400*time.Millisecond)
+		}
+	}
+	require.Len(t, designated, 3)
+	s.interceptors = []*interceptor{s.controller}
+	startNodes(stores...)
+	s.requireNoOldData(current, latest)
+}

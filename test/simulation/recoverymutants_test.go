@@ -45,6 +45,7 @@ var recoveryMutants = []mutant{
 	{"skip-leaves-out-no-term", scenariosPackage, replace("store/recovery", "v.constraint.Term += SkippedTermCount", "")},
 	{"witnesses-are-not-awaited", scenariosPackage, replace("store/recovery", " || !c.isDiskVerified", "")},
 	{"unreachable-witness-verifies-disk", scenariosPackage, replace("store/recovery", "failingCount == 0", "failingCount >= 0")},
+	{"designated-witnesses-are-not-awaited", scenariosPackage, replace("store/recovery", "2*designatedCount > len(designated)", "designatedCount >= 0")},
 	{"one-witness-verifies-disk", scenariosPackage, replace("store/recovery", "(isVerifiedByStore ||", "(verifierCount > 0 || isVerifiedByStore ||")},
 	{"verified-store-keeps-old-positions", scenariosPackage, replace("store/recovery", "NeedsAllDurablePositions: !c.isDiskVerified", "NeedsAllDurablePositions: false")},
 	{"verifying-store-passes-on-no-positions", scenariosPackage, replace("store", "if request.NeedsAllDurablePositions {", "if false {")},

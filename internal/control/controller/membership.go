@@ -244,10 +244,11 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	m.handleBlockingWitnesses(n, report)
 	c.caches.recordRedirects(n, report.RedirectedCacheAddresses)
 	c.restores.publishVersion(report.AwaitedRestoreVersion)
+	recoveryWitnesses := m.chooseRecoveryWitnesses()
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
 		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),
-		WitnessAddresses: m.listWitnessAddresses(), RecoveryWitnesses: m.chooseRecoveryWitnesses(), RestoreVersion: c.restores.publishedVersion,
+		WitnessAddresses: m.listWitnessAddresses(recoveryWitnesses), RecoveryWitnesses: recoveryWitnesses, RestoreVersion: c.restores.publishedVersion,
 	}
 	response.PositionHolders = m.getPositionHolderChange(n, report)
 	response.LacksRepairSpace = c.scheduler.isAssessmentComplete() && c.scheduler.assessment.Nodes[n.Id].LacksRepairSpace
@@ -276,8 +277,9 @@ func (m *membership) listNodesSince(rosterVersion uint64) (nodes []*wire.Node) {
 	return nodes
 }
 
-// listWitnessAddresses returns nil instead of an incomplete set, so that the stores keep their last one.
-func (m *membership) listWitnessAddresses() (addresses []string) {
+// listWitnessAddresses starts with those of first. It returns nil instead of an incomplete set, so that the stores
+// keep their last one.
+func (m *membership) listWitnessAddresses(first []*wire.Member) (addresses []string) {
 	for _, n := range m.nodes {
 		if !n.isStore() {
 			addresses = append(addresses, n.Node.Address)
@@ -287,6 +289,13 @@ func (m *membership) listWitnessAddresses() (addresses []string) {
 	if addresses = slices.Compact(addresses); len(addresses) < routing.WitnessCount {
 		return nil
 	}
+	getRank := func(address string) int {
+		if slices.ContainsFunc(first, func(witness *wire.Member) bool { return witness.Address == address }) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(addresses, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return addresses
 }
 

@@ -49,19 +49,30 @@ func (c *Collector) recordDurablePositions(s *source, response *wire.EvidenceRes
 	}
 }
 
+// listDesignatedWitnesses returns the addresses of the witnesses that get the position of every sync. The others
+// get one with each poll.
+func (c *Collector) listDesignatedWitnesses() []string {
+	addresses := c.config.GetIdentity().WitnessAddresses
+	return addresses[:min(len(addresses), routing.WitnessCount)]
+}
+
 // updateVerification lets the attempts conclude once a majority of the witnesses has shown a durable
 // position. Fewer may all have been down, or have been rolled back, together with the stores. Without that
-// majority it takes a verified store of the cell, or an answer from every witness.
+// majority it takes a verified store of the cell, or an answer from every witness. Unless a majority of the
+// designated witnesses has shown a position too, every call must have been answered or have failed.
 func (c *Collector) updateVerification() {
 	if c.isDiskVerified {
 		return
 	}
-	addresses := c.config.GetIdentity().WitnessAddresses
-	verifierCount, pendingCount, failingCount := 0, 0, 0
+	addresses, designated := c.config.GetIdentity().WitnessAddresses, c.listDesignatedWitnesses()
+	verifierCount, designatedCount, pendingCount, failingCount := 0, 0, 0, 0
 	for _, address := range addresses {
 		switch s := c.useSource(&wire.Member{Address: address}); {
 		case s.hasVerifiedDisk:
 			verifierCount++
+			if slices.Contains(designated, address) {
+				designatedCount++
+			}
 		case s.hasAnswered || s.isEmptyWitness:
 		case s.isFailing:
 			failingCount++
@@ -70,7 +81,8 @@ func (c *Collector) updateVerification() {
 		}
 	}
 	isVerifiedByStore := slices.ContainsFunc(c.sources, func(s *source) bool { return s.storeID != 0 && s.hasVerifiedDisk })
-	c.isDiskVerified = 2*verifierCount > len(addresses) || pendingCount == 0 && (isVerifiedByStore || failingCount == 0)
+	hasMajority := 2*verifierCount > len(addresses)
+	c.isDiskVerified = hasMajority && 2*designatedCount > len(designated) || pendingCount == 0 && (isVerifiedByStore || hasMajority || failingCount == 0)
 	if c.isDiskVerified {
 		c.HandleVerificationStep()
 	}
@@ -96,13 +108,13 @@ func (c *Collector) canSendDurablePosition(s *source) bool {
 	return s.storeID == 0 && s.hasAnswered && !s.isFailing && c.CanAdvertisePosition()
 }
 
-// PublishDurablePosition sends the position of a sync to the witnesses. It must precede every message that
+// PublishDurablePosition sends the position of a sync to the designated witnesses. It must precede every message that
 // depends on the sync, so that the position is on its way before a write can commit. A poll repeats a lost one.
 func (c *Collector) PublishDurablePosition() {
 	request := &wire.EvidenceRequest{From: &wire.Member{Id: c.config.GetIdentity().NodeId}, DurablePosition: c.config.GetDurablePosition()}
 	message := &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}
-	for _, s := range c.sources {
-		if !c.isClosed && s.witnessAddress == "" && c.canSendDurablePosition(s) {
+	for _, address := range c.listDesignatedWitnesses() {
+		if s := c.findSource(&wire.Member{Address: address}); s != nil && !c.isClosed && c.canSendDurablePosition(s) {
 			s.peer.Send(message)
 		}
 	}

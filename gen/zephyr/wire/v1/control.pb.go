@@ -1358,7 +1358,7 @@ type HeartbeatResponse struct {
 	Members []*Node `protobuf:"bytes,44,rep,name=members,proto3" json:"members,omitempty"`
 	// For a witness that has an older version.
 	RecoveryFence *RecoveryFence `protobuf:"bytes,43,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
-	// For a store: the addresses of the cell's witnesses, sorted. Empty while there are too few.
+	// For a store: the addresses of the cell's witnesses, of which the first three get every durable position. Empty while there are too few.
 	WitnessAddresses []string `protobuf:"bytes,12,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	// For a store: the Descriptor.recovery_witnesses of the system ranges. Empty while there are too few.
 	RecoveryWitnesses []*Member `protobuf:"bytes,60,rep,name=recovery_witnesses,json=recoveryWitnesses,proto3" json:"recovery_witnesses,omitempty"`
