@@ -34,7 +34,6 @@ Each machine of that test runs a store, a witness and a cache, so six machines h
 | The same | A change between two sets of 5; 2 frames | 26.7 million | Safe |
 | The same | A change between two sets of 3, with one wiped; 3 frames | 24.3 million | Safe |
 | Three of four voters, the smallest quorums that share two | 2 terms, 1 entry, 3 campaigns | 1.2 million | Safe |
-SIXROWS
 | Option 3, with a correct system range | 2 terms, 1 entry | 178,000 | Safe |
 
 Seventeen mutants of the models each break an invariant. Some findings:

@@ -18,9 +18,9 @@ import (
 // controllerHost runs a controller for each system range that this store leads.
 type controllerHost struct {
 	*resources
-	link      *member.Link
-	proposer  *proposer
-	confirmer *confirmer
+	link             *member.Link
+	proposer         *proposer
+	readIndexBatcher *readIndexBatcher
 
 	hosted []*hostedController
 	// redirectedCaches collects StoreReport.redirected_cache_addresses.
@@ -154,7 +154,7 @@ func (c *hostedController) ConfirmLeadership(done func()) {
 		return
 	}
 	complete := c.expectCompletion(done)
-	c.host.confirmer.confirm(c.leader, func(result confirmation) {
+	c.host.readIndexBatcher.confirm(c.leader, func(result confirmation) {
 		if result.isConfirmed() {
 			complete()
 		}

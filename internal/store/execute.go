@@ -102,7 +102,7 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 	case replica.SetProtectionTimer:
 		s.protection.setTimer(r.leader)
 	case replica.FinishReadRound:
-		s.confirmer.finishRound(r.leader, action.Result)
+		s.readIndexBatcher.finishRound(r.leader, action.Result)
 	case replica.EndLeadership:
 		s.endLeadership(r.leader)
 

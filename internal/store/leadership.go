@@ -33,7 +33,7 @@ func (s *Store) startLeadership(r *localReplica, action replica.StartLeadership)
 func (s *Store) establishLeadership(l *leadership) {
 	s.announcer.OfferHistory(l.replica.GetDescriptor())
 	s.sendBaseline(l, l.replica.GetDescriptor())
-	s.confirmer.schedule(l)
+	s.readIndexBatcher.schedule(l)
 	s.load.startTracking(l)
 	s.controllers.start(l)
 }
@@ -63,7 +63,7 @@ func (s *Store) handleWitnessInit(tag *wire.TagInit, reply func(position routing
 		return
 	}
 	l := r.leader
-	s.confirmer.confirm(l, func(c confirmation) {
+	s.readIndexBatcher.confirm(l, func(c confirmation) {
 		if c.isConfirmed() {
 			reply(max(c.LastPosition, l.GetReservedPosition()), l.gate)
 		}

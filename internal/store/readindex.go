@@ -31,52 +31,52 @@ func (q *readIndexQueue) failWaiters() {
 	*q = readIndexQueue{}
 }
 
-// confirmer starts the ReadIndex rounds that the requests of one iteration share.
-type confirmer struct {
+// readIndexBatcher starts the ReadIndex rounds that the requests of one iteration share.
+type readIndexBatcher struct {
 	scheduled []*leadership
 	trigger   *event.Trigger
 	// isFenced reports whether a recovery may have replaced a range with these witnesses.
 	isFenced func(witnesses []*wire.Member) bool
 }
 
-func newConfirmer(loop event.Loop, isFenced func([]*wire.Member) bool) *confirmer {
-	c := &confirmer{isFenced: isFenced}
-	c.trigger = event.NewTrigger(loop, c.startRounds)
-	return c
+func newReadIndexBatcher(loop event.Loop, isFenced func([]*wire.Member) bool) *readIndexBatcher {
+	b := &readIndexBatcher{isFenced: isFenced}
+	b.trigger = event.NewTrigger(loop, b.startRounds)
+	return b
 }
 
 // confirm calls done after a round of l that starts after this call.
-func (c *confirmer) confirm(l *leadership, done func(confirmation)) {
+func (b *readIndexBatcher) confirm(l *leadership, done func(confirmation)) {
 	if l.readIndex.waiting = append(l.readIndex.waiting, done); len(l.readIndex.waiting) == 1 {
-		c.schedule(l)
+		b.schedule(l)
 	}
 }
 
 // schedule lets l start a round at the end of this iteration.
-func (c *confirmer) schedule(l *leadership) {
-	c.scheduled = append(c.scheduled, l)
-	c.trigger.Schedule()
+func (b *readIndexBatcher) schedule(l *leadership) {
+	b.scheduled = append(b.scheduled, l)
+	b.trigger.Schedule()
 }
 
-func (c *confirmer) startRounds() {
-	for _, l := range c.scheduled {
+func (b *readIndexBatcher) startRounds() {
+	for _, l := range b.scheduled {
 		if q := &l.readIndex; len(q.waiting) > 0 && l.CanStartReadRound() {
 			q.inRound, q.waiting = q.waiting, nil
 			l.execute(l.StartReadRound())
 		}
 	}
-	clear(c.scheduled)
-	c.scheduled = c.scheduled[:0]
+	clear(b.scheduled)
+	b.scheduled = b.scheduled[:0]
 }
 
-func (c *confirmer) finishRound(l *leadership, result replica.ReadRound) {
+func (b *readIndexBatcher) finishRound(l *leadership, result replica.ReadRound) {
 	waiters := l.readIndex.inRound
 	l.readIndex.inRound = nil
-	if c.isFenced(l.replica.GetSummary().Witnesses) {
+	if b.isFenced(l.replica.GetSummary().Witnesses) {
 		result = replica.ReadRound{}
 	}
 	for _, done := range waiters {
 		done(confirmation(result))
 	}
-	c.schedule(l)
+	b.schedule(l)
 }

@@ -11,9 +11,9 @@ import (
 // readServer connects package readpath to the store's Raft state, and answers the reads of other processes.
 type readServer struct {
 	*resources
-	confirmer *confirmer
-	applier   *applier
-	load      *loadMonitor
+	readIndexBatcher *readIndexBatcher
+	applier          *applier
+	load             *loadMonitor
 
 	source *readpath.Source
 	reader *readpath.Reader
@@ -23,8 +23,8 @@ type readServer struct {
 	responseBody wire.Message_ReadResponse
 }
 
-func newReadServer(shared *resources, confirmer *confirmer, applier *applier, load *loadMonitor) *readServer {
-	s := &readServer{resources: shared, confirmer: confirmer, applier: applier, load: load}
+func newReadServer(shared *resources, readIndexBatcher *readIndexBatcher, applier *applier, load *loadMonitor) *readServer {
+	s := &readServer{resources: shared, readIndexBatcher: readIndexBatcher, applier: applier, load: load}
 	memoryBytes := s.config.MemoryBytes
 	s.source = readpath.NewSource(readpath.Config{
 		Loop: s.loop, Engine: s.engine, Machine: s.machine, WorkerCount: s.config.WorkerCount,
@@ -72,7 +72,7 @@ func (s *readServer) confirmAndRead(r *localReplica, c call, request *wire.ReadR
 		c.Shed(readpath.ErrShed.Error())
 	default:
 		item := readpath.NewRead(r.published, request, c, s.onDone)
-		s.confirmer.confirm(l, func(result confirmation) {
+		s.readIndexBatcher.confirm(l, func(result confirmation) {
 			item.MinIndex = max(result.CommitIndex, l.writes.findLateWrite(item.Request, s.loop.WallTime()))
 			if result.isConfirmed() {
 				s.reader.Start(item)

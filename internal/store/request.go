@@ -93,7 +93,7 @@ func (s *Store) awaitCurrentState(c call, r *localReplica, done func()) {
 		s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, r.GetRangeID())
 		return
 	}
-	s.confirmer.confirm(r.leader, func(round confirmation) {
+	s.readIndexBatcher.confirm(r.leader, func(round confirmation) {
 		s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsStopped() || r.GetApplied().Index() >= round.CommitIndex }, func(isInTime bool) {
 			if !round.isConfirmed() || !isInTime || r.IsStopped() {
 				s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, r.GetRangeID())

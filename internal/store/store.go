@@ -33,27 +33,27 @@ type Store struct {
 	recovery   *recovery.Collector
 	protection *protectionQueue
 
-	peers       *liveness.Tracker
-	log         *logWriter
-	checkpoints *checkpointer
-	scheduler   *scheduler
-	confirmer   *confirmer
-	proposer    *proposer
-	applier     *applier
-	preVotes    preVoteBuffer
-	reads       *readServer
-	sender      *snapshot.Sender
-	receiver    *snapshot.Receiver
-	exporter    *exporter.Exporter
-	uploads     *staging.Receiver
-	rangeIDs    *rangeIDAllocator
-	load        *loadMonitor
-	disk        *diskMonitor
-	compactor   *compactor
-	expirer     *recordExpirer
-	repairer    *repairer
-	reporter    *reporter
-	controllers *controllerHost
+	peers            *liveness.Tracker
+	log              *logWriter
+	checkpoints      *checkpointer
+	scheduler        *scheduler
+	readIndexBatcher *readIndexBatcher
+	proposer         *proposer
+	applier          *applier
+	preVotes         preVoteBuffer
+	reads            *readServer
+	sender           *snapshot.Sender
+	receiver         *snapshot.Receiver
+	exporter         *exporter.Exporter
+	uploads          *staging.Receiver
+	rangeIDs         *rangeIDAllocator
+	load             *loadMonitor
+	disk             *diskMonitor
+	compactor        *compactor
+	expirer          *recordExpirer
+	repairer         *repairer
+	reporter         *reporter
+	controllers      *controllerHost
 
 	// replicaEnvironment and executor are the inputs and the output of every replica.
 	replicaEnvironment *replica.Environment
@@ -123,8 +123,8 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.applier = newApplier(s.resources, s.log, applyHandlers{
 		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot, onUnknownEntry: s.handleUnknownEntry,
 	})
-	s.confirmer = newConfirmer(s.loop, s.isFenced)
-	s.reads = newReadServer(s.resources, s.confirmer, s.applier, s.load)
+	s.readIndexBatcher = newReadIndexBatcher(s.loop, s.isFenced)
+	s.reads = newReadServer(s.resources, s.readIndexBatcher, s.applier, s.load)
 
 	// Background work.
 	s.protection = s.newProtectionQueue()
@@ -140,7 +140,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.uploads = staging.NewReceiver(stagingHost{s.replicas, s.calls, s.disk}, s.machine, s.workers, s.config.MemoryBytes)
 	s.exporter = exporter.New(s.loop, s.workers, s.machine, s.config.OpenBackupRepository, s.config.BackupPartBytes)
 	garbagemeter.Start(s.loop, s.workers, s.engine, s.config.Metrics)
-	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, confirmer: s.confirmer}
+	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, readIndexBatcher: s.readIndexBatcher}
 
 	// What replicas need.
 	s.rangeIDs = newRangeIDAllocator(s.log, data.Log.GetRangeIDEpoch())

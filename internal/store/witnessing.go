@@ -83,7 +83,7 @@ func (s *Store) sendBaseline(l *leadership, d *wire.Descriptor) {
 	if l.readIndex.isFull() {
 		s.baselineRangeIDs.Push(d.RangeId)
 	} else if send := s.announcer.PrepareBaseline(d.RangeId, recovery.GetWitnesses(d)); send != nil {
-		s.confirmer.confirm(l, func(round confirmation) {
+		s.readIndexBatcher.confirm(l, func(round confirmation) {
 			if round.isConfirmed() {
 				send(round.LastPosition)
 			}

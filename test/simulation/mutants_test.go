@@ -43,8 +43,8 @@ var mutants = []mutant{
 	{"no-nonce", simulationPackage, replace("witness", "state.nonce == answer.Nonce && ", "")},
 	{"initialization-from-commit-index", scenariosPackage, replace("store/replica", "LastPosition: r.log.GetLastPosition()",
 		"LastPosition: routing.NewPosition(l.term, r.log.Commit)")},
-	{"initialization-without-read-index", simulationPackage, replace("store:handleWitnessInit", "\ts.confirmer.confirm(",
-		"reply(r.GetLog().GetLastPosition(), l.gate)\ns.confirmer.confirm(")},
+	{"initialization-without-read-index", simulationPackage, replace("store:handleWitnessInit", "\ts.readIndexBatcher.confirm(",
+		"reply(r.GetLog().GetLastPosition(), l.gate)\ns.readIndexBatcher.confirm(")},
 	{"initialization-after-lost-term", simulationPackage, replace("store", "), l.gate)\n",
 		"), l.gate)\n} else {\nreply(r.GetLog().GetLastPosition(), l.gate)\n")},
 	{"no-lease", simulationPackage, replace("witness", "hasLease := s.hasLease()", "hasLease := true")},
@@ -151,7 +151,7 @@ var mutants = []mutant{
 	{"lease-during-revocation", "internal/control/controller", replace("control/controller", "case n == nil || n.IsRevoking:", "case n == nil:")},
 	{"failed-write-fills-entry", "internal/cache", replace("cache", "\tcase wire.Code_CODE_FAILED_PRECONDITION, wire.Code_CODE_NOT_FOUND:\n",
 		"case wire.Code_CODE_FAILED_PRECONDITION, wire.Code_CODE_NOT_FOUND:\nw.fillEntry(result, tag, position)\n")},
-	{"lease-without-read-index", "internal/control/controller", replace("store", "\tc.host.confirmer.confirm(c.leader, ",
+	{"lease-without-read-index", "internal/control/controller", replace("store", "\tc.host.readIndexBatcher.confirm(c.leader, ",
 		"func(done func(confirmation)) { done(confirmation{CommitIndex: 1}) }(")},
 	{"acknowledgement-is-cumulative", "internal/witness", replace("witness", "d.entry.acknowledged |= d.witnessBit", `
 		for _, earlier := range d.entry.gate.entries[:slices.Index(d.entry.gate.entries, d.entry)+1] {
