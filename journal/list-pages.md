@@ -75,7 +75,16 @@ Single runs on a machine whose speed varied by 40%, as the ratio of a scan to a 
 - A quarter of the memory gave 49, so the cache now takes 1/64 of a store's memory, up to 256 MiB.
 - Chunks of 10 KiB instead of 32 gave 45. Refusing pages of fewer than 16 items changed nothing, so none is refused.
 - Sending all LISTs of a directory to one store gave 38. That is 0.1 µs per operation, and would put a hot directory on one cache, so clients still choose at random.
+- Pages with plain values and front-coded keys for all that is encoded anew gave 35, and a third more bytes, whose encryption and sending cost about as much. Using them only below 8 KB gave 39 and 8% more bytes. Neither is used.
 - The first version cached only first pages. A repeated later page in a memtable then took 332 µs instead of 190. Watches now share a directory's slot, and it takes 1.7.
+
+### On the loop or on a worker
+
+In a profile of LISTs alone, handing a scan to a worker and back was 11% of the servers' CPU, or 20 µs, and the loop's own share of that exceeded the copy of a cached page. So the loop answers whole hits itself.
+
+Commit `fa7c455c` had views that never block, so that a loop could run any short scan. They were never used, and are gone: the loops of a cache beside its store are the first to saturate, and the other scans would add about 0.5 µs to their 11 per operation.
+
+Of the copies that remain, into the reply, its frame and its TLS records, each is 1 to 2% of a LIST in that profile, so none was removed.
 
 ## Copying a stored page
 

@@ -68,9 +68,6 @@ type Engine interface {
 	// NewView returns the content of spans, with every batch whose Commit has returned, and all or
 	// nothing of any other. It is cheap enough for each page of a listing.
 	NewView(spans ...Span) (View, error)
-	// TryNewView is like NewView, for an event loop. The call and the view's iterators fail with ErrWouldBlock
-	// where they would wait for the disk or for a commit.
-	TryNewView(span Span) (View, error)
 	// GetPrefixWatches returns the table to which the engine reports its changes.
 	GetPrefixWatches() *PrefixWatches
 

@@ -11,8 +11,6 @@ var (
 	ErrCorrupt = errors.New("the storage is corrupt")
 	// ErrNotExist means that a directory has no engine to open read-only.
 	ErrNotExist = errors.New("the storage does not exist")
-	// ErrWouldBlock means that a call which must not wait needs the disk, a lock or too much time. It has changed nothing.
-	ErrWouldBlock = errors.New("the read would block")
 )
 
 // SpanError is damage that is local to Span. All other keys can still be read and written, and

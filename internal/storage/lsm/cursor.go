@@ -52,18 +52,6 @@ func (s *source) next() {
 	}
 }
 
-// getError returns why the source has no key, or nil at its end.
-func (s *source) getError() error {
-	switch {
-	case !s.isMemTable:
-		return s.run.err
-	case s.memTable.WouldBlock:
-		return storage.ErrWouldBlock
-	default:
-		return nil
-	}
-}
-
 // cursor merges memtables and runs into the newest records of a span. It implements storage.Iterator.
 type cursor struct {
 	damage *damageSet
@@ -101,7 +89,7 @@ func (e *Engine) newCursor(memTables []memtable.View, t tree, span storage.Span,
 	}
 	for _, view := range memTables {
 		s := c.addSource(true)
-		s.memTable.View, s.memTable.End, s.memTable.IsNonBlocking, s.memTable.WouldBlock = view.LimitTo(span), span.End, false, false
+		s.memTable.View, s.memTable.End = view.LimitTo(span), span.End
 		for deleted := range view.SelectDeletedSpans(span) {
 			t, c.hasDeletedSpans = t.cutSpan(deleted, allRuns), true
 		}
@@ -116,13 +104,6 @@ func (e *Engine) newCursor(memTables []memtable.View, t tree, span storage.Span,
 		}
 	}
 	return c
-}
-
-// forbidBlocking makes each move that needs the disk or a locked memtable fail with storage.ErrWouldBlock.
-func (c *cursor) forbidBlocking() {
-	for _, s := range c.sources {
-		s.memTable.IsNonBlocking, s.run.options.IsNonBlocking = true, true
-	}
 }
 
 func (c *cursor) addSource(isMemTable bool) *source {
@@ -187,9 +168,8 @@ func (c *cursor) restoreOrder(index int) {
 	for ordered := c.ordered; ; index++ {
 		s := ordered[index]
 		if s.key == nil {
-			c.ordered = slices.Delete(ordered, index, index+1)
-			if err := s.getError(); err != nil {
-				c.fail(s, err)
+			if c.ordered = slices.Delete(ordered, index, index+1); !s.isMemTable && s.run.err != nil {
+				c.fail(s, s.run.err)
 			}
 			return
 		}
@@ -211,9 +191,7 @@ func (c *cursor) restoreOrder(index int) {
 }
 
 func (c *cursor) fail(s *source, err error) {
-	if c.ordered, c.err = c.ordered[:0], err; !s.isMemTable {
-		c.err = c.damage.convertReadError(s.run.extents[0], err)
-	}
+	c.ordered, c.err = c.ordered[:0], c.damage.convertReadError(s.run.extents[0], err)
 }
 
 // findRecord passes the deleted keys at the current position.

@@ -17,8 +17,6 @@ type view struct {
 	// watch covers the view's span, if it has only one. The first iterator that may use it takes it.
 	watch       *spanWatch
 	isWatchUsed bool
-	// isNonBlocking is set by TryNewView.
-	isNonBlocking bool
 }
 
 // NewView implements storage.Engine.
@@ -26,32 +24,16 @@ func (e *Engine) NewView(spans ...storage.Span) (storage.View, error) {
 	return e.openView(spans...), nil
 }
 
-// TryNewView implements storage.Engine.
-func (e *Engine) TryNewView(span storage.Span) (storage.View, error) {
-	if !e.commitMutex.TryRLock() {
-		return nil, storage.ErrWouldBlock
-	}
-	defer e.commitMutex.RUnlock()
-	v := e.openLockedView(span)
-	v.isNonBlocking = true
-	return v, nil
-}
-
 // GetPrefixWatches implements storage.Engine.
 func (e *Engine) GetPrefixWatches() *storage.PrefixWatches { return e.prefixWatches }
 
 func (e *Engine) openView(spans ...storage.Span) *view {
-	e.commitMutex.RLock()
-	defer e.commitMutex.RUnlock()
-	return e.openLockedView(spans...)
-}
-
-// openLockedView requires commitMutex for reading.
-func (e *Engine) openLockedView(spans ...storage.Span) *view {
 	v := &view{engine: e}
 	for _, span := range spans {
 		v.pin.spans = append(v.pin.spans, cloneSpan(span))
 	}
+	e.commitMutex.RLock()
+	defer e.commitMutex.RUnlock()
 	v.version = e.versions.pinSpans(&v.pin)
 	for index, t := range v.version.memTables {
 		t.references.Add(1)
@@ -74,11 +56,7 @@ func (v *view) Close() {
 }
 
 func (v *view) newCursor(span storage.Span, options storage.IteratorOptions) *cursor {
-	c := v.engine.newCursor(v.contents[:len(v.version.memTables)], v.version.tree, span, options)
-	if v.isNonBlocking {
-		c.forbidBlocking()
-	}
-	return c
+	return v.engine.newCursor(v.contents[:len(v.version.memTables)], v.version.tree, span, options)
 }
 
 func (v *view) NewIterator(span storage.Span, options storage.IteratorOptions) storage.Iterator {

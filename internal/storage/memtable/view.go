@@ -97,8 +97,6 @@ type Iterator struct {
 	// End, unless it is nil, is the first key that the iterator does not examine. Without it, a move
 	// would pass every hidden key of a large deleted span that follows the caller's keys.
 	End []byte
-	// IsNonBlocking makes a move that would wait for a writer set WouldBlock and end the iteration.
-	IsNonBlocking, WouldBlock bool
 	// Key is nil at the end, and Value is nil for a deletion.
 	Key, Value []byte
 	// records[index:count] follow the current one. They are copied from a leaf, which may change.
@@ -111,22 +109,10 @@ type Iterator struct {
 
 // Seek moves to the first key at or after key.
 func (i *Iterator) Seek(key []byte) {
-	if i.lockTable() {
-		i.loadRecords(i.table.tree.findLeaf(key))
-		i.table.mutex.RUnlock()
-	}
+	i.table.mutex.RLock()
+	i.loadRecords(i.table.tree.findLeaf(key))
+	i.table.mutex.RUnlock()
 	i.Next()
-}
-
-// lockTable reports whether it has taken the table's mutex for reading. Otherwise no record remains.
-func (i *Iterator) lockTable() bool {
-	if !i.IsNonBlocking {
-		i.table.mutex.RLock()
-	} else if !i.table.mutex.TryRLock() {
-		i.WouldBlock, i.index, i.nextLeaf = true, i.count, 0
-		return false
-	}
-	return true
 }
 
 // loadRecords requires the table's mutex.
@@ -139,9 +125,10 @@ func (i *Iterator) loadRecords(leaf *node, start int) {
 
 // loadNextLeaf reports whether there is one.
 func (i *Iterator) loadNextLeaf() bool {
-	if i.nextLeaf == 0 || !i.lockTable() {
+	if i.nextLeaf == 0 {
 		return false
 	}
+	i.table.mutex.RLock()
 	defer i.table.mutex.RUnlock()
 	i.loadRecords(i.table.tree.getNode(i.nextLeaf), 0)
 	return true

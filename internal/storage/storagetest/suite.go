@@ -28,21 +28,20 @@ type suite struct{ open storage.OpenFunc }
 func Run(t *testing.T, open storage.OpenFunc) {
 	s := suite{open}
 	for name, test := range map[string]func(*testing.T){
-		"RandomOperationsMatchPebble":      s.testRandomOperations,
-		"PowerLossAtEveryFileOperation":    s.testPowerLoss,
-		"ConcurrentUse":                    s.testConcurrentUse,
-		"DamageGivesNoWrongAnswer":         s.testDamage,
-		"TruncationOfOpenFileIsDamage":     s.testTruncationWhileOpen,
-		"ExhaustionIsNoDamage":             s.testExhaustion,
-		"ReadOnlyChangesNothing":           s.testReadOnly,
-		"IngestionRefusesInvalidInput":     s.testInvalidIngestion,
-		"IteratorBoundsItsSkips":           s.testSkipLimit,
-		"SplitKeyHalvesSpan":               s.testSplitKey,
-		"CompactFreesDiskSpace":            s.testCompact,
-		"TryGetAnswersFromMemory":          s.testTryGet,
-		"NonBlockingViewNeverReadsTheDisk": s.testNonBlockingView,
-		"ViewRetainsMemTableUntilClose":    s.testRetainedMemTables,
-		"MetricsAreUnregisteredWithClose":  s.testMetrics,
+		"RandomOperationsMatchPebble":     s.testRandomOperations,
+		"PowerLossAtEveryFileOperation":   s.testPowerLoss,
+		"ConcurrentUse":                   s.testConcurrentUse,
+		"DamageGivesNoWrongAnswer":        s.testDamage,
+		"TruncationOfOpenFileIsDamage":    s.testTruncationWhileOpen,
+		"ExhaustionIsNoDamage":            s.testExhaustion,
+		"ReadOnlyChangesNothing":          s.testReadOnly,
+		"IngestionRefusesInvalidInput":    s.testInvalidIngestion,
+		"IteratorBoundsItsSkips":          s.testSkipLimit,
+		"SplitKeyHalvesSpan":              s.testSplitKey,
+		"CompactFreesDiskSpace":           s.testCompact,
+		"TryGetAnswersFromMemory":         s.testTryGet,
+		"ViewRetainsMemTableUntilClose":   s.testRetainedMemTables,
+		"MetricsAreUnregisteredWithClose": s.testMetrics,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -65,25 +65,25 @@ func (f *File) Remove() error {
 // EstimateOffset returns the bytes of the pages before the one that may have key. That is 0 up to
 // FirstKey and GetDataSize above LastKey, for which it reads nothing.
 func (f *File) EstimateOffset(key []byte) (int64, error) {
-	block, err := f.findStartBlock(key, false)
+	block, err := f.findStartBlock(key)
 	return int64(block) * blockBytes, err
 }
 
-func (f *File) findStartBlock(key []byte, isNonBlocking bool) (uint32, error) {
+func (f *File) findStartBlock(key []byte) (uint32, error) {
 	if bytes.Compare(key, f.FirstKey) <= 0 {
 		return 0, nil
 	}
 	if bytes.Compare(key, f.LastKey) > 0 {
 		return f.indexStart, nil
 	}
-	return f.searchIndexes(isNonBlocking, func(x index, _ uint32, matchedBytes int) match { return x.findKey(key, matchedBytes) })
+	return f.searchIndexes(func(x index, _ uint32, matchedBytes int) match { return x.findKey(key, matchedBytes) })
 }
 
 // FindKeyAtOffset returns the first key of the page at offset, or of the nearest one. It may be the
 // key of a deletion.
 func (f *File) FindKeyAtOffset(offset int64) ([]byte, error) {
 	block := uint32(min(max(offset, 0)/blockBytes, int64(f.indexStart-1)))
-	start, err := f.searchIndexes(false, func(x index, firstBlock uint32, _ int) match { return match{ordinal: x.findBlock(block - firstBlock)} })
+	start, err := f.searchIndexes(func(x index, firstBlock uint32, _ int) match { return match{ordinal: x.findBlock(block - firstBlock)} })
 	if err != nil {
 		return nil, err
 	}
@@ -114,10 +114,7 @@ func (f *File) GetCachedShare() float64 {
 
 // searchIndexes applies search to the root and to the index block that it selects, and returns the
 // first block of the page. firstBlock and matchedBytes belong to the index's first entry.
-func (f *File) searchIndexes(isNonBlocking bool, search func(x index, firstBlock uint32, matchedBytes int) match) (uint32, error) {
-	if isNonBlocking && f.root.Load() == nil {
-		return 0, storage.ErrWouldBlock
-	}
+func (f *File) searchIndexes(search func(x index, firstBlock uint32, matchedBytes int) match) (uint32, error) {
 	if err := f.loadRoot(); err != nil {
 		return 0, err
 	}
@@ -133,9 +130,6 @@ func (f *File) searchIndexes(isNonBlocking bool, search func(x index, firstBlock
 		visit(data[:])
 		cache.Unpin(pinned)
 		return start, nil
-	}
-	if isNonBlocking {
-		return 0, storage.ErrWouldBlock
 	}
 	err := f.readFrame(extent{block, 1}, visit)
 	return start, err

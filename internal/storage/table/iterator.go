@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
-	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/blockio"
 )
 
@@ -18,8 +17,6 @@ type ScanOptions struct {
 	// ExpectedKeyCount is about how many records of this file the caller will read. It sizes the first
 	// disk read. With 0, the reads are large, and the scan has no effect on the cache.
 	ExpectedKeyCount int
-	// IsNonBlocking makes a move that needs the disk fail with storage.ErrWouldBlock.
-	IsNonBlocking bool
 }
 
 // PageIterator reads the encoded pages of a file in order. It may be opened again after Close.
@@ -66,7 +63,7 @@ func (it *PageIterator) Close() {
 // Seek moves to the only page that may have key, or to the first if key is below it. All keys of
 // the page may be below key, and those of the next page are above it.
 func (it *PageIterator) Seek(key []byte) ([]byte, error) {
-	start, err := it.file.findStartBlock(key, it.options.IsNonBlocking)
+	start, err := it.file.findStartBlock(key)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +87,7 @@ func (it *PageIterator) HasDeletions() bool { return it.current.hasDeletions() }
 // searches the index only if key differs from that of the previous call.
 func (it *PageIterator) IsPageBelow(key []byte) (bool, error) {
 	if !bytes.Equal(key, it.boundKey) {
-		start, err := it.file.findStartBlock(key, it.options.IsNonBlocking)
+		start, err := it.file.findStartBlock(key)
 		if err != nil {
 			return false, err
 		}
@@ -109,9 +106,6 @@ func (it *PageIterator) moveToBlock(start uint32) ([]byte, error) {
 	var data frame
 	if start-it.window.start >= it.window.count {
 		data = it.copyFromCache(start)
-	}
-	if data == nil && it.options.IsNonBlocking {
-		return nil, storage.ErrWouldBlock
 	}
 	if data == nil {
 		var err error
@@ -186,7 +180,7 @@ func (it *PageIterator) fillWindow(needed extent) error {
 	}
 	limit := it.file.indexStart
 	if it.end != nil && it.readAheadCount > needed.count {
-		lastStart, err := it.file.findStartBlock(it.end, false)
+		lastStart, err := it.file.findStartBlock(it.end)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -51,35 +50,6 @@ func TestSummaryPageIsBoundedAndChargedByTheBytesThatItReads(t *testing.T) {
 
 	_, response := s.scanPages(scan, []string{keys.UserEnd})
 	require.Len(t, response.Objects, largeObjectCount)
-}
-
-func TestTryScanLeavesLongScansToScan(t *testing.T) {
-	tryScan := func(s *testStore, scan *wire.Scan) error {
-		_, err := s.Scan(scan, []byte(keys.UserEnd), nil, nil) // It caches the pages.
-		require.NoError(t, err)
-		_, err = s.TryScan(scan, []byte(keys.UserEnd), nil, nil)
-		return err
-	}
-	s, scan := newStoreOfLargeObjects(t), newBucketScan(largeObjectCount)
-	scan.SummaryOnly = true
-	require.ErrorIs(t, tryScan(s, scan), storage.ErrWouldBlock, "too many bytes")
-	require.NoError(t, tryScan(s, newBucketScan(10)))
-
-	s = newUnmergedStore(t)
-	for index := range 2 * maxLoopSteps {
-		s.applyWrites(1, &wire.Write{Key: keys.Encode("bucket", fmt.Sprintf("%04d/", index))})
-	}
-	scan = newBucketScan(maxLoopPrefixes + 1)
-	scan.Delimiter = []byte("/")
-	require.ErrorIs(t, tryScan(s, scan), storage.ErrWouldBlock, "too many common prefixes")
-	scan = newBucketScan(maxLoopEncodedObjects + 1)
-	scan.SummaryOnly = true
-	require.ErrorIs(t, tryScan(s, scan), storage.ErrWouldBlock, "too many objects")
-	for index := range 2 * maxLoopSteps {
-		s.applyWrites(1, &wire.Write{Key: keys.Encode("bucket", fmt.Sprintf("%04d/", index)), IsDelete: true})
-	}
-	_, err := s.TryScan(scan, []byte(keys.UserEnd), nil, nil)
-	require.ErrorIs(t, err, storage.ErrWouldBlock, "too many deleted keys")
 }
 
 func TestPageEndsBehindMegabytesOfDeletedObjects(t *testing.T) {

@@ -25,14 +25,6 @@ const (
 	maxPagePrefixes = 256
 )
 
-// A scan on an event loop gives up beyond these limits, which keep it near 100 µs.
-const (
-	maxLoopEncodedObjects = 256
-	maxLoopPrefixes       = 16
-	maxLoopSteps          = 1 << 10
-	maxLoopReadBytes      = maxPageBytes
-)
-
 // The work of a scan is measured in point lookups.
 const (
 	scanBaseCost          = 4
@@ -53,12 +45,10 @@ type scanner struct {
 }
 
 type scanProgress struct {
-	scan *wire.Scan
+	scan  *wire.Scan
+	query listing.Query
 	// keyOffset is the length of the bucket and its terminator in a storage key.
 	keyOffset int
-	// isNonBlocking is set by TryScan.
-	isNonBlocking bool
-
 	// cached, unless it is nil, takes the page.
 	cached *listing.CachedPage
 
@@ -76,106 +66,99 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 	if records := findRecordScan(scan); records != nil {
 		return m.scanRecords(records, getMaxItems(scan), rangeEnd, buffer)
 	}
-	return m.scanObjects(scanProgress{scan: scan}, rangeEnd, buffer, cache)
-}
-
-// TryScan is like Scan, for an event loop. It fails with storage.ErrWouldBlock where Scan would wait for the
-// disk or for a commit, or take long. buffer may then have been overwritten.
-func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
-	if findRecordScan(scan) != nil {
-		return nil, storage.ErrWouldBlock
-	}
-	return m.scanObjects(scanProgress{scan: scan, isNonBlocking: true}, rangeEnd, buffer, cache)
-}
-
-func (m *StateMachine) scanObjects(progress scanProgress, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
-	scan := progress.scan
-	if bytes.IndexByte(scan.Prefix, 0) < 0 || string(scan.Prefix) < keys.UserStart || string(scan.Prefix) >= keys.UserEnd {
+	if !isInBucket(scan.Prefix) {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
-	prefixEnd := keys.GetPrefixEnd(scan.Prefix)
-	s := scanners.Get().(*scanner)
+	s := m.acquireScanner(scan, rangeEnd, buffer)
 	defer scanners.Put(s)
-	s.scanProgress = progress
-	s.keyOffset = bytes.IndexByte(scan.Prefix, 0) + 1
-	s.writer.Reset(buffer)
-	span := storage.Span{Start: storage.GetMaxKey(scan.StartKey, scan.Prefix), End: storage.GetMinKey(prefixEnd, rangeEnd)}
-	s.Progress = listing.Progress{NextKey: append(s.NextKey[:0], span.Start...)}
-	var err error
-	switch {
-	case span.IsEmpty():
-	case cache != nil:
-		err = s.addCachedPage(m.engine, cache, span, prefixEnd)
-	default:
-		err = s.addPage(m.engine, nil, span, prefixEnd)
+	if s.getSpan().IsEmpty() || cache != nil && s.tryCopyCachedPage(cache) {
+		return s.finishPage(), nil
 	}
-	if err != nil {
+	if err := s.addPage(m.engine, cache); err != nil {
 		return nil, err
 	}
+	return s.finishPage(), nil
+}
+
+// TryScan is like Scan if cache has the whole page, and otherwise returns nil and leaves buffer as it is.
+// It only copies memory, so an event loop may call it.
+func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) *wire.ScanPage {
+	if findRecordScan(scan) != nil || !isInBucket(scan.Prefix) {
+		return nil
+	}
+	s := m.acquireScanner(scan, rangeEnd, buffer)
+	defer scanners.Put(s)
+	if !s.tryCopyCachedPage(cache) {
+		return nil
+	}
+	return s.finishPage()
+}
+
+func isInBucket(prefix []byte) bool {
+	return bytes.IndexByte(prefix, 0) >= 0 && string(prefix) >= keys.UserStart && string(prefix) < keys.UserEnd
+}
+
+func (m *StateMachine) acquireScanner(scan *wire.Scan, rangeEnd, buffer []byte) *scanner {
+	s, prefixEnd := scanners.Get().(*scanner), keys.GetPrefixEnd(scan.Prefix)
+	s.scanProgress = scanProgress{scan: scan, keyOffset: bytes.IndexByte(scan.Prefix, 0) + 1, query: listing.Query{
+		Watches: m.engine.GetPrefixWatches(), Prefix: scan.Prefix, PrefixEnd: prefixEnd, Delimiter: scan.Delimiter, IsSummary: scan.SummaryOnly,
+		Start: storage.GetMaxKey(scan.StartKey, scan.Prefix), End: storage.GetMinKey(prefixEnd, rangeEnd),
+		MaxItems: getMaxItems(scan), MaxDecodedBytes: maxPageBytes,
+	}}
+	s.Progress = listing.Progress{NextKey: append(s.NextKey[:0], s.query.Start...)}
+	s.writer.Reset(buffer)
+	return s
+}
+
+func (s *scanner) getSpan() storage.Span { return storage.Span{Start: s.query.Start, End: s.query.End} }
+
+func (s *scanner) tryCopyCachedPage(cache *listing.PageCache) bool {
+	isCached := cache.TryCopyPage(&s.query, &s.writer, &s.Progress)
+	s.copiedObjectCount = s.ItemCount
+	return isCached
+}
+
+func (s *scanner) finishPage() *wire.ScanPage {
 	result := &wire.ScanPage{
 		Items: s.writer.Finish(), ItemCount: uint32(s.ItemCount), DecodedBytes: uint32(s.DecodedBytes), Cost: uint32(s.getCost()),
 	}
-	if bytes.Compare(s.NextKey, prefixEnd) < 0 {
+	if bytes.Compare(s.NextKey, s.query.PrefixEnd) < 0 {
 		result.ResumeKey = bytes.Clone(s.NextKey)
 	}
-	return result, nil
+	return result
 }
 
-// addCachedPage is like addPage, and uses and updates cache.
-func (s *scanner) addCachedPage(engine storage.Engine, cache *listing.PageCache, span storage.Span, prefixEnd []byte) error {
-	query := &listing.Query{
-		Watches: engine.GetPrefixWatches(), Prefix: s.scan.Prefix, PrefixEnd: prefixEnd, Delimiter: s.scan.Delimiter, IsSummary: s.scan.SummaryOnly,
-		Start: span.Start, End: span.End, MaxItems: getMaxItems(s.scan), MaxDecodedBytes: maxPageBytes,
+// addPage adds the items that fit. It takes those that are still current from cache, which may be nil, and updates it.
+func (s *scanner) addPage(engine storage.Engine, cache *listing.PageCache) error {
+	if cache != nil {
+		s.cached = cache.BeginUpdate(&s.query, &s.writer)
 	}
-	if cache.TryCopyPage(query, &s.writer, &s.Progress) {
-		s.copiedObjectCount = s.ItemCount
-		return nil
-	}
-	if s.cached = cache.BeginUpdate(query, &s.writer); s.cached != nil {
+	if s.cached != nil {
 		defer cache.EndUpdate(s.cached, &s.writer)
 	}
-	return s.addPage(engine, query, span, prefixEnd)
-}
-
-func (s *scanner) openView(engine storage.Engine, span storage.Span) (storage.View, error) {
-	if s.isNonBlocking {
-		return engine.TryNewView(span)
-	}
-	return engine.NewView(span)
-}
-
-// addPage adds the items of span that fit, and advances s.NextKey from the start of span. query is that of s.cached.
-func (s *scanner) addPage(engine storage.Engine, query *listing.Query, span storage.Span, prefixEnd []byte) error {
-	view, err := s.openView(engine, span)
+	view, err := engine.NewView(s.getSpan())
 	if err != nil {
 		return err
 	}
 	defer view.Close()
 	if s.cached != nil {
-		s.cached.Resume(query, &s.writer, &s.Progress)
+		s.cached.Resume(&s.query, &s.writer, &s.Progress)
 		s.copiedObjectCount = s.ItemCount
 	}
 	s.startKey = append(s.startKey[:0], s.NextKey...)
-	if span.Start = s.startKey; span.IsEmpty() {
-		return nil
+	if span := (storage.Span{Start: s.startKey, End: s.query.End}); !span.IsEmpty() {
+		return s.addItems(view, span)
 	}
-	return s.addItems(view, span, prefixEnd)
+	return nil
 }
 
 // addItems continues the page with the items of span, which starts at s.NextKey.
-func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byte) error {
-	maxItems := getMaxItems(s.scan)
-	options := storage.IteratorOptions{ExpectedKeyCount: max(maxItems-s.ItemCount, 1), MaxSkipCount: maxPageSteps}
-	if s.isNonBlocking {
-		options.MaxSkipCount = maxLoopSteps
-	}
-	iterator := view.NewIterator(span, options)
+func (s *scanner) addItems(view storage.View, span storage.Span) error {
+	maxItems := s.query.MaxItems
+	iterator := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: max(maxItems-s.ItemCount, 1), MaxSkipCount: maxPageSteps})
 	pages, _ := iterator.(storage.PageIterator)
 	key, value := iterator.Seek(span.Start)
 	for value != nil && s.ItemCount < maxItems && s.DecodedBytes < maxPageBytes && s.readBytes < maxPageReadBytes && s.prefixCount < maxPagePrefixes {
-		if s.isNonBlocking && (s.encodedObjectCount >= maxLoopEncodedObjects || s.prefixCount >= maxLoopPrefixes || s.readBytes >= maxLoopReadBytes) {
-			return cmp.Or(iterator.Close(), storage.ErrWouldBlock)
-		}
 		if commonPrefix := findCommonPrefix(key, s.scan); commonPrefix != nil {
 			s.readBytes += len(value)
 			key, value = iterator.Seek(s.addCommonPrefix(commonPrefix))
@@ -187,10 +170,7 @@ func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byt
 		}
 		s.cached.AddCheckpoint(&s.writer, &s.Progress, false)
 	}
-	if s.isNonBlocking && key != nil && value == nil && s.ItemCount < maxItems {
-		return cmp.Or(iterator.Close(), storage.ErrWouldBlock)
-	}
-	resumeKey := s.findResumeKey(key, value, span, prefixEnd)
+	resumeKey := s.findResumeKey(key, value)
 	if err := iterator.Close(); err != nil {
 		return err
 	}
@@ -206,10 +186,10 @@ func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byt
 // findResumeKey returns a key that no further item precedes, or nil. key and value are the iterator's last result.
 // A full page resumes directly after its last item, so that the next page includes a key that is written there in
 // the meantime.
-func (s *scanner) findResumeKey(key, value []byte, span storage.Span, prefixEnd []byte) []byte {
-	switch isFull := s.ItemCount == getMaxItems(s.scan); {
-	case key == nil && (!isFull || bytes.Equal(span.End, prefixEnd)):
-		return span.End
+func (s *scanner) findResumeKey(key, value []byte) []byte {
+	switch isFull := s.ItemCount == s.query.MaxItems; {
+	case key == nil && (!isFull || bytes.Equal(s.query.End, s.query.PrefixEnd)):
+		return s.query.End
 	case key != nil && value == nil && !isFull:
 		s.skippedKeyCount = maxPageSteps
 		return bytes.Clone(key)

@@ -113,12 +113,13 @@ func TestCachedScanReadsOnlyWhatHasChanged(t *testing.T) {
 	require.NoError(t, s.Flush())
 	require.NoError(t, s.ExpireRequests(time.Hour, testTime.Add(time.Hour)))
 	engine.viewCount = 0
-	hit, err := s.Scan(scan, []byte(keys.UserEnd), nil, cache)
-	require.NoError(t, err)
+	hit := s.TryScan(scan, []byte(keys.UserEnd), nil, cache)
+	require.EqualValues(t, 500, hit.GetItemCount())
 	require.Zero(t, engine.viewCount)
 
 	for index := range 200 {
 		s.applyWrites(1, &wire.Write{Key: formatKey(500 + index)})
+		require.Nil(t, s.TryScan(scan, []byte(keys.UserEnd), nil, cache))
 		page := s.requireCachedScan(scan, []byte(keys.UserEnd), cache)
 		require.Less(t, page.Cost, 2*hit.Cost)
 		require.Less(t, len(page.Items), len(hit.Items)+2000, "each object has a chunk of its own")

@@ -245,10 +245,7 @@ func (s *stressTest) readRange(m *rangeModel) error {
 			scan.StartKey, scan.MaxItems = m.prefix, modelKeyCount
 		}
 		return m.checkRead("a scan", func() (func(*modelState) bool, error) {
-			page, err := s.TryScan(scan, m.descriptor.EndKey, nil, s.pageCache)
-			if errors.Is(err, storage.ErrWouldBlock) {
-				page, err = s.Scan(scan, m.descriptor.EndKey, nil, s.pageCache)
-			}
+			page, err := s.Scan(scan, m.descriptor.EndKey, nil, s.pageCache)
 			actual := decodeItems(page.GetItems())
 			return func(state *modelState) bool { return reflect.DeepEqual(m.encodeResponse(state, scan), actual) }, err
 		})

@@ -112,9 +112,12 @@ func (q *jobQueue) startJobs() {
 	q.queue.Serve(q.reader.loop.Now(), func(item *Read, wait time.Duration) admission.Verdict { return q.tryAddToJob(item, wait, jobCost) })
 	q.openJobs = [2]*readJob{}
 	for _, job := range q.newJobs {
-		if job.items[0].Request.Scan != nil || q.diskQueue == nil {
+		switch {
+		case job.items[0].Request.Scan != nil:
+			q.startScans(job)
+		case q.diskQueue == nil:
 			q.startOnWorker(job)
-		} else {
+		default:
 			q.startOnLoop(job)
 		}
 	}
@@ -177,15 +180,31 @@ func (q *jobQueue) startOnLoop(job *readJob) {
 	})
 }
 
-func (q *jobQueue) startOnWorker(job *readJob) {
-	loop := q.reader.loop
+// startScans answers the scans whose whole page is cached, which costs the loop less than waking a worker, and
+// leaves the others to one.
+func (q *jobQueue) startScans(job *readJob) {
+	uncached := job.items[:0]
 	for _, item := range job.items {
-		if scan := item.Request.Scan; scan != nil {
-			byteCount := int(min(scan.MaxItems, keys.MaxListKeys)) * typicalItemBytes
-			item.pageBuffer = slices.Grow(loop.TakeBuffer(byteCount), byteCount)
+		byteCount := int(min(item.Request.Scan.MaxItems, keys.MaxListKeys)) * typicalItemBytes
+		item.pageBuffer = slices.Grow(q.reader.loop.TakeBuffer(byteCount), byteCount)
+		item.Response.Page = q.config.Machine.TryScan(item.Request.Scan, item.rangeEnd, item.pageBuffer, q.reader.source.pageCache)
+		if item.Response.Page == nil {
+			uncached = append(uncached, item)
+			continue
 		}
+		q.scans.release()
+		q.reader.finish(item)
 	}
-	loop.Go(func() { job.run(q.reader.source) }, func() { q.finishJob(job) })
+	clear(job.items[len(uncached):])
+	if job.items = uncached; len(uncached) == 0 {
+		q.finishJob(job)
+	} else {
+		q.startOnWorker(job)
+	}
+}
+
+func (q *jobQueue) startOnWorker(job *readJob) {
+	q.reader.loop.Go(func() { job.run(q.reader.source) }, func() { q.finishJob(job) })
 }
 
 func (q *jobQueue) finishJob(job *readJob) {
