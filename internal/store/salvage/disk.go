@@ -44,6 +44,7 @@ type storedSpan struct {
 
 func (d *disk) open(config Config, directoryName string) (err error) {
 	directory := filepath.Join(config.TemporaryDirectory, directoryName)
+	config.Logger = config.Logger.With("directory", d.path)
 	if err := d.lockDirectory(config.FS); err != nil {
 		return err
 	}
