@@ -183,15 +183,23 @@ func (j *Job) selectPrevious(span storage.Span) []*zephyrv1.BackupPart {
 
 // AddPart records the response to request. It returns the request for the remaining keys, or nil.
 func (j *Job) AddPart(request *zephyrv1.ExportPartRequest, response *zephyrv1.ExportPartResponse) (*zephyrv1.ExportPartRequest, error) {
-	if err := CheckClusterID(j.manifest.ClusterId, response.ClusterId); err != nil {
+	if err := j.SetClusterID(response.ClusterId); err != nil {
 		return nil, err
 	}
-	j.manifest.ClusterId = cmp.Or(response.ClusterId, j.manifest.ClusterId)
 	if request.RetainedView != nil || response.IsViewRetained {
 		return j.addPartOfDividedKey(request, response)
 	}
 	j.manifest.Parts = append(j.manifest.Parts, response.Part)
 	return j.newRequest(storage.Span{Start: response.Part.EndBound, End: request.EndBound}), nil
+}
+
+// SetClusterID records the cluster of the source, unless clusterID is 0. It fails if the job has another one.
+func (j *Job) SetClusterID(clusterID uint64) error {
+	if err := CheckClusterID(j.manifest.ClusterId, clusterID); err != nil {
+		return err
+	}
+	j.manifest.ClusterId = cmp.Or(clusterID, j.manifest.ClusterId)
+	return nil
 }
 
 // CheckClusterID keeps the backups of a new or mistaken cluster from superseding those of expectedID.

@@ -51,6 +51,9 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 	if _, isCluster := source.(Cluster); err == nil && isCluster {
 		err = job.CheckPreviousCluster()
 	}
+	if disks, hasClusterID := source.(interface{ GetClusterID() uint64 }); err == nil && hasClusterID {
+		err = job.SetClusterID(disks.GetClusterID()) // They may supply no part.
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package salvage
 import (
 	"bytes"
 	"context"
-	"errors"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
@@ -11,6 +10,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 )
+
+// GetClusterID returns the cluster of all disks.
+func (s *Salvage) GetClusterID() uint64 { return s.config.ClusterID }
 
 // ListRanges returns the selections. Each has its index as its ID.
 func (s *Salvage) ListRanges(context.Context) (ranges []*zephyrv1.RangeStatus, _ error) {
@@ -24,7 +26,7 @@ func (s *Salvage) ListRanges(context.Context) (ranges []*zephyrv1.RangeStatus, _
 // or older than the request's previous part.
 func (s *Salvage) ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error) {
 	files, err := s.config.OpenRepository(request.Location)
-	if err := errors.Join(err, backup.CheckClusterID(request.ClusterId, s.config.ClusterID)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if listed == nil || s.selections[listed.Id].isOlderThan(request.Previous) {

@@ -170,6 +170,23 @@ func TestLostManifestMakesEveryObjectUnproven(t *testing.T) {
 	summary, unprovenCount := salvageDisk(t, vfs.Default, directory)
 	require.Equal(t, []string{"(start) to (end)"}, summary.MissingSpans)
 	require.Equal(t, keyCount, unprovenCount)
+	require.Equal(t, "0000000000000001", summary.ClusterID)
+}
+
+func TestDisksDoNotSupersedeTheBackupOfAnotherCluster(t *testing.T) {
+	directory, _ := writeDisk(t)
+	files := &backuptest.Repository{}
+	backUp := func(clusterID uint64) error {
+		config := newConfig(t, vfs.Default, directory)
+		config.ClusterID, config.OpenRepository = clusterID, files.Open
+		source, err := Open(t.Context(), config)
+		require.NoError(t, err)
+		defer source.Close()
+		_, err = backupclient.BackUp(t.Context(), source, files, backupclient.Options{Mode: backup.Partial, Progress: io.Discard})
+		return err
+	}
+	require.NoError(t, backUp(1))
+	require.ErrorContains(t, backUp(2), "the URL has the backups of cluster 0000000000000001")
 }
 
 // writeDisk returns a data directory without an identity file and a log, and its table files.

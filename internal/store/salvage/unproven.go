@@ -37,6 +37,7 @@ type unprovenWrites struct {
 // supersedes. It returns the number of lines.
 func (s *Salvage) WriteUnproven(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest, output io.Writer) (keyCount int, err error) {
 	options := s.config.getEngineOptions(filepath.Join(s.config.TemporaryDirectory, "unproven"))
+	options.DisableMerges = false // An iterator needs memory for each run.
 	u := &unprovenWrites{manifest: manifest}
 	if u.sorted, err = lsm.Open(options); err != nil {
 		return 0, err
