@@ -220,7 +220,8 @@ func (c *check) checkStoredRecords() error {
 			case c.isCurrent(part), c.records[text] == value, isObject && version <= part.GetLastVersion():
 			case !isObject && part != nil && c.isAcknowledged(text, part):
 			case c.hasUnproven(key, func(write unproven.Write) bool {
-				return isObject && write.Version == version || bytes.Equal(write.RawKey, key)
+				isAcknowledgement := !isObject && write.Operation == unproven.Other && write.IfVersion == version
+				return isObject && write.Version == version || bytes.Equal(write.RawKey, key) || isAcknowledgement
 			}):
 				c.counts.unprovenRecords.Add(1)
 			default:
