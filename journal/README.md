@@ -27,6 +27,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [The replica as a state machine](replica-state-machine.md)
 - [The Raft log: segments or a second Pebble instance](raft-log.md)
 - [The cost of a write in the stores](write-path.md)
+- [Applying on the loop, and a cheaper memtable search](apply-on-the-loop.md)
 - [The stores' read path](read-path.md)
 - [The cost per range](cost-per-range.md)
 - [The cost of an idle store](idle-stores.md)

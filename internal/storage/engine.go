@@ -52,6 +52,9 @@ type Engine interface {
 	// crashes, and become durable in the order of their commits. Commit blocks while the memtables
 	// are full.
 	Commit(batch Batch) error
+	// TryCommit is like Commit, for an event loop. It fails with ErrWouldBlock, and has no effect, where Commit might
+	// wait for the disk, for a delay or for another commit.
+	TryCommit(batch Batch) error
 	// Flush returns once every batch that was committed before the call is durable. While the disk
 	// is full, it blocks until there is space or the engine is closed.
 	Flush(pace Pace) error

@@ -26,3 +26,6 @@ func (e *SpanError) Error() string {
 
 // Unwrap returns ErrCorrupt and the cause.
 func (e *SpanError) Unwrap() []error { return []error{ErrCorrupt, e.Cause} }
+
+// ErrWouldBlock means that a call for an event loop has done nothing, and that a worker must make the blocking one.
+var ErrWouldBlock = errors.New("the call would have to wait")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -20,6 +21,10 @@ const (
 	// maxApplyTaskBytes is large because a range applies nothing between two tasks, while it waits
 	// for a busy loop.
 	maxApplyTaskBytes = 1 << 20
+	// With Config.AppliesOnLoop, a job of up to maxLoopJobBytes runs on the loop, which takes about a millisecond. At
+	// maxLoopCostPerSecond, in writes and kibibytes, that is under half of the loop's time. Workers do the rest in parallel.
+	maxLoopJobBytes      = 2 * maxSharedJobBytes
+	maxLoopCostPerSecond = 160_000
 	// applyStallTicks without a finished job make the store report itself unhealthy.
 	applyStallTicks = 100
 )
@@ -63,7 +68,7 @@ type applyHandlers struct {
 	onUnknownEntry func(task *applyTask)
 }
 
-// applier applies committed entries on workers. A job is one atomic batch for several replicas.
+// applier applies committed entries, on workers or on the loop. A job is one atomic batch for several replicas.
 type applier struct {
 	*resources
 	log      *logWriter
@@ -81,6 +86,10 @@ type applier struct {
 	jobCount, installCount int
 	idleJobs               []*applyJob
 	stallTicks             int
+	// workerJobCount is the part of jobCount that runs on workers.
+	workerJobCount int
+	// loopTokens limits the jobs that run on the loop.
+	loopTokens admission.TokenBucket
 	// hasHadBacklog is set when a job takes a replica with a backlog, and reset by takeBacklogFlag.
 	hasHadBacklog bool
 	// retainedBytes is an upper bound of the memory that all replicas' logs hold.
@@ -89,6 +98,7 @@ type applier struct {
 
 func newApplier(shared *resources, log *logWriter, handlers applyHandlers) *applier {
 	a := &applier{resources: shared, log: log, handlers: handlers}
+	a.loopTokens.SetRate(maxLoopCostPerSecond, a.loop.Now())
 	a.trigger = event.NewTrigger(a.loop, a.startJobs)
 	a.delayTrigger = event.NewTrigger(a.loop, a.scheduleDelayed)
 	return a
@@ -161,13 +171,46 @@ func (a *applier) startJobs() {
 			a.idleJobs = append(a.idleJobs, job)
 			continue
 		}
-		a.jobCount++
-		a.workers.MustRun("apply committed entries", func() error { return job.recordDamage(job.run(a.machine, a.log.file)) }, func() {
-			a.jobCount, a.stallTicks = a.jobCount-1, 0
-			a.finishJob(job)
-		})
+		a.startJob(job)
 	}
 	a.queue = slices.Delete(a.queue, 0, takenCount)
+}
+
+func (a *applier) startJob(job *applyJob) {
+	a.jobCount++
+	finish := func() {
+		a.jobCount, a.stallTicks = a.jobCount-1, 0
+		a.finishJob(job)
+	}
+	isApplied := a.config.AppliesOnLoop && a.tryRunOnLoop(job)
+	if isApplied {
+		a.loop.Defer(func() { // startJobs is still reading the queue.
+			if !a.workers.IsHalted() {
+				finish()
+			}
+		})
+		return
+	}
+	a.workerJobCount++
+	a.workers.MustRun("apply committed entries", func() error { return job.recordDamage(job.run(a.machine.NewBatch(), a.log.file)) }, func() {
+		a.workerJobCount--
+		finish()
+	})
+}
+
+// tryRunOnLoop returns false, without any effect, if job needs a worker. That includes every error, which the
+// worker then meets itself. While a worker has a job, the loop would compete with it for the engine.
+func (a *applier) tryRunOnLoop(job *applyJob) bool {
+	byteCount := countJobEntryBytes(job.entries)
+	if a.workers.IsHalted() || a.workerJobCount > 0 || byteCount > maxLoopJobBytes || a.loopTokens.GetDelay(a.loop.Now()) > 0 || job.mayBlock() {
+		return false
+	}
+	err := job.run(a.machine.NewNonBlockingBatch(), a.log.file)
+	a.loopTokens.Charge(byteCount / admission.BytesPerCost)
+	for index := range job.tasks {
+		a.loopTokens.Charge(job.tasks[index].writeCount)
+	}
+	return err == nil
 }
 
 func (a *applier) takeJob() (job *applyJob) {
@@ -273,7 +316,7 @@ func (a *applier) startInstall(task applyTask, entry jobEntry) {
 	job := &applyJob{tasks: []applyTask{task}, entries: []jobEntry{entry}}
 	a.installCount++
 	a.workers.MustRun("install imported files", func() error {
-		err := job.run(a.machine, a.log.file)
+		err := job.run(a.machine.NewBatch(), a.log.file)
 		if isUploadMissing = errors.Is(err, apply.ErrUploadMissing); isUploadMissing {
 			return nil
 		}

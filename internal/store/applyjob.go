@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -114,6 +115,12 @@ func (j *applyJob) prefetchProposals() {
 	}
 }
 
+// mayBlock reports whether j needs more than the engine's lookups and one commit.
+func (j *applyJob) mayBlock() bool {
+	return slices.ContainsFunc(j.tasks, func(task applyTask) bool { return task.isAdmin }) ||
+		slices.ContainsFunc(j.entries, func(entry jobEntry) bool { return entry.IsUnloaded() })
+}
+
 func (j *applyJob) reset() {
 	j.damage = nil
 	clear(j.tasks)
@@ -121,9 +128,8 @@ func (j *applyJob) reset() {
 	j.tasks, j.entries = j.tasks[:0], j.entries[:0]
 }
 
-// run is the part of a job that runs on a worker. It is repeated if its batch fails.
-func (j *applyJob) run(machine *apply.StateMachine, log *raftlog.Log) error {
-	batch := machine.NewBatch()
+// run is the part of a job that may run on a worker. It ends batch, which is empty, and is repeated if that fails.
+func (j *applyJob) run(batch *apply.Batch, log *raftlog.Log) error {
 	defer batch.Abort()
 	j.prefetchInputs()
 	for index, entries := range j.listTasks {

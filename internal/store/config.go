@@ -52,6 +52,10 @@ type Config struct {
 	// WorkerCount bounds the concurrent reads, which mostly wait for the disk, and separately the
 	// concurrent apply batches.
 	WorkerCount int
+	// AppliesOnLoop applies writes on the loop while that needs no wait, which saves two hand-offs between threads. It is
+	// for a store that hosts a cache. The loop of any other store answers all reads, which would wait for each job.
+	// journal/apply-on-the-loop.md has the measurements.
+	AppliesOnLoop bool
 	// MaxRangeBytes is the size on disk at which a range splits.
 	MaxRangeBytes     uint64
 	DisableLoadSplits bool

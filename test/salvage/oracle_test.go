@@ -114,7 +114,15 @@ func (o *oracle) openEngine(options storage.Options) (storage.Engine, error) {
 }
 
 func (e observedEngine) Commit(batch storage.Batch) error {
-	if err := e.Engine.Commit(batch); err != nil {
+	return e.observeCommit(e.Engine.Commit, batch)
+}
+
+func (e observedEngine) TryCommit(batch storage.Batch) error {
+	return e.observeCommit(e.Engine.TryCommit, batch)
+}
+
+func (e observedEngine) observeCommit(commit func(storage.Batch) error, batch storage.Batch) error {
+	if err := commit(batch); err != nil {
 		return err
 	}
 	for _, write := range batch.Writes {

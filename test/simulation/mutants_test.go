@@ -133,6 +133,7 @@ var mutants = []mutant{
 	{"request-on-disk-is-new", "internal/store/apply", replace("store/dedup", "nil, nil, errUnknownBlob", "nil, nil, nil")},
 	{"slot-has-one-sequence", dedupPackage, replace("store/dedup", "sequence += 1 << sequenceBits", "sequence += 1 << 60")},
 	{"arguments-enter-log-of-version-4", scenariosPackage, replace("store", "writeop.GetMinVersion(write) > clusterversion.GetRangeVersion(d)", "clusterversion.GetRangeVersion(d) == 0")},
+	{"loop-takes-an-unread-value-for-absent", scenariosPackage, replace("store/apply:readGroup", "return !lookup.IsDone", "return false")},
 	{"condition-misses-earlier-write", "internal/store/apply", replace("store/apply", "b.writes.findWrite(writes[0].Key); buffered != nil", "b.writes.findWrite(writes[0].Key); false")},
 	{"snapshot-omits-position", "internal/store/apply", replace("store/apply", "putAppliedRecord(&records, w.state)",
 		"putAppliedRecord(&records, &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: w.state.LastVersion})")},

@@ -202,6 +202,7 @@ func (n *Node) startStore() error {
 		config.OpenEngine = OpenEngine
 	}
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, controllerConfig.DeadTimeout)
+	config.AppliesOnLoop = n.guest != nil
 	config.OpenBackupRepository = n.cluster.Backups.Open
 	config.StartController = controller.NewStarter(loop, controllerConfig)
 	config.OnFatal = func(err error) { n.handleFatalError(loop.Process, err) }

@@ -19,7 +19,7 @@ func (e *Engine) Commit(batch storage.Batch) error {
 		e.delayCommit(delay)
 	}
 	for {
-		oldest, err := e.tryCommit(batch, size)
+		oldest, err := e.commitUnlessStalled(batch, size)
 		if oldest == nil {
 			return err
 		}
@@ -33,6 +33,38 @@ func (e *Engine) Commit(batch storage.Batch) error {
 	}
 }
 
+// TryCommit implements storage.Engine. It also leaves the start of a memtable to Commit, because that clears megabytes.
+func (e *Engine) TryCommit(batch storage.Batch) error {
+	size := memtable.GetBatchSize(batch)
+	if e.merger.getCommitDelay(size) > 0 {
+		return storage.ErrWouldBlock
+	}
+	isLocked := e.commitMutex.TryLock()
+	if !isLocked {
+		return storage.ErrWouldBlock
+	}
+	defer e.commitMutex.Unlock()
+	if err := e.checkWritable(); err != nil {
+		return err
+	}
+	isApplied := e.tryApply(batch)
+	if !isApplied {
+		return storage.ErrWouldBlock
+	}
+	e.committedBytes.Add(int64(size))
+	return nil
+}
+
+// tryApply returns false if batch does not fit the newest memtable. It requires commitMutex.
+func (e *Engine) tryApply(batch storage.Batch) bool {
+	isApplied := e.versions.current.Load().memTables[0].TryApply(batch)
+	if isApplied {
+		e.emptySpans.recordWrites(batch.Writes)
+		e.prefixWatches.RecordBatch(batch)
+	}
+	return isApplied
+}
+
 // delayCommit collects short delays, and makes concurrent commits wait in turn.
 func (e *Engine) delayCommit(delay time.Duration) {
 	e.counters.delayNanoseconds.Add(int64(delay))
@@ -44,21 +76,19 @@ func (e *Engine) delayCommit(delay time.Duration) {
 	}
 }
 
-// tryCommit returns the oldest memtable if batch must wait for its flush.
-func (e *Engine) tryCommit(batch storage.Batch, size int) (oldest *memTable, err error) {
+// commitUnlessStalled returns the oldest memtable if batch must wait for its flush.
+func (e *Engine) commitUnlessStalled(batch storage.Batch, size int) (oldest *memTable, err error) {
 	e.commitMutex.Lock()
 	defer e.commitMutex.Unlock()
 	if err := e.checkWritable(); err != nil {
 		return nil, err
 	}
 	for {
-		tables := e.versions.current.Load().memTables
-		if tables[0].TryApply(batch) {
-			e.emptySpans.recordWrites(batch.Writes)
-			e.prefixWatches.RecordBatch(batch)
+		isApplied := e.tryApply(batch)
+		if isApplied {
 			return nil, nil
 		}
-		if len(tables) == maxMemTableCount {
+		if tables := e.versions.current.Load().memTables; len(tables) == maxMemTableCount {
 			return tables[len(tables)-1], nil
 		}
 		if err := e.startMemTable(size); err != nil {

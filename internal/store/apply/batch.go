@@ -39,8 +39,10 @@ var batchBufferPool = sync.Pool{New: func() any {
 // It ends with Commit, Abort or its first error.
 type Batch struct {
 	*batchBuffers
-	machine   *StateMachine
-	readBytes int
+	machine *StateMachine
+	// isNonBlocking is set by NewNonBlockingBatch.
+	isNonBlocking bool
+	readBytes     int
 	// err is set once the batch has ended.
 	err error
 }
@@ -48,6 +50,14 @@ type Batch struct {
 // NewBatch returns an empty batch.
 func (m *StateMachine) NewBatch() *Batch {
 	return &Batch{batchBuffers: batchBufferPool.Get().(*batchBuffers), machine: m}
+}
+
+// NewNonBlockingBatch returns an empty batch for an event loop, and only for entries with writes. Apply and Commit fail with
+// storage.ErrWouldBlock instead of waiting for the disk or for another batch.
+func (m *StateMachine) NewNonBlockingBatch() *Batch {
+	b := m.NewBatch()
+	b.isNonBlocking = true
+	return b
 }
 
 // GetReadBytes returns the size of the stored values that the writes have read so far. The batch holds up
@@ -117,7 +127,11 @@ func (b *Batch) Commit() error {
 		putAppliedRecord(&b.changes, state)
 	}
 	b.blob = b.section.Finish(b.blob)
-	if err := b.machine.requests.commitBatch(&b.changes, b.blob); err != nil {
+	commit := b.machine.requests.commitBatch
+	if b.isNonBlocking {
+		commit = b.machine.requests.tryCommitBatch
+	}
+	if err := commit(&b.changes, b.blob); err != nil {
 		return fmt.Errorf("commit storage batch: %w", err)
 	}
 	if changesRanges {

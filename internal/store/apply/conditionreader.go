@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"slices"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
@@ -19,9 +21,9 @@ type conditionReader struct {
 
 // takeValue returns the stored value for the first of writes. The others are the rest of its entry, and it must
 // be called for each with writeop.Cost.ReadsPrevious. The value is valid until the next call.
-func (r *conditionReader) takeValue(engine storage.Engine, writes []*wire.Write) ([]byte, error) {
+func (r *conditionReader) takeValue(engine storage.Engine, writes []*wire.Write, isNonBlocking bool) ([]byte, error) {
 	if r.nextIndex == len(r.lookups) {
-		if err := r.readGroup(engine, writes); err != nil {
+		if err := r.readGroup(engine, writes, isNonBlocking); err != nil {
 			return nil, err
 		}
 	}
@@ -29,7 +31,7 @@ func (r *conditionReader) takeValue(engine storage.Engine, writes []*wire.Write)
 	return r.lookups[r.nextIndex-1].Value, nil
 }
 
-func (r *conditionReader) readGroup(engine storage.Engine, writes []*wire.Write) (err error) {
+func (r *conditionReader) readGroup(engine storage.Engine, writes []*wire.Write, isNonBlocking bool) (err error) {
 	r.reset()
 	for _, write := range writes {
 		if len(r.lookups) == maxConditionLookups {
@@ -39,8 +41,15 @@ func (r *conditionReader) readGroup(engine storage.Engine, writes []*wire.Write)
 			r.lookups = append(r.lookups, storage.Lookup{Key: write.Key})
 		}
 	}
-	r.buffer, err = engine.Get(r.lookups, r.buffer)
-	return err
+	if !isNonBlocking {
+		r.buffer, err = engine.Get(r.lookups, r.buffer)
+		return err
+	}
+	r.buffer = engine.TryGet(r.lookups, r.buffer)
+	if slices.ContainsFunc(r.lookups, func(lookup storage.Lookup) bool { return !lookup.IsDone }) {
+		return storage.ErrWouldBlock
+	}
+	return nil
 }
 
 func (r *conditionReader) reset() {

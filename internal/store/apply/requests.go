@@ -55,6 +55,21 @@ func (s *requestStore) commitBatch(batch *storage.Batch, sections []byte) error 
 	}
 	s.bucketMutex.RLock()
 	defer s.bucketMutex.RUnlock()
+	return s.commitWithBlobs(storage.Engine.Commit, batch, sections)
+}
+
+// tryCommitBatch is commitBatch with storage.Engine.TryCommit. The IDs of the blobs of a failed call stay unused.
+func (s *requestStore) tryCommitBatch(batch *storage.Batch, sections []byte) error {
+	isLocked := s.bucketMutex.TryRLock() // An expiry may be waiting for it behind a stalled commit.
+	if !isLocked {
+		return storage.ErrWouldBlock
+	}
+	defer s.bucketMutex.RUnlock()
+	return s.commitWithBlobs(storage.Engine.TryCommit, batch, sections)
+}
+
+// commitWithBlobs requires bucketMutex for reading.
+func (s *requestStore) commitWithBlobs(commit func(storage.Engine, storage.Batch) error, batch *storage.Batch, sections []byte) error {
 	var memory [8]dedup.Blob
 	blobs, err := s.table.PrepareBlobs(memory[:0], sections)
 	if err != nil {
@@ -63,7 +78,7 @@ func (s *requestStore) commitBatch(batch *storage.Batch, sections []byte) error 
 	for _, blob := range blobs {
 		batch.Set(encodeBlobKey(blob.ID), blob.Sections)
 	}
-	if err := s.engine.Commit(*batch); err != nil {
+	if err := commit(s.engine, *batch); err != nil {
 		return err
 	}
 	for _, blob := range blobs {

@@ -65,7 +65,7 @@ func (b *Batch) applyWrite(writes []*wire.Write, result *wire.WriteResult) error
 	var previous []byte
 	if operation.GetCost().ReadsPrevious {
 		var err error
-		previous, err = b.conditions.takeValue(b.machine.engine, writes)
+		previous, err = b.conditions.takeValue(b.machine.engine, writes, b.isNonBlocking)
 		if err != nil {
 			return err
 		}
