@@ -31,7 +31,7 @@ func NewForHandshakes(capacityBytes, maxConnectionCount int) *Budget {
 
 // Accept returns the next connection of listener, once the budget has space for its handshake. Later
 // ones meanwhile wait in the kernel, where they take no descriptor. An eviction fails the
-// connection's reads and writes, after which the caller closes it and the lease.
+// connection's reads and writes, after which the caller closes it and the lease. Calls must not overlap.
 func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TCPConn, *Lease, error) {
 	return b.AcceptWithExemption(ctx, listener, func(*net.TCPConn) bool { return false })
 }
@@ -44,7 +44,11 @@ func (b *Budget) AcceptWithExemption(ctx context.Context, listener *net.TCPListe
 			return nil, nil, err
 		}
 		if lease := b.admitHandshake(ctx, tcp, isExempt(tcp)); lease != nil {
-			lease.beginHandshake(inspectSocket(tcp))
+			age, hasFirstRecord := inspectSocket(tcp)
+			if hasFirstRecord { // Otherwise the connection needs no CPU yet, and there is no backlog or it has stalled.
+				b.handshakeShare.awaitTurn()
+			}
+			lease.beginHandshake(age, hasFirstRecord)
 			return tcp, lease, nil
 		}
 		_ = tcp.Close() // nothing was written

@@ -46,6 +46,8 @@ type Budget struct {
 	refusalCount, evictionCount atomic.Int64
 	// leaseClosed wakes an Accept that waits for capacity.
 	leaseClosed chan struct{}
+	// handshakeShare belongs to the caller of Accept.
+	handshakeShare handshakeShare
 
 	// openMutex is taken before mutex, so that an event loop which closes a lease waits for one call of Open at
 	// most. Behind thousands, it would close connections more slowly than their clients dial again.
@@ -67,7 +69,7 @@ type Budget struct {
 func New(config Config) *Budget {
 	return &Budget{
 		config: config, origin: time.Now().Add(-time.Hour), leaseClosed: make(chan struct{}, 1),
-		leases: map[*Lease]struct{}{}, sources: map[netip.Addr]*source{},
+		leases: map[*Lease]struct{}{}, sources: map[netip.Addr]*source{}, handshakeShare: handshakeShare{yield: yieldProcessor},
 	}
 }
 

@@ -7,20 +7,31 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/bugs/handshakes-starve-event-loops.md.
-func TestKnownBugBacklogOfTLSHandshakesFillsTheRunQueue(t *testing.T) {
-	const maxBacklogCount, acceptableRunnableCount = 50, 8
-	// A slow system call lets the runtime empty the run queue, so one backlog may not show the bug.
-	for range maxBacklogCount {
-		if measureRunnableHandshakes(t) > acceptableRunnableCount {
-			return
-		}
+func TestBacklogOfTLSHandshakesDoesNotFillTheRunQueue(t *testing.T) {
+	const backlogCount, acceptableRunnableCount = 20, 8
+	for range backlogCount {
+		require.LessOrEqual(t, measureRunnableHandshakes(t), int32(acceptableRunnableCount))
 	}
-	t.Fatalf("the bug is gone: at most %d handshakes were runnable at once", acceptableRunnableCount)
+}
+
+func TestHandshakesKeepTheirShareHoweverLongARoundOfTheRunQueueIs(t *testing.T) {
+	const handshakeCount = 1000
+	for _, roundTime := range []time.Duration{8 * time.Millisecond, 200 * time.Millisecond} {
+		var cpuTime time.Duration
+		share := handshakeShare{yield: func() time.Duration {
+			cpuTime += roundTime
+			return roundTime
+		}}
+		for range handshakeCount {
+			share.awaitTurn()
+		}
+		require.InEpsilon(t, handshakeCount*cpuTimePerHandshake, cpuTime, 0.25)
+	}
 }
 
 // measureRunnableHandshakes accepts a backlog, and returns the most goroutines of it that were runnable at once.
@@ -41,6 +52,10 @@ func measureRunnableHandshakes(t *testing.T) (maxRunnableCount int32) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	handshakes := NewForHandshakes(2*connectionCount*handshakeBytes, connectionCount)
+	handshakes.handshakeShare.yield = func() time.Duration { // Other threads of the test add to the real CPU time.
+		yieldProcessor()
+		return 0
+	}
 	var runnableCount atomic.Int32
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()

@@ -166,7 +166,6 @@ func (s *connSet) hasClientWorkLeft() bool { return s.clientWorkBytes < maxClien
 // handleInboundEvents starts with the first client that the last iteration left unread. The poller
 // reports the sockets that stay ready in the same order each time.
 func (s *connSet) handleInboundEvents(events []unix.EpollEvent) {
-	s.clientWorkBytes = 0
 	firstIndex := s.firstInboundIndex
 	for offset := range events {
 		index := (firstIndex + offset) % len(events)
@@ -175,4 +174,5 @@ func (s *connSet) handleInboundEvents(events []unix.EpollEvent) {
 			s.firstInboundIndex = index + 1
 		}
 	}
+	s.clientWorkBytes = 0 // The next iteration delivers pending input before its events.
 }

@@ -3,9 +3,8 @@ package transport
 import "time"
 
 const (
-	// Once an iteration is older than maxClientDeliveryTime, each client's stream delivers only clientQuantum more
-	// messages in it. A bound in bytes alone would not do, because a short request can cause a large reply. The time
-	// exceeds the lateness from which a cache lowers its request limit, so that a flood is still shed.
+	// Once an iteration is older than maxClientDeliveryTime or has its maxClientWorkBytes, each client's stream delivers only clientQuantum more
+	// messages in it. A bound in bytes alone would not do, because a short request can cause a large reply.
 	maxClientDeliveryTime = 30 * time.Millisecond
 	clientQuantum         = 8
 )
@@ -24,7 +23,7 @@ func (c *conn) deliverStreamInput(data []byte) {
 
 // isDeliveryTimeExhausted reports whether a client that has just delivered messageCount messages must yield.
 func (s *connSet) isDeliveryTimeExhausted(messageCount int) bool {
-	return messageCount%clientQuantum == 0 && time.Since(clockOrigin)-s.loop.now >= maxClientDeliveryTime
+	return messageCount%clientQuantum == 0 && (!s.hasClientWorkLeft() || time.Since(clockOrigin)-s.loop.now >= maxClientDeliveryTime)
 }
 
 func (c *conn) deliverPendingInput() {
