@@ -3,6 +3,7 @@ package h2server
 import (
 	"errors"
 	"math"
+	"runtime"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -26,6 +27,9 @@ func (c *conn) readFrames() {
 		}
 		if !c.handleInput(frame, err) {
 			return
+		}
+		if c.unstartedCount.Load() >= maxUnstartedCount && frame != nil && frame.Header().Flags.Has(http2.FlagDataEndStream) {
+			runtime.Gosched()
 		}
 	}
 }

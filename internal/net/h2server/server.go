@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -32,6 +33,9 @@ const (
 	receiveWindowBytes = 256 << 10
 	// maxStreamCount streams may be open. Twice as many handlers may run, because one outlives the reset of its stream.
 	maxStreamCount = 250
+	// A connection is not read while maxUnstartedCount of its handlers wait for a CPU. The run queue is first in, first
+	// out, so other connections would otherwise wait behind all streams of a flood.
+	maxUnstartedCount = 4
 	// The protocol's initial values.
 	initialWindowBytes = 1<<16 - 1
 	headerTableBytes   = 4 << 10
@@ -76,6 +80,9 @@ type conn struct {
 	ctx           context.Context
 	tlsState      *tls.ConnectionState
 	remoteAddress string
+
+	// unstartedCount counts the handlers whose goroutine has not run yet.
+	unstartedCount atomic.Int32
 
 	// mutex guards the fields below, and those of the streams. Nothing holds it during I/O.
 	mutex  sync.Mutex

@@ -67,11 +67,13 @@ func (c *conn) startStream(frame *http2.MetaHeadersFrame) error {
 	c.streams[s.id], c.lastAcceptedID = s, s.id
 	c.openCount++
 	c.output.isShared = len(c.streams) > 1
+	c.unstartedCount.Add(1)
 	go s.runHandler(ctx)
 	return nil
 }
 
 func (s *stream) runHandler(ctx context.Context) {
+	s.conn.unstartedCount.Add(-1)
 	c, isComplete := s.conn, false
 	defer func() {
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // net/http compares it too.
