@@ -71,7 +71,7 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 	batch := p.nextBatch
 	p.nextBatch = takeWriteBatch()
 	batch.fill(c, request.Writes)
-	batch.rangeID, batch.cost = request.RangeId, 0
+	batch.rangeID, batch.cost, batch.arrivedAt = request.RangeId, 0, p.loop.Now()
 	for _, write := range batch.writes {
 		batch.cost += getWriteCost(write)
 	}
@@ -137,16 +137,16 @@ func (p *proposer) tryAdmit(batch *writeBatch, wait time.Duration) admission.Ver
 	case p.runningCost >= minRunningCost && r.leader.writes.isFull(p.maxRunningCost-p.runningCost):
 		return admission.FlowBlocked
 	default:
-		if verdict := p.throttle.checkTokens(batch.cost, wait, p.loop.Now()); verdict != admission.Started {
+		if verdict := p.throttle.checkTokens(batch.cost, p.loop.Now()-batch.arrivedAt, p.loop.Now()); verdict != admission.Started {
 			return verdict
 		}
 		batch.call.QueueWait += wait
-		p.admitWrites(r, batch, wait > 0)
+		p.admitWrites(r, batch)
 	}
 	return admission.Started
 }
 
-func (p *proposer) admitWrites(r *localReplica, batch *writeBatch, hasWaited bool) {
+func (p *proposer) admitWrites(r *localReplica, batch *writeBatch) {
 	writes, q := batch.writes, &r.leader.writes
 	pressure := p.disk.getRangePressure(r)
 	// admitted shares the request's list up to the first refusal.
@@ -181,7 +181,7 @@ func (p *proposer) admitWrites(r *localReplica, batch *writeBatch, hasWaited boo
 			batch.copyCount++
 		}
 	}
-	isAlone := q.runningCost == 0 && !hasWaited
+	isAlone := q.runningCost == 0 && batch.arrivedAt == p.loop.Now()
 	p.runningCost += cost
 	q.runningCost += cost
 	batch.admittedAt, batch.passage = p.loop.Now(), admission.Passage{Cost: int32(cost), UsedCost: int32(q.runningCost), IsAlone: isAlone}

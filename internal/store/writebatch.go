@@ -20,8 +20,9 @@ type writeBatch struct {
 	call   call
 	writes []*wire.Write
 	// results has one element per write. Those still nil after the proposal are in the entry.
-	results []*wire.WriteResult
-	rangeID uint64
+	results   []*wire.WriteResult
+	rangeID   uint64
+	arrivedAt time.Duration
 	// account is that under which the batch waits for admission. shedCount writes have been refused meanwhile.
 	account   uint32
 	shedCount int

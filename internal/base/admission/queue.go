@@ -121,6 +121,7 @@ func (q *Queue[T]) Charge(work Work) {
 }
 
 // Serve offers items to tryStart until each flow is empty or blocked, or the resource is full. It then sheds.
+// The wait of a light flow's item is given as 0, because less credit for that flow would not shorten it.
 // tryStart must not call Serve or Extract.
 func (q *Queue[T]) Serve(now time.Duration, tryStart func(item T, wait time.Duration) Verdict) {
 	for class := range q.rounds {
@@ -158,7 +159,11 @@ func (q *Queue[T]) serveRound(round *flowList[T], now time.Duration, tryStart fu
 		if now >= head.deadline {
 			q.removed, f.hasExpired = append(q.removed, head), f.lateness.isStanding
 		} else {
-			switch tryStart(head.item, wait) {
+			excessWait := wait
+			if !q.isHeavy(f) {
+				excessWait = 0
+			}
+			switch tryStart(head.item, excessWait) {
 			case ResourceFull:
 				return false
 			case FlowPaused:
@@ -247,12 +252,15 @@ func (q *Queue[T]) removeEntries(f *flow[T], now time.Duration, isSelected func(
 	return removed
 }
 
+// isHeavy reports whether f has at least half of the mean backlog.
+func (q *Queue[T]) isHeavy(f *flow[T]) bool { return 2*f.cost*len(q.flows) >= q.cost }
+
 // isOverdue reports whether the oldest entry of f must be shed. A flow that is not served has no standing queue, so
 // work that waits for a leader or through a pause ends only at its deadline.
 func (q *Queue[T]) isOverdue(f *flow[T], now time.Duration) bool {
 	head := &f.entries[0]
 	f.hasExpired = f.lateness.isStanding && (f.hasExpired || now >= head.deadline)
-	wait, isHeavy := now-head.pushedAt-q.batchDelay, 2*f.cost*len(q.flows) >= q.cost && !f.wasPaused
+	wait, isHeavy := now-head.pushedAt-q.batchDelay, q.isHeavy(f) && !f.wasPaused
 	return now >= head.deadline || f.hasExpired && wait >= (head.deadline-head.pushedAt)/expiredFlowDivisor ||
 		isHeavy && (f.lateness.isStanding || q.lateness.isStanding) && wait >= q.maxWait
 }

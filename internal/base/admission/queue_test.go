@@ -8,24 +8,27 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const queueTimeout = 3 * time.Second
+
 // queueFixture is a queue of accounts before a resource that starts a fixed cost per millisecond.
 type queueFixture struct {
 	*Queue[Work]
 	now time.Duration
 	// The counts are by account.
-	startedCosts, shedCosts map[uint32]int
-	longestWaits            map[uint32]time.Duration
-	blockedLane             uint32
+	startedCosts, shedCosts     map[uint32]int
+	longestWaits, reportedWaits map[uint32]time.Duration
+	blockedLane                 uint32
 }
 
 func newQueueFixture(maxCost int, maxWait time.Duration) *queueFixture {
 	f := &queueFixture{now: time.Second, startedCosts: map[uint32]int{}, shedCosts: map[uint32]int{}, longestWaits: map[uint32]time.Duration{}, blockedLane: 99}
+	f.reportedWaits = map[uint32]time.Duration{}
 	f.Queue = NewQueue(maxCost, maxWait, func(work Work, _ time.Duration) { f.shedCosts[work.Account] += work.Cost })
 	return f
 }
 
 func (f *queueFixture) push(count int, work Work) {
-	work.Cost, work.Deadline = max(1, work.Cost), f.now+3*time.Second
+	work.Cost, work.Deadline = max(1, work.Cost), f.now+queueTimeout
 	for range count {
 		f.Push(work, work, f.now)
 	}
@@ -45,7 +48,8 @@ func (f *queueFixture) runFor(duration time.Duration, capacity int, arrive func(
 			}
 			freeCost -= work.Cost
 			f.startedCosts[work.Account] += work.Cost
-			f.longestWaits[work.Account] = max(f.longestWaits[work.Account], wait)
+			f.longestWaits[work.Account] = max(f.longestWaits[work.Account], f.now+queueTimeout-work.Deadline)
+			f.reportedWaits[work.Account] += wait
 			return Started
 		})
 		f.now += time.Millisecond
@@ -65,6 +69,18 @@ func TestHeavyAccountsShareWhatAQuietOneLeaves(t *testing.T) {
 	require.Less(t, f.longestWaits[3], 5*time.Millisecond)
 	require.Less(t, f.longestWaits[1], MaxStandingWait+2*SweepInterval)
 	require.InDelta(t, 2*time.Second, f.GetBackloggedTime(f.now), float64(time.Millisecond))
+}
+
+func TestOnlyAHeavyFlowIsToldOfItsWaitForASlowResource(t *testing.T) {
+	f := newQueueFixture(math.MaxInt, math.MaxInt64)
+	f.push(20, Work{Account: 1, Cost: 100})
+	for range 5 {
+		f.push(1, Work{Account: 2})
+		f.runFor(200*time.Millisecond, 1, func() {})
+	}
+	require.Greater(t, f.longestWaits[2], queueTarget)
+	require.Zero(t, f.reportedWaits[2])
+	require.Greater(t, f.reportedWaits[1], time.Second)
 }
 
 func TestClassesAreServedInOrderAndBackgroundIsShedFirst(t *testing.T) {
