@@ -58,6 +58,8 @@ type fleet struct {
 	// rate is the arrivals per second of all clients together. floodRate more go to the last cell.
 	rate, floodRate int
 	period          period
+	// quietFailures counts the failed calls of sendQuietLoad by their message.
+	quietFailures map[string]int
 }
 
 type client struct {
@@ -178,6 +180,24 @@ func (f *fleet) sendLoad(c *client) {
 	}
 	gap := random.ExpFloat64() * float64(time.Second) * float64(f.clientCount) / float64(f.rate+f.floodRate)
 	c.process.After(time.Duration(gap), func() { f.sendLoad(c) })
+}
+
+// sendQuietLoad makes each client send a get and a put of another account to the flooded cell, about once per second.
+func (f *fleet) sendQuietLoad() {
+	f.quietFailures = map[string]int{}
+	countFailure := func(failure *wire.Error) {
+		if failure != nil {
+			f.quietFailures[failure.Message]++
+		}
+	}
+	for _, c := range f.clients {
+		event.Every(c.process, f.world.Draw(simloop.Interval{Min: 800 * time.Millisecond, Max: 1200 * time.Millisecond}), func() bool {
+			bucket, key := formatBucket(f.cellCount-1), fmt.Sprint("quiet/", f.world.Rand().Uint64())
+			c.Get(&zephyrv1.GetRequest{Bucket: bucket, Key: key, Account: "quiet"}, 0, func(_ *wire.GetReply, failure *wire.Error) { countFailure(failure) })
+			c.Put(&zephyrv1.PutRequest{Bucket: bucket, Key: key, Account: "quiet"}, 0, func(_ *wire.WriteReply, failure *wire.Error) { countFailure(failure) })
+			return true
+		})
+	}
 }
 
 func (f *fleet) recordResult(c *client, failure *wire.Error) {

@@ -16,11 +16,13 @@ import (
 )
 
 var (
-	seed        = flag.Uint64("seed", 1, "the seed of the simulation")
-	cellCount   = flag.Int("cells", 10, "the cells of TestColdStartZoneLossAndOverload")
-	clientCount = flag.Int("clients", 40, "its clients")
-	arrivalRate = flag.Int("rate", 2000, "its arrivals per second")
-	floodRate   = flag.Int("flood-rate", 0, "its further arrivals per second at one cell during the overload; 0 skips that")
+	seed         = flag.Uint64("seed", 1, "the seed of the simulation")
+	cellCount    = flag.Int("cells", 10, "the cells of TestColdStartZoneLossAndOverload")
+	clientCount  = flag.Int("clients", 40, "its clients")
+	arrivalRate  = flag.Int("rate", 2000, "its arrivals per second")
+	floodRate    = flag.Int("flood-rate", 0, "its further arrivals per second at one cell during the overload; 0 skips that")
+	floodSeconds = flag.Int("flood-seconds", 8, "the duration of the lasting overloads")
+	scaleDivisor = flag.Int("scale-down", 16, "the factor by which TestColdStartOf5000ClientsOnCachesOfOneCore has fewer clients and slower caches")
 )
 
 const (
@@ -67,7 +69,11 @@ func TestColdStartZoneLossAndOverload(t *testing.T) {
 	assert.LessOrEqual(t, connectionCount, zoneCount*f.maxDirectCells+1)
 
 	if f.floodRate = *floodRate; f.floodRate > 0 {
-		f.runPeriod("overload", 2*time.Second)
+		f.sendQuietLoad()
+		for range *floodSeconds {
+			f.runPeriod("overload", time.Second)
+		}
+		assert.Empty(t, f.quietFailures)
 		f.floodRate = 0
 		assert.Less(t, f.assertRecovery("the overload").getPercentile(99), maxLatency)
 	}
@@ -117,15 +123,18 @@ func newScaledDownCell(t *testing.T) (f *fleet, capacity int) {
 }
 
 func TestCachesWithoutCPUServeTheirCapacityInALastingOverload(t *testing.T) {
-	const onsetSeconds, checkedSeconds = 1, 8
+	const onsetSeconds = 1
 	f, capacity := newScaledDownCell(t)
+	f.sendQuietLoad()
 	f.floodRate = 4*capacity - f.rate
 	f.runPeriod("the onset", onsetSeconds*time.Second)
-	for range checkedSeconds {
+	for range *floodSeconds {
 		assert.Greater(t, f.runPeriod("four times the capacity", time.Second).successCount, capacity*9/10)
 	}
 	f.floodRate = 0
-	f.assertRecovery("the overload")
+	f.runPeriod("the end of the flood", 2*time.Second)
+	assert.Zero(t, f.runPeriod("from 2 s after the flood", 3*time.Second).failureCount)
+	assert.Empty(t, f.quietFailures)
 }
 
 func TestCachesWithoutCPUKeepTheirGoodputAtTheOnsetOfAnOverload(t *testing.T) {
@@ -182,6 +191,17 @@ func TestColdStartNearTheCapacityServesTheLoadThatARampServes(t *testing.T) {
 			assert.InEpsilon(t, checkedSeconds*rate, p.successCount, 0.06)
 		})
 	}
+}
+
+// A client sends each cache one request per second, and must average fewer packets than that. A ping from each takes 0.6 s.
+func TestColdStartOf5000ClientsOnCachesOfOneCore(t *testing.T) {
+	// The handshakes alone take a cache 25 s of their share of its CPU.
+	const fullClientCount, fullRate, handshakeSeconds = 5000, 15_000, 32
+	f := newScaledCell(t, fullClientCount, *scaleDivisor)
+	f.rate = fullRate / *scaleDivisor
+	f.startClients(oneCoreMachine)
+	f.runPeriod("the handshakes", handshakeSeconds*time.Second)
+	f.assertRecovery("the handshakes")
 }
 
 func TestColdStartOverIdleLinksAndZoneLossWithASlowSurvivor(t *testing.T) {

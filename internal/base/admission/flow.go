@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"iter"
+	"time"
+)
 
 type entry[T any] struct {
 	item               T
@@ -58,4 +61,16 @@ func (l *flowList[T]) prepend(other *flowList[T]) {
 		l.last = other.last
 	}
 	other.last.next, l.first = l.first, other.first
+}
+
+func iterateFlows[T any](lists []flowList[T]) iter.Seq[*flow[T]] {
+	return func(yield func(*flow[T]) bool) {
+		for _, list := range lists {
+			for f := list.first; f != nil; f = f.next {
+				if !yield(f) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -60,8 +60,9 @@ type Queue[T any] struct {
 	batchDelay time.Duration
 
 	flows map[uint64]*flow[T]
-	// rounds has each element of flows once, in the order of service. No flow is empty.
-	rounds [ClassCount]flowList[T]
+	// rounds has each element of flows once, in the order of service. No flow is empty. Each class has two lists:
+	// the flows that are within their first quantum, and then the others. So a quiet account need not wait for a round.
+	rounds [2 * ClassCount]flowList[T]
 	cost   int
 	// itemCount is 0 exactly if flows is empty.
 	itemCount int
@@ -101,7 +102,11 @@ func (q *Queue[T]) Push(work Work, item T, now time.Duration) {
 	if f == nil {
 		f = &flow[T]{key: work.getFlowKey(), deficit: quantum}
 		q.flows[f.key] = f
-		q.rounds[work.Class].pushBack(f)
+		if work.Cost <= quantum {
+			q.rounds[2*work.Class].pushBack(f)
+		} else {
+			q.rounds[2*work.Class+1].pushBack(f)
+		}
 	}
 	if q.IsEmpty() {
 		q.backloggedAt, q.lateness = now, lateness{}
@@ -124,8 +129,8 @@ func (q *Queue[T]) Charge(work Work) {
 // The wait of a light flow's item is given as 0, because less credit for that flow would not shorten it.
 // tryStart must not call Serve or Extract.
 func (q *Queue[T]) Serve(now time.Duration, tryStart func(item T, wait time.Duration) Verdict) {
-	for class := range q.rounds {
-		if !q.serveRound(&q.rounds[class], now, tryStart) {
+	for index := range q.rounds {
+		if !q.serveRound(&q.rounds[index], &q.rounds[index|1], now, tryStart) {
 			break
 		}
 	}
@@ -140,18 +145,18 @@ func (q *Queue[T]) Serve(now time.Duration, tryStart func(item T, wait time.Dura
 	}
 }
 
-// serveRound returns false if the resource is full.
-func (q *Queue[T]) serveRound(round *flowList[T], now time.Duration, tryStart func(T, time.Duration) Verdict) bool {
+// serveRound moves a flow that has used its quantum to next, which may be round. It returns false if the resource is full.
+func (q *Queue[T]) serveRound(round, next *flowList[T], now time.Duration, tryStart func(T, time.Duration) Verdict) bool {
 	var blocked flowList[T]
 	defer round.prepend(&blocked)
 	for round.first != nil {
 		f := round.first
 		if f.deficit <= 0 {
 			f.deficit += quantum
-			if f.next == nil {
+			if f.next == nil && round == next {
 				f.deficit = max(f.deficit, quantum)
 			}
-			round.pushBack(round.popFront())
+			next.pushBack(round.popFront())
 			continue
 		}
 		head := f.entries[0]
@@ -205,9 +210,9 @@ func (q *Queue[T]) countRemoval(f *flow[T], cost int, now time.Duration) {
 }
 
 func (q *Queue[T]) removeExcess(now time.Duration) {
-	for class := len(q.rounds) - 1; class >= 0; class-- {
-		heaviestCost := 0
-		for f := q.rounds[class].first; f != nil; f = f.next {
+	for index := len(q.rounds); index > 0; index -= 2 {
+		flows, heaviestCost := iterateFlows(q.rounds[index-2:index]), 0
+		for f := range flows {
 			if f.earlyDeadline != 0 && now >= f.earlyDeadline {
 				q.removeExpired(f, now)
 			}
@@ -218,7 +223,7 @@ func (q *Queue[T]) removeExcess(now time.Duration) {
 		}
 		for level := heaviestCost; level > 0 && q.cost > q.maxCost; {
 			level = level * 3 / 4
-			for f := q.rounds[class].first; f != nil; f = f.next {
+			for f := range flows {
 				for f.cost > level && q.cost > q.maxCost {
 					q.removed = append(q.removed, q.removeHead(f, now))
 				}
@@ -265,13 +270,19 @@ func (q *Queue[T]) isOverdue(f *flow[T], now time.Duration) bool {
 		isHeavy && (f.lateness.isStanding || q.lateness.isStanding) && wait >= q.maxWait
 }
 
+// Peek returns the item that has the next turn. The queue must not be empty.
+func (q *Queue[T]) Peek() T {
+	for f := range iterateFlows(q.rounds[:]) {
+		return f.entries[0].item
+	}
+	panic("admission: Peek of an empty queue")
+}
+
 // Extract removes and returns the items for which isSelected holds.
 func (q *Queue[T]) Extract(now time.Duration, isSelected func(item T) bool) (items []T) {
-	for class := range q.rounds {
-		for f := q.rounds[class].first; f != nil; f = f.next {
-			for _, removed := range q.removeEntries(f, now, func(waiting *entry[T]) bool { return isSelected(waiting.item) }) {
-				items = append(items, removed.item)
-			}
+	for f := range iterateFlows(q.rounds[:]) {
+		for _, removed := range q.removeEntries(f, now, func(waiting *entry[T]) bool { return isSelected(waiting.item) }) {
+			items = append(items, removed.item)
 		}
 	}
 	q.dropEmptyFlows()
@@ -279,15 +290,15 @@ func (q *Queue[T]) Extract(now time.Duration, isSelected func(item T) bool) (ite
 }
 
 func (q *Queue[T]) dropEmptyFlows() {
-	for class := range q.rounds {
+	for index := range q.rounds {
 		var kept flowList[T]
-		for round := &q.rounds[class]; round.first != nil; {
+		for round := &q.rounds[index]; round.first != nil; {
 			if f := round.popFront(); len(f.entries) > 0 {
 				kept.pushBack(f)
 			} else {
 				delete(q.flows, f.key)
 			}
 		}
-		q.rounds[class] = kept
+		q.rounds[index] = kept
 	}
 }

@@ -76,11 +76,12 @@ func TestOnlyAHeavyFlowIsToldOfItsWaitForASlowResource(t *testing.T) {
 	f.push(20, Work{Account: 1, Cost: 100})
 	for range 5 {
 		f.push(1, Work{Account: 2})
-		f.runFor(200*time.Millisecond, 1, func() {})
+		f.runFor(100*time.Millisecond, 0, func() {})
+		f.runFor(time.Millisecond, 50, func() {})
 	}
 	require.Greater(t, f.longestWaits[2], queueTarget)
 	require.Zero(t, f.reportedWaits[2])
-	require.Greater(t, f.reportedWaits[1], time.Second)
+	require.Greater(t, f.reportedWaits[1], 500*time.Millisecond)
 }
 
 func TestClassesAreServedInOrderAndBackgroundIsShedFirst(t *testing.T) {

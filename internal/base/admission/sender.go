@@ -17,17 +17,18 @@ const (
 	// A flow has a limit until it has not been late for flowLifetime, and at most maxFlowCount flows have one.
 	flowLifetime, maxFlowCount = time.Second, 1024
 	// The send interval is sendIntervalFactor times a packet's wait beyond packetWaitTarget, up to maxSendInterval.
-	packetWaitTarget, sendIntervalFactor, maxSendInterval = 20 * time.Millisecond, 3, 1500 * time.Millisecond
+	// Beyond twice pipelineTarget it grows with the square, so that a few waits in turn stay within an attempt's timeout.
+	packetWaitTarget, sendIntervalFactor, maxSendInterval = 25 * time.Millisecond, 3, 1500 * time.Millisecond
 	// A round trip includes up to ownIterationCount iterations of the sender's loop, which no credit can shorten.
 	ownIterationCount = 3
 	// replySmoothing is the inverse weight of a reply in Sender.replyBytes.
 	replySmoothing = 4
-	probeTimeout   = 2 * time.Second
 )
 
 // Caller is the part of rpc.Peer that a Sender needs.
 type Caller interface {
-	Call(request *wire.Message, timeout time.Duration, done func(reply *wire.Message))
+	TryPing(done func(reply *wire.Message))
+	IsIdle() bool
 	GetPathRoundTrip() time.Duration
 	GetLoopLateness() time.Duration
 }
@@ -68,7 +69,6 @@ type Sender[T any] struct {
 	roundTrip time.Duration
 	// sendInterval is the least time between two packets. It follows packetWait, that of the packet from pacedPacketAt.
 	sendInterval, packetWait, pacedPacketAt time.Duration
-	isProbing                               bool
 	// replyBytes is the moving average of the size of a reply, by the kind of its request. That size costs credit too.
 	replyBytes [kindCount]int
 
@@ -130,6 +130,9 @@ func (s *Sender[T]) Enqueue(work Work, item T) {
 	s.server.Schedule()
 }
 
+// Peek returns the waiting item that has the next turn. There must be one.
+func (s *Sender[T]) Peek() T { return s.queue.Peek().item }
+
 // Extract removes and returns the waiting items for which isSelected holds.
 func (s *Sender[T]) Extract(isSelected func(item T) bool) (items []T) {
 	for _, waiting := range s.queue.Extract(s.config.Loop.Now(), func(waiting waitingItem[T]) bool { return isSelected(waiting.item) }) {
@@ -165,7 +168,7 @@ func (s *Sender[T]) hasCredit(deadline time.Duration) bool {
 		return freeCost > 0
 	}
 	isDue := now >= s.sentAt+s.sendInterval || min(backlog, freeCost) >= fullBatchCost || deadline <= s.sentAt+s.sendInterval+SweepInterval
-	return isDue && freeCost >= packetCost+min(backlog, limit/2)
+	return isDue && freeCost >= min(packetCost+backlog, packetCost+limit/2, limit)
 }
 
 func (s *Sender[T]) spend(work Work) Ticket {
@@ -219,6 +222,7 @@ func (s *Sender[T]) Settle(ticket *Ticket, grant Grant) {
 		s.returnCredit(ticket.spentCost)
 	} else if ticket.spentCost > s.returnedCost { // Nothing that was sent since has been answered either.
 		s.pipeline.RecordLatency(Passage{Cost: ticket.passage.Cost, UsedCost: ticket.passage.UsedCost}, s.getUsedCost(), now-ticket.sentAt, now)
+		s.backOff(ticket, now)
 	}
 	if ticket.flow != nil {
 		ticket.flow.usedCost -= int(ticket.workCost)
@@ -236,10 +240,7 @@ func (s *Sender[T]) adjustPipeline(ticket *Ticket, grant Grant, now time.Duratio
 		s.roundTrip = max(0, now-ticket.sentAt-grant.heldTime)
 	}
 	wait := max(0, s.roundTrip-s.config.Peer.GetPathRoundTrip()-ownIterationCount*s.config.Peer.GetLoopLateness())
-	if ticket.sentAt > s.pacedPacketAt && !s.config.IgnoresSendInterval {
-		s.pacedPacketAt = ticket.sentAt
-		s.adjustSendInterval(wait, grant.hasManySenders)
-	}
+	s.adjustSendInterval(ticket, wait, grant.hasManySenders)
 	if grant.queueWait > queueTarget { // More credit would only lengthen that queue.
 		passage.Cost = 0
 	}
@@ -248,10 +249,22 @@ func (s *Sender[T]) adjustPipeline(ticket *Ticket, grant Grant, now time.Duratio
 	s.queue.batchDelay = s.sendInterval + 2*(s.pipeline.baseLatency+s.config.Peer.GetPathRoundTrip())
 }
 
+// backOff doubles the send interval once for all requests that time out together, which a mere pause also causes.
+func (s *Sender[T]) backOff(ticket *Ticket, now time.Duration) {
+	if ticket.sentAt > s.pacedPacketAt && !s.config.IgnoresSendInterval {
+		s.pacedPacketAt, s.packetWait, s.sendInterval = now, now-ticket.sentAt, min(max(2*s.sendInterval, MaxStandingWait), maxSendInterval)
+	}
+}
+
 // adjustSendInterval takes the wait of a packet. A single long one shows only a pause.
-func (s *Sender[T]) adjustSendInterval(wait time.Duration, hasManySenders bool) {
+func (s *Sender[T]) adjustSendInterval(ticket *Ticket, wait time.Duration, hasManySenders bool) {
+	if ticket.sentAt <= s.pacedPacketAt || s.config.IgnoresSendInterval {
+		return
+	}
+	s.pacedPacketAt = ticket.sentAt
 	if hasManySenders && min(wait, s.packetWait) > packetWaitTarget {
-		interval := min(sendIntervalFactor*(min(wait, s.packetWait)-packetWaitTarget), maxSendInterval)
+		excess := float64(min(wait, s.packetWait) - packetWaitTarget)
+		interval := min(time.Duration(sendIntervalFactor*excess*max(1, excess/float64(2*pipelineTarget))), maxSendInterval)
 		s.sendInterval = (s.sendInterval + interval) / 2
 	} else {
 		s.sendInterval = 0
@@ -299,6 +312,9 @@ func (s *Sender[T]) scheduleService() {
 
 func (s *Sender[T]) serve() {
 	now, isFull := s.config.Loop.Now(), false
+	if s.config.Peer.IsIdle() && now != s.sentAt {
+		s.returnCredit(s.spentCost) // All have timed out, and the peer is not silent, or it would owe the reply to a ping.
+	}
 	s.queue.Serve(now, func(waiting waitingItem[T], wait time.Duration) Verdict {
 		verdict := s.checkCredit(waiting.work)
 		if verdict == Started {
@@ -311,17 +327,15 @@ func (s *Sender[T]) serve() {
 		return
 	}
 	s.timer.ScheduleAfter(SweepInterval)
-	if isFull && !s.isProbing && s.getUsedCost() > 0 && now-s.returnedAt >= SweepInterval+2*s.roundTrip+s.sendInterval {
+	if isFull && s.getUsedCost() > 0 && now-s.returnedAt >= SweepInterval+2*s.roundTrip+s.sendInterval {
 		s.sendProbe()
 	}
 }
 
 // sendProbe learns whether the receiver has read the requests in flight, which may be lost or wait for a leader.
 func (s *Sender[T]) sendProbe() {
-	s.isProbing = true
 	spentCost := s.spentCost
-	s.config.Peer.Call(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, probeTimeout, func(reply *wire.Message) {
-		s.isProbing = false
+	s.config.Peer.TryPing(func(reply *wire.Message) {
 		if ReadGrant(reply).isDelivered {
 			s.returnCredit(spentCost)
 			s.scheduleService()

@@ -15,9 +15,10 @@ const (
 	// maxGain is the credit that work without any wait earns, as a multiple of its cost.
 	maxGain = 3
 	// additiveGain is the credit that a window gains per round trip, so that those of one queue converge.
-	additiveGain = 4
-	// These are the first and the lowest limit of a Pipeline.
-	initialPipelineCost, minPipelineCost = 128, 48
+	additiveGain        = 4
+	initialPipelineCost = 128
+	// Only a wait beyond longWait takes the limit of a Pipeline below minPipelineCost, down to a quarter.
+	minPipelineCost, longWait = 48, 3 * pipelineTarget
 	// maxBaseLatency is the most that a Pipeline attributes to distance or to a slow disk.
 	maxBaseLatency = 250 * time.Millisecond
 )
@@ -85,5 +86,7 @@ func (p *Pipeline) RecordLatency(passage Passage, usedCost int, latency, now tim
 	if passage.IsAlone || latency < p.baseLatency {
 		p.baseLatency = min(latency, maxBaseLatency)
 	}
-	p.window.adjust(int(passage.Cost), max(int(passage.UsedCost), usedCost), latency-p.baseLatency, pipelineTarget, now, minPipelineCost)
+	wait := latency - p.baseLatency
+	minLimit := minPipelineCost * float64(longWait) / float64(min(max(wait, longWait), 4*longWait))
+	p.window.adjust(int(passage.Cost), max(int(passage.UsedCost), usedCost), wait, pipelineTarget, now, minLimit)
 }

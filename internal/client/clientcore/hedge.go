@@ -30,11 +30,27 @@ func (c *Client) hedgeOverdueAttempts() {
 		for kind := range cache.unhedged {
 			c.hedgeOldestAttempts(&cache.unhedged[kind])
 		}
-		if !cache.sender.IsEmpty() && !cache.health.CheckHealth(c.loop.Now()) {
-			isSilent := !cache.peer.CheckResponsiveness()
-			cache.redirectWaitingAttempts(func(o *Operation) bool { return isSilent || c.router.pickCache(&o.cacheOrder) != cache })
+		// One call stands for the backlog, which can be too long to test in every check.
+		if !cache.sender.IsEmpty() && c.shouldLeaveQueue(cache, cache.sender.Peek()) {
+			cache.redirectWaitingAttempts(func(o *Operation) bool { return c.shouldLeaveQueue(cache, o) })
 		}
 	}
+}
+
+// shouldLeaveQueue reports whether o, which waits for credit from cache, should go elsewhere. A silent cache grants
+// none, so o has no attempt to hedge. It moves on by the rule of a hedge, and then skips cache.
+func (c *Client) shouldLeaveQueue(cache *cacheConn, o *Operation) bool {
+	if !cache.peer.CheckResponsiveness() || c.router.pickCache(&o.cacheOrder) != cache {
+		return true
+	}
+	order, silence := o.cacheOrder, cache.peer.GetSilence()
+	order.skipCache(cache, c.loop.Now()-silence)
+	next := c.router.pickCache(&order)
+	if next == cache || silence < next.getHedgeDelay(o) || !next.sender.IsEmpty() || next.peer.GetSilence() >= hedgePolicy.MinDelay {
+		return false
+	}
+	o.cacheOrder = order
+	return true
 }
 
 func (c *Client) hedgeOldestAttempts(list *attemptList) {

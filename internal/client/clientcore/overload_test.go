@@ -32,7 +32,7 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 		total.attempts += counts.attempts
 		total.queueDelaySum += counts.queueDelaySum
 	}
-	require.InDelta(t, 0.12, total.getRatio(total.movedOperations), 0.02) // A ninth has to move.
+	require.InDelta(t, 0.13, total.getRatio(total.movedOperations), 0.02) // A ninth has to move.
 	require.Less(t, total.queueDelaySum/time.Duration(total.attempts), 4*time.Millisecond)
 	slow.serviceTime /= 3
 	f.world.RunFor(6 * time.Second)

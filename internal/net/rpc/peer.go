@@ -28,6 +28,9 @@ const (
 	replySilencePercent = 150
 	maxExtraDelay       = 600 * time.Millisecond
 	extraDelayDecay     = 32
+	// The pings and handshakes of thousands of senders can by themselves keep a peer silent. For a peer that reports many,
+	// the extension can reach maxSharedExtraDelay, and its excess also delays a new dial.
+	maxSharedExtraDelay = 2500 * time.Millisecond
 	// redialDelay is the pause between a failed connection and the next attempt.
 	redialDelay = 50 * time.Millisecond
 )
@@ -70,6 +73,8 @@ type Peer struct {
 	streamCheckAt, pingSilence time.Duration
 	// extraDelay extends pingDelay and unresponsiveDelay. It is 0 on a new connection.
 	extraDelay time.Duration
+	// hasManySenders is that of the latest grant.
+	hasManySenders bool
 	// silentConnectionCount counts the connections closed for silence since the last message.
 	silentConnectionCount int
 }
@@ -96,6 +101,9 @@ func (p *Peer) GetLastError() error { return p.lastError }
 
 // GetSilence returns for how long the peer has owed a reply and sent nothing.
 func (p *Peer) GetSilence() time.Duration { return p.silence }
+
+// IsIdle reports whether no call or ping awaits its reply.
+func (p *Peer) IsIdle() bool { return p.calls.count == 0 }
 
 // BufferedBytes returns the number of bytes that are waiting to be sent.
 func (p *Peer) BufferedBytes() int {
@@ -181,7 +189,10 @@ func (p *Peer) connect() bool {
 	return p.conn != nil
 }
 
-func (p *Peer) sendPing() {
+func (p *Peer) sendPing() { p.TryPing(func(*wire.Message) {}) }
+
+// TryPing pings the peer and later calls done, unless a ping is in flight already.
+func (p *Peer) TryPing(done func(reply *wire.Message)) {
 	if !p.isPinging {
 		p.isPinging = true
 		ping := &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}
@@ -191,16 +202,20 @@ func (p *Peer) sendPing() {
 			if reply.GetError() == nil {
 				p.raiseExtraDelay(pingRoundTripFactor * (p.loop.Now() - sentAt))
 			}
+			done(reply)
 		})
 	}
 }
 
 func (p *Peer) raiseExtraDelay(delay time.Duration) {
 	p.extraDelay = max(p.extraDelay, min(delay, maxExtraDelay))
+	if p.hasManySenders {
+		p.extraDelay = max(p.extraDelay, min(delay, maxSharedExtraDelay))
+	}
 }
 
 func (p *Peer) getReconnectDelay() time.Duration {
-	return reconnectDelay << min(p.silentConnectionCount, maxReconnectDoublings)
+	return reconnectDelay<<min(p.silentConnectionCount, maxReconnectDoublings) + 2*max(0, p.extraDelay-maxExtraDelay)
 }
 
 // GetLoopLateness returns how late the caller's own loop has lately run its timers.
@@ -285,6 +300,9 @@ type peerHandler struct{ peer *Peer }
 func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 	p := h.peer
 	p.extraDelay -= p.extraDelay / extraDelayDecay
+	if message.HeldMilliseconds > 0 {
+		p.hasManySenders = message.HasManySenders
+	}
 	if message.Body != nil { // The reply to a ping has no body.
 		p.raiseExtraDelay(p.silence * replySilencePercent / 100)
 	}

@@ -50,6 +50,8 @@ type conn struct {
 	expectedNodeID uint32
 	// binding is nil until the connection has been accepted. The handshake takes no time.
 	binding *event.Binding
+	// acceptDeadline is set while the dial waits for the Machine of the acceptor.
+	acceptDeadline time.Duration
 	// pathRoundTrip is set when a dialer's connection is accepted.
 	pathRoundTrip time.Duration
 
@@ -112,8 +114,8 @@ func (c *conn) TryDatagrams() bool { return c.loop.process.world.datagrams != ni
 
 func (c *conn) GetPathRoundTrip() time.Duration { return c.pathRoundTrip }
 
-// IsHandshaking implements event.Conn. A simulated dial has no timeout of its own.
-func (c *conn) IsHandshaking() bool { return false }
+// IsHandshaking implements event.Conn. Only an acceptor with a Machine makes a dialer wait.
+func (c *conn) IsHandshaking() bool { return c.loop.process.world.now < c.acceptDeadline }
 
 func (c *conn) BufferedBytes() int { return max(0, c.inFlightBytes-socketBufferBytes) }
 

@@ -9,6 +9,11 @@ const (
 	handshakePacketCount = 10
 	// handshakeRoundTrips pass before the first message can leave.
 	handshakeRoundTrips = 3
+	// While others need the CPU, handshakes get about 1/handshakeShareDivisor of it, as in package budget.
+	handshakeShareDivisor = 4
+	// A dialer waits for a busy acceptor for acceptTimeout before it counts its silence. Together that is the timeout
+	// of a real handshake.
+	acceptTimeout = 3 * time.Second
 )
 
 // Machine gives a process costs in virtual time. One thread of the machine handles all its packets, and
@@ -47,6 +52,14 @@ type machine struct {
 	Machine
 	network, handshakes *processor
 	traffic             Traffic
+	// acceptQueue has the handshakes that have not started. startedCount others are running.
+	acceptQueue  []pendingHandshake
+	startedCount int
+}
+
+type pendingHandshake struct {
+	dialer *conn
+	run    func(done func())
 }
 
 // SetMachine sets or changes the costs of the process. Its loops must exist already.
@@ -99,6 +112,40 @@ func (m *machine) receivePacket(byteCount int, isHandshake bool, done func()) {
 	m.handlePacket(byteCount, isHandshake, done)
 }
 
+// acceptHandshake calls run once the handshake of dialer has its turn, or at once if m is nil.
+func (m *machine) acceptHandshake(dialer *conn, run func(done func())) {
+	if m == nil {
+		run(func() {})
+		return
+	}
+	dialer.acceptDeadline = m.network.world.now + acceptTimeout
+	m.acceptQueue = append(m.acceptQueue, pendingHandshake{dialer, run})
+	if m.startedCount == 0 {
+		m.startHandshakes(0)
+	}
+}
+
+// startHandshakes starts a batch in proportion to the duration of the last one. It drops those whose dialer has left.
+func (m *machine) startHandshakes(roundTime time.Duration) {
+	world, handshakeTime := m.network.world, m.HandshakeTime+(1+handshakePacketCount)*m.PacketTime
+	startedAt, batchSize := world.now, 1+int(roundTime/max(1, handshakeShareDivisor*handshakeTime))
+	for len(m.acceptQueue) > 0 && m.startedCount < batchSize {
+		next := m.acceptQueue[0]
+		m.acceptQueue = m.acceptQueue[1:]
+		if next.dialer.isClosed {
+			continue
+		}
+		m.startedCount++
+		next.run(func() {
+			next.dialer.acceptDeadline = 0
+			m.startedCount--
+			if m.startedCount == 0 {
+				m.startHandshakes(world.now - startedAt)
+			}
+		})
+	}
+}
+
 // getRemoteMachine returns nil unless the other end is a running process with a Machine.
 func (c *conn) getRemoteMachine() *machine {
 	var target *Process
@@ -129,13 +176,21 @@ func (c *conn) sendPacket() {
 	}
 	c.unflushed = nil
 	c.queuedPacketCount += weight
+	receive := func(done func()) {
+		c.getRemoteMachine().receivePacket(byteCount, isHandshake, func() {
+			c.propagate(segments...)
+			c.queuedPacketCount -= weight
+			c.flush()
+			done()
+		})
+	}
 	send := func() {
 		sender.handlePacket(byteCount, isHandshake, func() {
-			c.getRemoteMachine().receivePacket(byteCount, isHandshake, func() {
-				c.propagate(segments...)
-				c.queuedPacketCount -= weight
-				c.flush()
-			})
+			if isHandshake {
+				c.getRemoteMachine().acceptHandshake(c, receive)
+			} else {
+				receive(func() {})
+			}
 		})
 	}
 	if isHandshake && sender != nil {
