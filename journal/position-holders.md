@@ -34,7 +34,12 @@ Each machine of that test runs a store, a witness and a cache, so six machines h
 | The same | A change between two sets of 5; 2 frames | 26.7 million | Safe |
 | The same | A change between two sets of 3, with one wiped; 3 frames | 24.3 million | Safe |
 | Three of four voters, the smallest quorums that share two | 2 terms, 1 entry, 3 campaigns | 1.2 million | Safe |
-| Option 3, with a correct system range | 2 terms, 1 entry | 178,000 | Safe |
+| The same, with two log-only voters | 2 terms, 1 entry, 3 campaigns | 629,000 | Safe |
+| Options 1 and 2, with six voters | 1 term, 1 entry; 2 terms exceed 22 GB | 235,000 and 308,000 | Safe |
+| Option 3, with a correct system range | 2 terms, 2 entries | 3.5 million | Safe |
+
+Without a rollback, options 1, 2 and 4 can commit again from every state of a model, with any zone or one machine down and all
+other machines rebooted. Each of the six events ends like that.
 
 Seventeen mutants of the models each break an invariant. Some findings:
 
@@ -86,3 +91,14 @@ because smaller cells and clusters of version 4 need it.
   that the revocation could be cancelled. Its ranges then waited for the lease of another witness.
 - **A move waited 20 s for a learner** that its leader could not reach. Holders make all stores peers, and a store that any peer
   reaches does not count as down. The move now goes by the leader's own link.
+- **Holders outlived their use,** as an independent model-run test found on real processes. Two dead machines stayed holders after their
+  ranges had been repaired, so a third loss stopped a fully replicated cell. And a store that was down while three of its holders
+  were drained could never change them. Dead holders are now dropped once the cell is fully replicated, and the controller tells a
+  store which silent ones it has retired.
+
+## Not built: a position in shared memory
+
+A process that restarts without a reboot could prove its disk by a position in shared memory. That would end a rolling restart's wait
+within 5 s of a machine's death, in a cell of any size. But the record says only how far the directory got *on this machine*. If it has
+since run on another one, and its older copy is started here, the record proves a disk that has lost writes. Only a time limit or a new
+assumption excludes that, so smaller cells keep the wait.

@@ -23,6 +23,7 @@ func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report.RedirectedCacheAddresses = s.controllers.redirectedCaches.Pop(s.controllers.redirectedCaches.Len())
 	report.HasDivergedReplica = s.hasDivergedReplica
 	report.PositionHolderIds, report.IsDiskProven = s.protection.ListHolderIDs(), s.protection.IsDiskProven()
+	report.SilentHolderIds = s.protection.ListSilentHolderIDs()
 	heartbeat.Store = report
 }
 
@@ -62,6 +63,7 @@ func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time
 		s.adoptIdentity()
 	}
 	s.peers.LearnRoster(response.Roster)
+	s.protection.RecordRetiredHolders(response.RetiredHolderIds)
 	s.changePositionHolders(response.PositionHolders)
 	if version := response.Roster.GetVersion(); version >= s.reporter.membershipVersion { // A deposed controller may not know of a drain.
 		s.reporter.membershipVersion, s.reporter.isDraining = version, response.RefusesLearners

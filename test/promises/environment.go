@@ -75,7 +75,7 @@ func startEnvironment(ctx context.Context, config runConfig, runReport *report) 
 	colocatesCaches := config.previousBinaryPath == "" // The previous release has only separate caches.
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Binary: cmp.Or(config.previousBinaryPath, config.binaryPath), Directory: filepath.Join(runReport.directory, "cluster"),
-		Cells: cellCount, Stores: 5, Witnesses: 4, Caches: 2, TLS: true, EnableFaults: true,
+		Cells: cellCount, Stores: cmp.Or(config.storeCount, 5), Witnesses: 4, Caches: 2, TLS: true, EnableFaults: true,
 		ColocatesCaches: colocatesCaches, ExtraArguments: listNodeArguments(colocatesCaches), OnExit: runReport.addCrash,
 	})
 	if err != nil {

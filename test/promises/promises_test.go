@@ -83,3 +83,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		assert.Positive(t, runReport.getCount(groupProbes, name), name)
 	}
 }
+
+// Each process is a machine, so six stores get position holders, and give them up during a drain or after a repair.
+func TestPromisesHoldWithPositionHolders(t *testing.T) {
+	config := newConfigFromFlags(t)
+	config.storeCount = 6
+	require.Zero(t, len(runWithReport(t, config).getFindings()), "number of findings")
+}

@@ -29,6 +29,8 @@ var requiredEvents = []string{"split", "merge", "move"}
 
 // runConfig configures a run.
 type runConfig struct {
+	// storeCount is that of each cell, or 0 for 5.
+	storeCount int
 	binaryPath string
 	// previousBinaryPath, unless it is empty, is the release from which the run upgrades to binaryPath.
 	previousBinaryPath string

@@ -10,6 +10,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
@@ -176,6 +177,34 @@ func TestWipedHolderIsReplaced(t *testing.T) {
 	wiped.Start()
 	s.RunFor(settleDelay)
 	s.waitUntil("every store has five holders", s.haveAllStoresHolders)
+}
+
+// The cell is fully replicated on four machines, so its ranges tolerate the loss of a third.
+func TestDeadHoldersAreDroppedAfterTheRepair(t *testing.T) {
+	s := newScenario(t, sixMachines)
+	spare := s.getSpareStores(leftKey)
+	cutPower(spare[:2])
+	s.RunFor(member.DefaultDeadTimeout + 10*time.Second)
+	leader, _, _ := s.getReplicas(leftKey)
+	leader.CutPower()
+	s.requireWriteWithin(leftKey, maxOverlapOutage)
+}
+
+func TestStoreReplacesHoldersThatWereRetiredWhileItWasDown(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 9})
+	leader, stale, _ := s.getReplicas(leftKey)
+	drained := slices.DeleteFunc(stale.ListPositionHolders(), func(holder *node) bool { return s.isMember(leftKey, holder) })[:3]
+	stale.CutPower()
+	for _, store := range drained {
+		require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(store, true, done) }).GetError())
+		s.RunFor(5 * time.Second)
+		store.Destroy()
+	}
+	stale.Start()
+	s.RunFor(member.DefaultDeadTimeout)
+	s.waitUntil("every store has five holders", s.haveAllStoresHolders)
+	leader.CutPower()
+	s.requireWriteWithin(leftKey, maxOverlapOutage)
 }
 
 func TestAbsencesReturnWhenTheCellShrinksToFiveMachines(t *testing.T) {

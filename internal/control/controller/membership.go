@@ -250,7 +250,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),
 		WitnessAddresses: m.listWitnessAddresses(recoveryWitnesses), RecoveryWitnesses: recoveryWitnesses, RestoreVersion: c.restores.publishedVersion,
 	}
-	response.PositionHolders = m.getPositionHolderChange(n, report)
+	response.PositionHolders, response.RetiredHolderIds = m.getPositionHolderChange(n, report), m.listRetiredIDs(report.SilentHolderIds)
 	response.LacksRepairSpace = c.scheduler.isAssessmentComplete() && c.scheduler.assessment.Nodes[n.Id].LacksRepairSpace
 	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
 		// The retirement ends the full replication, so a second damaged store has to wait for the repair.

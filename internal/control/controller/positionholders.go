@@ -7,6 +7,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
 // maxHoldersPerZone leaves a store a majority of its position holders after the loss of another zone.
@@ -22,6 +23,8 @@ func (m *membership) getPositionHolderChange(store *node, report *wire.StoreRepo
 	candidates := m.nodes
 	if c.getReplicaCount() > 3 { // Five replicas tolerate two old disks, and position holders only one.
 		candidates = nil
+	} else if c.scheduler.isFullyReplicated() { // The ranges tolerate another loss, and a dead holder would not.
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return n.state == placement.Dead })
 	}
 	holders, isUnchanged := &wire.PositionHolders{}, true
 	for _, n := range chooseHolders(store, candidates, report.PositionHolderIds) {
@@ -37,6 +40,11 @@ func (m *membership) getPositionHolderChange(store *node, report *wire.StoreRepo
 		return holders
 	}
 	return nil
+}
+
+// listRetiredIDs returns those of ids that the cell has issued and no longer lists.
+func (m *membership) listRetiredIDs(ids []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return id > m.record.LastIssuedId || m.find(id) != nil })
 }
 
 // hasReportedAllRanges reports whether store has a replica of every range that names it. An unnoticed rollback

@@ -39,7 +39,7 @@
 //     and a new one would replace the proof of a rollback.
 //   - The set of holders is a record of the log, so an old disk asks an old set. A new set therefore protects
 //     nothing until the previous one has a position that includes the change.
-//   - A lost holder counts towards protection, and never towards a proof.
+//   - A lost holder counts towards protection, and never towards a proof. A retired one counts only if all others answer.
 //   - A constraint lasts for one boot. So a store takes its first holders only when its logs cover their constraints, and
 //     the controller has seen that it lacks no replica.
 //

@@ -6,6 +6,9 @@ type HolderTally struct {
 	Total int
 	// Responded counts the holders that have answered under their IDs, and Lost the others that never will.
 	Responded, Lost int
+	// Retired counts the rest that the controller no longer lists. They may still have their disks, so they count
+	// only if every other holder has responded or is lost.
+	Retired int
 }
 
 // HasMajority reports whether the responses include a holder of every write quorum with a response.
@@ -19,4 +22,4 @@ func (t HolderTally) HasWriteQuorum() bool {
 // HasReadQuorum reports whether a booting store has seen every position that it can expect to see.
 func (t HolderTally) HasReadQuorum() bool { return t.HasMajority() || t.isComplete() }
 
-func (t HolderTally) isComplete() bool { return t.Responded+t.Lost == t.Total }
+func (t HolderTally) isComplete() bool { return t.Responded+t.Lost+t.Retired == t.Total }

@@ -66,6 +66,8 @@ type holder struct {
 	hasResponded bool
 	// isLost means that the last answer came from another ID.
 	isLost bool
+	// isRetired means that the controller no longer lists the holder, which has not answered since.
+	isRetired bool
 	// heldSequence is that of the newest position that the holder has synced, and sentSequence that of the last call.
 	heldSequence, sentSequence uint64
 	callCount                  int
@@ -107,6 +109,23 @@ func (p *Protector) ListHolderIDs() (ids []uint32) {
 		ids = append(ids, h.member.Id)
 	}
 	return ids
+}
+
+// ListSilentHolderIDs returns those of the current and previous holders that do not answer.
+func (p *Protector) ListSilentHolderIDs() (ids []uint32) {
+	for _, h := range p.listHolders() {
+		if h.isSilent() {
+			ids = append(ids, h.member.Id)
+		}
+	}
+	return ids
+}
+
+// RecordRetiredHolders takes the IDs that the controller no longer lists. They may have left while the store was down.
+func (p *Protector) RecordRetiredHolders(ids []uint32) {
+	for _, h := range p.listHolders() {
+		h.isRetired = h.isSilent() && slices.Contains(ids, h.member.Id)
+	}
 }
 
 // IsProtected reports whether a disk without the sync with sequence would be detected, or else need evidence.
@@ -250,6 +269,8 @@ func (p *Protector) countResponses(holders []*holder, hasResponded func(*holder)
 			tally.Responded++
 		} else if p.isLost(h) {
 			tally.Lost++
+		} else if h.isRetired {
+			tally.Retired++
 		}
 	}
 	return tally
@@ -301,7 +322,7 @@ func (p *Protector) handleReply(h *holder, sequence uint64, response *wire.Evide
 	if h.isFailing {
 		return
 	}
-	h.isLost, h.failingTicks = response.StoreId != h.member.Id, 0
+	h.isLost, h.isRetired, h.failingTicks = response.StoreId != h.member.Id, false, 0
 	if !h.isLost {
 		if !p.config.CheckDurablePosition(response.DurablePosition, h.member.Address) {
 			return

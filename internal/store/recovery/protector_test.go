@@ -136,6 +136,18 @@ func TestMinorityOfHoldersChecksADiskWithoutProvingIt(t *testing.T) {
 	require.False(t, f.IsDiskProven() || f.HasHolders())
 }
 
+func TestRetiredHoldersCountOnlyIfAllOthersAnswer(t *testing.T) {
+	f := newProtectorFixture(1, 2, 3, 4, 5)
+	f.runWithout()
+	f.sequence++
+	f.runWithout(2, 3, 4, 5)
+	f.RecordRetiredHolders([]uint32{3, 4, 5})
+	f.runWithout(2, 3, 4, 5)
+	require.False(t, f.IsProtected(2))
+	f.runWithout(3, 4, 5)
+	require.True(t, f.IsProtected(2))
+}
+
 func TestPreviousHoldersLearnOfAChange(t *testing.T) {
 	for name, members := range map[string][]*wire.Member{"other holders": newMembers(4, 5, 6, 7, 8), "no holders": nil} {
 		t.Run(name, func(t *testing.T) {

@@ -1370,7 +1370,9 @@ type HeartbeatResponse struct {
 	ProbedStores []*Member `protobuf:"bytes,80,rep,name=probed_stores,json=probedStores,proto3" json:"probed_stores,omitempty"`
 	// For a store: the position holders that it should change to. Unset if it should keep those that it has.
 	PositionHolders *PositionHolders `protobuf:"bytes,170,opt,name=position_holders,json=positionHolders,proto3" json:"position_holders,omitempty"`
-	ClusterVersion  uint32           `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// For a store: those of StoreReport.silent_holder_ids that are no longer members.
+	RetiredHolderIds []uint32 `protobuf:"varint,171,rep,packed,name=retired_holder_ids,json=retiredHolderIds,proto3" json:"retired_holder_ids,omitempty"`
+	ClusterVersion   uint32   `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if Heartbeat.settings_revision is older.
 	Settings      *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1568,6 +1570,13 @@ func (x *HeartbeatResponse) GetPositionHolders() *PositionHolders {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetRetiredHolderIds() []uint32 {
+	if x != nil {
+		return x.RetiredHolderIds
+	}
+	return nil
+}
+
 func (x *HeartbeatResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
@@ -1758,6 +1767,8 @@ type StoreReport struct {
 	// The store is about to stop and must not be given leaders or replicas.
 	IsStopping        bool     `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	PositionHolderIds []uint32 `protobuf:"varint,170,rep,packed,name=position_holder_ids,json=positionHolderIds,proto3" json:"position_holder_ids,omitempty"`
+	// The current and previous position holders that do not answer.
+	SilentHolderIds []uint32 `protobuf:"varint,172,rep,packed,name=silent_holder_ids,json=silentHolderIds,proto3" json:"silent_holder_ids,omitempty"`
 	// The store is known to have forgotten no protected vote or acknowledgement.
 	IsDiskProven bool `protobuf:"varint,171,opt,name=is_disk_proven,json=isDiskProven,proto3" json:"is_disk_proven,omitempty"`
 	// The store has booted, and is replaying its log or does not count in the quorums of all its ranges yet.
@@ -1903,6 +1914,13 @@ func (x *StoreReport) GetIsStopping() bool {
 func (x *StoreReport) GetPositionHolderIds() []uint32 {
 	if x != nil {
 		return x.PositionHolderIds
+	}
+	return nil
+}
+
+func (x *StoreReport) GetSilentHolderIds() []uint32 {
+	if x != nil {
+		return x.SilentHolderIds
 	}
 	return nil
 }
@@ -3848,7 +3866,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
-	"\fRosterChange\"\xd6\t\n" +
+	"\fRosterChange\"\x85\n" +
+	"\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3876,7 +3895,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0frestore_version\x18F \x01(\x04R\x0erestoreVersion\x12,\n" +
 	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\x12;\n" +
 	"\rprobed_stores\x18P \x03(\v2\x16.zephyr.wire.v1.MemberR\fprobedStores\x12K\n" +
-	"\x10position_holders\x18\xaa\x01 \x01(\v2\x1f.zephyr.wire.v1.PositionHoldersR\x0fpositionHolders\x12'\n" +
+	"\x10position_holders\x18\xaa\x01 \x01(\v2\x1f.zephyr.wire.v1.PositionHoldersR\x0fpositionHolders\x12-\n" +
+	"\x12retired_holder_ids\x18\xab\x01 \x03(\rR\x10retiredHolderIds\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"+\n" +
 	"\x0eListRecoveries\x12\x19\n" +
@@ -3886,7 +3906,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc5\t\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xf2\t\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -3901,7 +3921,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x17write_wait_milliseconds\x18e \x01(\rR\x15writeWaitMilliseconds\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
 	"isStopping\x12/\n" +
-	"\x13position_holder_ids\x18\xaa\x01 \x03(\rR\x11positionHolderIds\x12%\n" +
+	"\x13position_holder_ids\x18\xaa\x01 \x03(\rR\x11positionHolderIds\x12+\n" +
+	"\x11silent_holder_ids\x18\xac\x01 \x03(\rR\x0fsilentHolderIds\x12%\n" +
 	"\x0eis_disk_proven\x18\xab\x01 \x01(\bR\fisDiskProven\x12#\n" +
 	"\ris_recovering\x18\n" +
 	" \x01(\bR\fisRecovering\x12-\n" +
