@@ -47,6 +47,34 @@ entries no longer need their range's generation and version counter, which saves
 A damaged table of garbage records does not cost its objects. The span is exported without those records, is not current, and has `lacks_garbage`. The
 alternative sends every object of the span through the separate file, which changes its version, to avoid a leak of bytes that happens either way.
 
+## The check
+
+[The salvage check](../test/salvage/README.md) compares results with what the stores of a simulated cluster really had.
+
+| Input | Histories | Salvages | Parts compared | Parts unchecked | Differences |
+| --- | --- | --- | --- | --- | --- |
+| Random runs of this release | 2,500 | 41,640 | 96,097 | 31 | 0 |
+| Disks from the simulations of `29de412`, `07d79ff` and `4aa021f`, 400 each | 1,197 | 13,498 | 54,295 | 6 | 0 |
+
+Three of the old histories were left out, because their cluster had drained witnesses and never became healthy again. They passed once the drains were cancelled.
+
+No run showed a wrong state. The check of dropped writes found three omissions from the separate file, all on the disks of old releases, which are fixed:
+
+- Pebble takes a truncated manifest for an older one, so the later tables of disk format 1 were never read.
+- If the newest copy lacked garbage records, those of an older copy were ignored.
+- The garbage records of keys whose objects were damaged were ignored.
+
+The oracle itself was wrong three times: about a record that a rolled-back disk had given up with its range, about a garbage record that the replay had
+acknowledged, and about a term of which a fixture lacked some entries.
+
+The first version of the check missed 12 of 26 mutants at its default size, among them the one that applies every uncommitted entry, which is the original bug. It
+isolated a random store, and so seldom captured a leader with an uncommitted write. Partitioning the leader from its followers alone, and damaging tables by keyspace, caught three more.
+Nine others need a coincidence such as two damaged logs, so scripts or a unit test catch them.
+
+A trial on real processes found that a salvage without any readable state wrote a backup without a cluster ID.
+
+The package has 1,320 lines. The review had expected about 750, but had not counted the reading of damaged files and the separate file.
+
 ## What was given up
 
 - A disk without its range records no longer supplies a state. Its objects are unproven, and an import gives them new versions.
