@@ -59,3 +59,5 @@ A store that hosts a cache runs a job on its loop unless one of these holds, and
 - A worker has another job, or the loop has applied 160,000 writes per second. So a flood of writes still uses four workers, and leaves the loop to Raft.
 
 A store without a cache keeps all jobs on workers, because its loop answers every fetch, and each would wait for up to a job. That is reasoned, and was not measured.
+
+The table above is of the trial without these rules, and the comparison was not repeated with them. In profiles of the final code at 45,000 arrivals/s on two cores, with `main.json` and with its writes alone, nearly all samples of apply jobs were on the loop.
