@@ -3,6 +3,7 @@ package driver
 import (
 	"bytes"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -24,6 +25,7 @@ import (
 // A store of a scored run, with a quarter of its keys, memory and batch size.
 const (
 	scanKeyScale, scanMemoryBytes, scanMemTableBytes, scanCacheBytes = 0.25, 2 << 30, 64 << 20, 64 << 20
+	scanLookupCount                                                  = 16
 	scanBatchSize, scanStoreCount                                    = 128, 3
 )
 
@@ -43,6 +45,14 @@ func preloadEngine(b *testing.B, dataset keyspace.Dataset) storage.Engine {
 		require.NoError(b, ingestion.Finish())
 		require.NoError(b, ingestion.Install([]storage.Span{span}, nil))
 	}
+	// Fill the engine's cache, as a running store has.
+	view, err := engine.NewView(storage.AllKeys)
+	require.NoError(b, err)
+	defer view.Close()
+	iterator := view.NewIterator(storage.AllKeys, storage.IteratorOptions{ExpectedKeyCount: math.MaxInt32})
+	for key, _ := iterator.Seek([]byte(keys.UserStart)); key != nil; key, _ = iterator.Next() {
+	}
+	require.NoError(b, iterator.Close())
 	return engine
 }
 
@@ -52,8 +62,8 @@ type scanTotals struct {
 	scanCount, itemCount, byteCount int
 }
 
-// BenchmarkScansOfMain gives one store all writes of the main workload and its share of the LISTs. An
-// iteration is one operation of the workload, so use about -benchtime 6000000x.
+// BenchmarkScansOfMain gives one store all writes of the main workload and its share of the LISTs and of the
+// gets that a cache would miss. An iteration is one operation of the workload, so use about -benchtime 6000000x.
 func BenchmarkScansOfMain(b *testing.B) {
 	load, err := workload.Load("../../../workloads/main.json")
 	require.NoError(b, err)
@@ -70,7 +80,9 @@ func BenchmarkScansOfMain(b *testing.B) {
 	}
 	var bodies keyspace.BodyEncoder
 	var batch storage.Batch
-	var commitDuration time.Duration
+	var commitDuration, lookupDuration time.Duration
+	var lookups []storage.Lookup
+	cachedIDs, lookupCount := make([]uint64, dataset.CountPreloadedKeys()/2), 0
 	totals, buffer, version, writeCount := make([]scanTotals, len(classes)), make([]byte, 0, keys.MaxPageBytes), uint64(importedVersionRange), 0
 	for b.Loop() {
 		c := classByPercent[random.IntN(len(classByPercent))]
@@ -83,6 +95,17 @@ func BenchmarkScansOfMain(b *testing.B) {
 				Key: keys.Encode(key.GetBucket(), key.GetText()), IsDelete: name == workload.OperationDelete,
 				Value: keys.AppendValue(nil, version, time.Now().UnixNano(), bodies.Encode(keyspace.Write{Key: key, Ordinal: uint32(version), UserMetadataBytes: c.UserMetadataBytes})),
 			})
+		case name == workload.OperationGet:
+			key := g.pickKey(o, c.readPicker)
+			if cachedID := &cachedIDs[key.GetID()%uint64(len(cachedIDs))]; *cachedID != key.GetID() && key.Number%scanStoreCount == 0 {
+				*cachedID, lookups = key.GetID(), append(lookups, storage.Lookup{Key: keys.Encode(key.GetBucket(), key.GetText())})
+			}
+			if len(lookups) == scanLookupCount {
+				startedAt := time.Now()
+				_, err := engine.Get(lookups, buffer)
+				lookupDuration, lookupCount, lookups = lookupDuration+time.Since(startedAt), lookupCount+len(lookups), lookups[:0]
+				require.NoError(b, err)
+			}
 		case name == workload.OperationList:
 			directory := g.pickKey(o, c.readPicker).GetDirectory(c.List.PrefixDepth)
 			if random.IntN(scanStoreCount) != 0 {
@@ -116,4 +139,5 @@ func BenchmarkScansOfMain(b *testing.B) {
 	b.ReportMetric(float64(all.itemCount)/float64(all.scanCount), "items/scan")
 	b.ReportMetric(float64(all.byteCount)/float64(all.scanCount), "B/scan")
 	b.ReportMetric(float64(commitDuration)/float64(writeCount), "ns/write")
+	b.ReportMetric(float64(lookupDuration)/float64(lookupCount), "ns/lookup")
 }
