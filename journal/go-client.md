@@ -76,3 +76,18 @@ Nothing was changed, because none of these helped clearly:
 - No batching delay while the loop ticks. The p50 stayed at 7.2 ms on 6 CPUs. On 20 it fell from 10 to 6.5 ms, in a single pair of overloaded runs.
 - No ticks in the generator's loops: 1.5 to 3 µs more. No ticks in the clients either: twice the p50.
 - No tick while a timer is due. I suspected the generator's limit on arrivals per iteration, which is never reached.
+
+## A profile without the generator
+
+Two clients on two CPUs of a Xeon ran `main.json` at 40,000 per second, and the whole process took 26.2 µs per operation. The client's share of the profile was 13.4: 6.7 in the core and its
+system calls, 3.2 for pages, 2.8 in the calls' own goroutines, and about 0.7 in the scheduler. The core's profile is flat, and mostly cache misses.
+
+| Change | Gain by itself |
+| --- | --- |
+| A page is decoded in one pass, without the public message in between, and a varint field has a fast path | `BenchmarkDecodePage`, three alternating runs: 1,000 objects took 822, 808 and 838 µs, and take 772, 797 and 744. Ten took 9.3 to 10.6, and take 8.7 to 9.0. Thirty of 8 KB took 108 to 115, and take 104 to 109. |
+| The message of "not found" skips `strconv.Quote` for plain keys | 0.3% of that profile. |
+
+**Wrong guess:** that the second copy of a page was a large part. An object needs a buffer, a map and the map's group, and those three allocations with their collection are about half of its cost. Only an
+API without a map per object would remove them. `SummaryOnly` avoids the map today.
+
+Not built: the caller's `select` on its context is 0.8 µs. Without it the loop would have to poll the contexts, and a cancellation would return milliseconds late.

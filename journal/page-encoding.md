@@ -99,3 +99,17 @@ The machines that measure the score turned out to lack AVX-512, so they ran the 
 | **AVX2 and BMI2** | 288, 242, 357 | 78, 74, 95 |
 
 **Wrong guess:** that the portable decoder's cost was its many short calls of `copy`. Copying words instead took 214 to 226 ns, against 177 to 190.
+
+## Three failed attempts at a cheaper lookup
+
+A cache beside its store spends about 3 µs of its loop on each lookup in the engine. In `BenchmarkScansOfMain`, with batches of 16, one takes 2.4 µs on a shared Xeon: 1.0 in the page, 0.6 in the indexes, filters and
+the block cache, 0.3 to select the files, 0.3 in prefetches, and 0.2 in the memtables. Four builds ran side by side three times, in ns per lookup:
+
+| Build | Runs |
+| --- | --- |
+| Unchanged | 2,191, 2,291, 2,405 |
+| A search of the extents without jumps, whose candidates are prefetched for the whole batch | 2,148, 2,228, 2,390 |
+| That, and the header's varints decoded without jumps | 2,279, 2,252, 2,370 |
+| The second row, and each column's row prefetched while the rest of the header is parsed | 2,095, 2,237, 2,305 |
+
+Relative to the writes of the same runs, none differs by more than the noise, so none is kept. The time seems to be memory latency, spread over many dependent steps.
