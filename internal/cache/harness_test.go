@@ -94,9 +94,12 @@ func (h *harness) startCache(address string, cell uint32, config Config) *Cache 
 		require.Empty(h.t, w.poller.entries)
 		require.Zero(h.t, w.fetcher.fills.Len())
 		require.Zero(h.t, w.admitter.runningCost)
-		require.True(h.t, w.admitter.queue.IsEmpty())
+		require.True(h.t, w.admitter.queue.IsEmpty() && w.admitter.stalled.IsEmpty())
+		for _, other := range w.router.caches {
+			require.True(h.t, other.sender.IsIdle())
+		}
 		for _, store := range w.router.stores {
-			require.True(h.t, store.sender.IsEmpty())
+			require.True(h.t, store.sender.IsIdle())
 			require.Zero(h.t, store.peer.GetSilence(), "a call is still pending")
 		}
 		started.Close()

@@ -52,3 +52,6 @@ func (b *FairBudget) Release(account uint32, cost int) {
 	b.heldCosts.Set(uint64(account), heldCost-cost)
 	b.totalCost -= cost
 }
+
+// IsEmpty reports whether all cost has been released.
+func (b *FairBudget) IsEmpty() bool { return b.totalCost == 0 }

@@ -61,6 +61,8 @@ type Sender[T any] struct {
 	pipeline Pipeline
 	// spentCost and returnedCost are cumulative. Their difference is in flight.
 	spentCost, returnedCost int
+	// ticketCount counts the tickets that have been neither settled nor refunded.
+	ticketCount int
 	// aloneCost is the spentCost of the last request whose latency shows the distance.
 	aloneCost int
 	// sentAt is the iteration of the latest packet, and returnedAt that of the latest return of credit.
@@ -115,6 +117,9 @@ func NewSender[T any](config SenderConfig[T]) *Sender[T] {
 
 // IsEmpty reports whether no request waits.
 func (s *Sender[T]) IsEmpty() bool { return s.queue.IsEmpty() }
+
+// IsIdle reports whether no request waits or holds a ticket.
+func (s *Sender[T]) IsIdle() bool { return s.IsEmpty() && s.ticketCount == 0 }
 
 // TrySpend reports whether work may be sent at once. If so, the caller later passes ticket to Settle or Refund.
 func (s *Sender[T]) TrySpend(work Work) (ticket Ticket, isSpent bool) {
@@ -184,6 +189,7 @@ func (s *Sender[T]) spend(work Work) Ticket {
 		s.sentAt, cost = now, cost+packetCost
 	}
 	s.spentCost += cost
+	s.ticketCount++
 	// With a backlog, the latency shows the queue that has caused it, unless the limit can fall no further.
 	if isIdle && isSmall && (s.queue.IsEmpty() || s.pipeline.GetLimit() <= minPipelineCost) {
 		s.aloneCost = s.spentCost
@@ -198,11 +204,16 @@ func (s *Sender[T]) spend(work Work) Ticket {
 	return ticket
 }
 
-// Refund ends a request that was not sent after all.
-func (s *Sender[T]) Refund(ticket *Ticket) {
+func (s *Sender[T]) endTicket(ticket *Ticket) {
+	s.ticketCount--
 	if ticket.flow != nil {
 		ticket.flow.usedCost -= int(ticket.workCost)
 	}
+}
+
+// Refund ends a request that was not sent after all.
+func (s *Sender[T]) Refund(ticket *Ticket) {
+	s.endTicket(ticket)
 	if ticket.spentCost-int(ticket.passage.Cost) == s.returnedCost {
 		s.returnedCost = ticket.spentCost // Otherwise the next reply or probe returns it.
 	}
@@ -224,9 +235,7 @@ func (s *Sender[T]) Settle(ticket *Ticket, grant Grant) {
 		s.pipeline.RecordLatency(Passage{Cost: ticket.passage.Cost, UsedCost: ticket.passage.UsedCost}, s.getUsedCost(), now-ticket.sentAt, now)
 		s.backOff(ticket, now)
 	}
-	if ticket.flow != nil {
-		ticket.flow.usedCost -= int(ticket.workCost)
-	}
+	s.endTicket(ticket)
 	if grant.queueWait > queueTarget || ticket.flow != nil && grant.isDelivered {
 		s.adjustFlow(ticket, grant.queueWait, now)
 	}

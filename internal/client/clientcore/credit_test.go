@@ -53,6 +53,7 @@ func TestLargeWritesWaitForTheirTurn(t *testing.T) {
 			require.Less(t, index, putCount/2, "a get, or a put to another cell, waited")
 		}
 	}
+	require.True(t, f.client.router.getCache("d").sender.IsIdle())
 }
 
 func TestPagesWaitForTheirTurn(t *testing.T) {
@@ -95,6 +96,7 @@ func TestWaitingWritesEndWithCancelOrClose(t *testing.T) {
 	f.client.Close()
 	f.waitForResults(2*putCount - 1)
 	require.Len(t, f.failures, putCount)
+	require.True(t, f.client.router.getCache("d").sender.IsIdle())
 	require.Zero(t, f.client.outstandingCount)
 }
 

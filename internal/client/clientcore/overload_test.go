@@ -17,7 +17,8 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 	slow.serviceTime *= 3 // It can serve two thirds of its third of the keys.
 	f.world.RunFor(6 * time.Second)
 	// Each client doubles its own penalty, which starts at 100 ms. So the moved share
-	// varies with the number of clients whose penalties overlap.
+	// varies with the number of clients whose penalties overlap. Over four seeds it is 0.12 to 0.17 in a period,
+	// of which the send interval causes about 0.01.
 	var total fleetCounts
 	for range 6 {
 		counts := f.measureCounts(2 * time.Second)
