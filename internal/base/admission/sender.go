@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"time"
@@ -244,10 +245,8 @@ func (s *Sender[T]) Settle(ticket *Ticket, grant Grant) {
 
 func (s *Sender[T]) adjustPipeline(ticket *Ticket, grant Grant, now time.Duration) {
 	passage := ticket.passage
-	s.roundTrip = 0
-	if grant.heldTime > 0 { // The latency of version 4 includes its elections.
-		s.roundTrip = max(0, now-ticket.sentAt-grant.heldTime)
-	}
+	// Version 4 does not say how long it has held a request, and a commit can take that long.
+	s.roundTrip = max(0, now-ticket.sentAt-cmp.Or(grant.heldTime, maxBaseLatency))
 	wait := max(0, s.roundTrip-s.config.Peer.GetPathRoundTrip()-ownIterationCount*s.config.Peer.GetLoopLateness())
 	s.adjustSendInterval(ticket, wait, grant.hasManySenders)
 	if grant.queueWait > queueTarget { // More credit would only lengthen that queue.
