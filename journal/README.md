@@ -56,7 +56,8 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [The cache's entry table](cache-entry-table.md)
 - [Memory access in the caches](cache-memory-access.md)
 - [LIST pages](list-pages.md)
-- [Overload and failover on real processes](overload.md)
+- [Overload and failover on real processes](overload.md) (its limits are superseded)
+- [Admission queues and credit](admission.md)
 
 ## Clients and interfaces
 
@@ -82,7 +83,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Where a get waits between machines](fleet-hops.md)
 - [Two billion keys](two-billion-keys.md)
 - [Pacing between machines](fleet-pacing.md)
-- [Overload that spreads in a fleet](fleet-overload.md)
+- [Overload that spreads in a fleet](fleet-overload.md) (its congestion estimate is superseded)
 - [A bulk load into many cells](fleet-preload.md)
 
 ## Operations

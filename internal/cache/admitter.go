@@ -148,7 +148,7 @@ func (a *admitter) release(o *operation) {
 
 // failWaiting ends the operations that have not started.
 func (a *admitter) failWaiting(text string) {
-	for _, o := range a.queue.Extract(a.loop.Now(), func(*operation) bool { return true }) {
+	for _, o := range a.queue.Extract(func(*operation) bool { return true }) {
 		o.fail(wire.Code_CODE_UNAVAILABLE, text)
 	}
 }

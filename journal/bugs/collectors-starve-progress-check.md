@@ -28,3 +28,5 @@ Collectors still compete with each other, and each got about a quarter of the pa
 
 **Tests.** `TestGarbagePagesLeaveCapacityToOtherRequests` and `TestRequestLargerThanTheLimitLeavesCapacityToOthers`. Seed 28 passes, but the fix changes its trace. It also passed in a build
 that enabled the fix only after 60 s, during the starvation. With the fix, the first 100 seeds that have collectors and the low limit pass.
+
+**Later.** Fixed: pages queue instead of being refused. [The design that replaced the limiters](../admission.md) has the measurements.

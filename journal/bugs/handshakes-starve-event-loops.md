@@ -48,3 +48,5 @@ An independent model-run test saturated a cache on one CPU with 200 callers of l
 ## Test
 
 `budget.TestKnownBugBacklogOfTLSHandshakesFillsTheRunQueue` shows the cause, but not the outage.
+
+**Later.** Fixed: handshakes get a share of the CPU time. [The design that replaced the limiters](../admission.md) has the measurements.

@@ -26,3 +26,5 @@ In that second run the generator needed most of its CPU. JSON at four times the 
 **Cost.** None, because nothing has changed.
 
 **Test.** `fleet.TestKnownBugCallersWithoutALimitKeepGoodputLow`, whose simulated callers use the native protocol without its limit.
+
+**Later.** A connection is no longer read while its calls wait for a CPU, which protects other connections. The flood's own goodput is still open. [The design that replaced the limiters](../admission.md) has the measurements.

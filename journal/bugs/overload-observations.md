@@ -129,3 +129,5 @@ So this is the documented exception for a silent cache, and no further one. A ne
 | A run with torn writes had few successes at its end. | Not reproduced or run again. Another test had saturated the same disk. |
 
 **Cost.** The linked entries state the costs of their fixes. A snapshot can need more chunks, which was not measured.
+
+**Later.** The cold start is fixed. [The design that replaced the limiters](../admission.md) has the measurements.

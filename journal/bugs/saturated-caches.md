@@ -29,3 +29,5 @@ The last row was dropped for the first reason below: calls that wait for an unav
 **Cost.** One more field in an error. For 3 s after a saturation, a burst is sent in growing parts although the cache could serve it again.
 
 **Tests.** `fleet.TestCachesWithoutCPUServeTheirCapacityInALastingOverload`, `clientcore.TestOnlyASaturatedCacheLimitsTheAttemptsOfHeavyAccounts`.
+
+**Later.** The onset is fixed, and the attempt limit is gone. [The design that replaced the limiters](../admission.md) has the measurements.

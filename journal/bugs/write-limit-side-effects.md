@@ -48,3 +48,5 @@ None is a fix: the first would shed bursts on fast links too, and the second is 
 **Cost.** An error has one more field. If every write takes over 800 ms for seconds on end, for whatever reason, a loop with over 192 KiB in flight at a store refuses writes that might have completed, until some time after that has ended.
 
 **Tests.** `TestLastingFloodOnAVerySlowLinkIsShedWithoutCollapse`, `TestKnownBugVerySlowLinkLosesGoodputAtTheOnsetOfAFlood`, `TestKnownBugBurstOnAVerySlowLinkFailsAQuietTenantLongAfterTheOnset`, `admission.TestMinimumFallsOnlyWhileLateWorkKeepsCompleting`, `clientcore.TestWritesLeaveACacheThatShedsThemForItsOwnQueue`, `TestWritesToABlockedRangeShedNoneToAHealthyOne`.
+
+**Later.** The bugs of slow links are fixed, and these limits are gone. [The design that replaced the limiters](../admission.md) has the measurements.

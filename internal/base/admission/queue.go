@@ -71,8 +71,6 @@ type Queue[T any] struct {
 	removed []entry[T]
 	// lateness covers all flows. It shows an overload by many accounts, none of which has a backlog.
 	lateness lateness
-	// backloggedTime does not include the time since backloggedAt, when the queue last stopped being empty.
-	backloggedTime, backloggedAt time.Duration
 }
 
 // NewQueue returns an empty queue. It passes shed each item whose deadline has come, the oldest items of the heaviest
@@ -87,15 +85,6 @@ func (q *Queue[T]) IsEmpty() bool { return q.itemCount == 0 }
 // GetCost returns the total cost of the waiting work.
 func (q *Queue[T]) GetCost() int { return q.cost }
 
-// GetBackloggedTime returns for how long in total the queue has not been empty. Its rate of change is near 1 while the
-// resource is at its capacity, even if the excess waits at the senders.
-func (q *Queue[T]) GetBackloggedTime(now time.Duration) time.Duration {
-	if q.IsEmpty() {
-		return q.backloggedTime
-	}
-	return q.backloggedTime + now - q.backloggedAt
-}
-
 // Push adds item. It calls no callback, so a callback may call it.
 func (q *Queue[T]) Push(work Work, item T, now time.Duration) {
 	f := q.flows[work.getFlowKey()]
@@ -109,7 +98,7 @@ func (q *Queue[T]) Push(work Work, item T, now time.Duration) {
 		}
 	}
 	if q.IsEmpty() {
-		q.backloggedAt, q.lateness = now, lateness{}
+		q.lateness = lateness{}
 	}
 	f.recordDeadline(work.Deadline)
 	f.entries = append(f.entries, entry[T]{item, work.Cost, now, work.Deadline})
@@ -185,7 +174,7 @@ func (q *Queue[T]) serveRound(round, next *flowList[T], now time.Duration, trySt
 				}
 			}
 		}
-		q.removeHead(f, now)
+		q.removeHead(f)
 		if len(f.entries) == 0 {
 			delete(q.flows, round.popFront().key)
 		}
@@ -193,20 +182,17 @@ func (q *Queue[T]) serveRound(round, next *flowList[T], now time.Duration, trySt
 	return true
 }
 
-func (q *Queue[T]) removeHead(f *flow[T], now time.Duration) entry[T] {
+func (q *Queue[T]) removeHead(f *flow[T]) entry[T] {
 	head := f.entries[0]
 	f.entries[0], f.entries = entry[T]{}, f.entries[1:]
-	q.countRemoval(f, head.cost, now)
+	q.countRemoval(f, head.cost)
 	return head
 }
 
-func (q *Queue[T]) countRemoval(f *flow[T], cost int, now time.Duration) {
+func (q *Queue[T]) countRemoval(f *flow[T], cost int) {
 	f.cost -= cost
 	q.cost -= cost
 	q.itemCount--
-	if q.IsEmpty() {
-		q.backloggedTime += now - q.backloggedAt
-	}
 }
 
 func (q *Queue[T]) removeExcess(now time.Duration) {
@@ -217,7 +203,7 @@ func (q *Queue[T]) removeExcess(now time.Duration) {
 				q.removeExpired(f, now)
 			}
 			for len(f.entries) > 0 && q.isOverdue(f, now) {
-				q.removed = append(q.removed, q.removeHead(f, now))
+				q.removed = append(q.removed, q.removeHead(f))
 			}
 			heaviestCost = max(heaviestCost, f.cost)
 		}
@@ -225,7 +211,7 @@ func (q *Queue[T]) removeExcess(now time.Duration) {
 			level = level * 3 / 4
 			for f := range flows {
 				for f.cost > level && q.cost > q.maxCost {
-					q.removed = append(q.removed, q.removeHead(f, now))
+					q.removed = append(q.removed, q.removeHead(f))
 				}
 			}
 		}
@@ -235,19 +221,19 @@ func (q *Queue[T]) removeExcess(now time.Duration) {
 
 // removeExpired also finds the entries that are behind some with later deadlines.
 func (q *Queue[T]) removeExpired(f *flow[T], now time.Duration) {
-	q.removed = append(q.removed, q.removeEntries(f, now, func(waiting *entry[T]) bool { return now >= waiting.deadline })...)
+	q.removed = append(q.removed, q.removeEntries(f, func(waiting *entry[T]) bool { return now >= waiting.deadline })...)
 	f.latestDeadline, f.earlyDeadline = 0, 0
 	for index := range f.entries {
 		f.recordDeadline(f.entries[index].deadline)
 	}
 }
 
-func (q *Queue[T]) removeEntries(f *flow[T], now time.Duration, isSelected func(*entry[T]) bool) (removed []entry[T]) {
+func (q *Queue[T]) removeEntries(f *flow[T], isSelected func(*entry[T]) bool) (removed []entry[T]) {
 	kept := f.entries[:0]
 	for index := range f.entries {
 		if waiting := &f.entries[index]; isSelected(waiting) {
 			removed = append(removed, *waiting)
-			q.countRemoval(f, waiting.cost, now)
+			q.countRemoval(f, waiting.cost)
 		} else {
 			kept = append(kept, *waiting)
 		}
@@ -279,9 +265,9 @@ func (q *Queue[T]) Peek() T {
 }
 
 // Extract removes and returns the items for which isSelected holds.
-func (q *Queue[T]) Extract(now time.Duration, isSelected func(item T) bool) (items []T) {
+func (q *Queue[T]) Extract(isSelected func(item T) bool) (items []T) {
 	for f := range iterateFlows(q.rounds[:]) {
-		for _, removed := range q.removeEntries(f, now, func(waiting *entry[T]) bool { return isSelected(waiting.item) }) {
+		for _, removed := range q.removeEntries(f, func(waiting *entry[T]) bool { return isSelected(waiting.item) }) {
 			items = append(items, removed.item)
 		}
 	}

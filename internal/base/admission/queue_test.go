@@ -68,7 +68,6 @@ func TestHeavyAccountsShareWhatAQuietOneLeaves(t *testing.T) {
 	require.Zero(t, f.shedCosts[3])
 	require.Less(t, f.longestWaits[3], 5*time.Millisecond)
 	require.Less(t, f.longestWaits[1], MaxStandingWait+2*SweepInterval)
-	require.InDelta(t, 2*time.Second, f.GetBackloggedTime(f.now), float64(time.Millisecond))
 }
 
 func TestOnlyAHeavyFlowIsToldOfItsWaitForASlowResource(t *testing.T) {
@@ -155,7 +154,7 @@ func TestExtractKeepsTheRest(t *testing.T) {
 	f.push(3, Work{Account: 1})
 	f.push(2, Work{Account: 2})
 	f.push(1, Work{Account: 2, Cost: 5})
-	require.Len(t, f.Extract(f.now, func(work Work) bool { return work.Cost == 1 }), 5)
+	require.Len(t, f.Extract(func(work Work) bool { return work.Cost == 1 }), 5)
 	f.runFor(time.Millisecond, 100, func() {})
 	require.Equal(t, map[uint32]int{2: 5}, f.startedCosts)
 	require.Empty(t, f.flows)

@@ -141,7 +141,7 @@ func (s *Sender[T]) Peek() T { return s.queue.Peek().item }
 
 // Extract removes and returns the waiting items for which isSelected holds.
 func (s *Sender[T]) Extract(isSelected func(item T) bool) (items []T) {
-	for _, waiting := range s.queue.Extract(s.config.Loop.Now(), func(waiting waitingItem[T]) bool { return isSelected(waiting.item) }) {
+	for _, waiting := range s.queue.Extract(func(waiting waitingItem[T]) bool { return isSelected(waiting.item) }) {
 		items = append(items, waiting.item)
 	}
 	return items

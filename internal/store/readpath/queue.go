@@ -227,7 +227,7 @@ func (q *jobQueue) finishJob(job *readJob) {
 
 // close requires that no read is admitted afterwards.
 func (q *jobQueue) close(done func()) {
-	for _, item := range q.queue.Extract(q.reader.loop.Now(), func(*Read) bool { return true }) {
+	for _, item := range q.queue.Extract(func(*Read) bool { return true }) {
 		q.reader.fail(item, ErrMismatch)
 	}
 	q.onClosed = done

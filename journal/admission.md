@@ -1,0 +1,100 @@
+# Admission queues and credit
+
+[The manual](../docs/overload.md) describes the design. This entry has its reasons, and what failed on the way.
+
+## Problem
+
+At twice a cell's capacity, goodput collapsed. Seven known issues were about overload. An independent model-run review found three causes: senders inferred congestion from a latency that includes distance and elections, the load had a floor and no initial ceiling, and admission could not see the debt of the merges.
+
+## Count
+
+| | Before | After |
+| --- | --- | --- |
+| Feedback algorithms | 6: `AdaptiveLimit`, `DelayLimit`, `PathDelay`, `CongestionEstimator`, `attemptLimit`, the throttle's share | 2: the credit rule in `window.adjust`, and the send interval |
+| Limiters that refuse by account | 14 | 1 type of queue, at 4 kinds of resource. 2 memory budgets remain: stalled operations, and `MaxOutstanding`. |
+| Flags in errors | 2 | 1, only for the previous client |
+| Tuned values of these mechanisms | 58 removed | 44 added |
+
+The values are the named constants and policy fields that the change removed or added. The product code grew by about 430 lines in the main commit, because the queues, the client's fairness and the handshake share are new.
+
+## Where the design differs from the review
+
+The review proposed that a receiver computes a cumulative grant from its local waiting time alone. Two existing kinds of test rule that out, by reasoning: this variant was not built. In the scenarios with slow links, the queue is in the network, and the receiver is idle. In the fleet with four cores, it is in the kernel's packet path, and the loop is on time. So the receiver reports what only it knows, the time for which it has held a request and the wait in its queues, and the sender applies one rule to the remainder. Elections and commits still never count. The receiver needs no state per connection.
+
+Credit for a whole connection was not enough either. If a store's writes are the limit, it would hold back the gets of the same client. So a flow that has waited gets a limit of its own.
+
+## Steps
+
+All figures are single runs of the fleet simulation or the scenarios, unless they say otherwise. The *small cell* is that of `TestCachesWithoutCPUServeTheirCapacityInALastingOverload`, with a capacity of 11,250 per second under the old design.
+
+| Change | Before it | With it |
+| --- | --- | --- |
+| Queues and credit, by request count | Both known bugs of slow links | Fixed. But gets of 8 KiB over 250 KB/s fell to 0, because replies cost nothing. |
+| Replies cost credit | That | All floods of large replies pass. |
+| The receiver chooses a send interval from its loop's lateness | | Get p50 260 ms at 40,000 per second. It cannot see a saturated packet path: 9% of the forwarded calls failed. **Dropped.** |
+| The sender chooses it, if the receiver has many senders | That | 128 ms, and 1.1% |
+| The send interval is no wait | 1.1% | None |
+| A target of 50 ms instead of 100 | 109,000 per second at twice the capacity | 55,000. A starved cache blamed its own lateness on the stores. |
+| The sender subtracts its own loop's lateness | That | 107,000 |
+| A flow whose work has expired waits for a third as long | Get p50 1.67 s in a flood | 0.99 s, and a sixth of the errors in the second second after it |
+| A new flow goes first | 66 errors of a quiet account that shares the clients | 9, but more pages and fewer calls were served |
+| Only if its request is small | That | None, at 13,000 per second |
+| Only heavy flows are told of their wait | On real processes, 7 errors of a quiet account behind slow scans | 1, in another noisy run |
+| Small requests may overdraw the tokens | A quiet put took 38 ms beside a throttled account | Under 20 ms |
+
+In the small cell, four times the capacity now gives 13,000 per second for 60 s, and 97% of the old capacity in the first second. Errors end within 2 s.
+
+## 5,000 clients on caches of one core
+
+Their handshakes take 25 s of the share. Before, 3,000 clients never recovered. With queues and credit alone they needed over 24 s, and 5,000 did not recover. Each of these helped, in the order of the experiments:
+
+| Change | Effect |
+| --- | --- |
+| The least credit falls from 48 to 12 as the wait grows | 3,000 clients recover within 18 s. |
+| A send interval that grows with the square | A third fewer errors in the last 6 s of that |
+| Pings and new dials wait longer at a peer with many senders, and a probe is that ping | 5,000 recover within 30 s. |
+| Timeouts double the send interval | Without it, they took 37 s. |
+
+Two attempts to probe sooner, for a call near its deadline, each brought the collapse back. An initial credit of 48 delayed ordinary bursts. It also showed that calls waited behind a paused cache for 200 ms, once no attempt was left to hedge. They now move on by the rule of a hedge. The simulation used to run all handshakes at once, and now accepts them as a node does.
+
+While the handshakes last, most calls still fail. A flood after such a start was not made to pass on these machines.
+
+## Handshakes on real processes
+
+All nodes shared one CPU with six busy loops, and 1,000 TLS clients started at once with 7,000 calls per second. One run each:
+
+| | Goodput over 24 s | Errors end |
+| --- | --- | --- |
+| Without the share | 4,896 | Between 12 and 15 s |
+| With it | 6,885 | Between 6 and 9 s |
+
+[The earlier fix](bugs/handshakes-starve-event-loops.md) started one handshake per round of the run queue, so a long round starved them. The batch now grows with the CPU time of the round. A unit test covers that; the experiment with health probes was not repeated.
+
+## A hot tenant on real processes
+
+One cell with separate caches had one CPU of a busy host, and one account offered 130,000 puts per second for 20 or 30 s. *Others* share its clients.
+
+| Clients | Servers | Goodput | Errors of the others | Get p50 of another client |
+| --- | --- | --- | --- | --- |
+| Old | Old | 14,900; 19,100 | 36,505; 15,167 | 240; 233 ms |
+| New | New | 41,900; 33,400; 32,900 | None | 79; 79; 80 ms |
+| New | New caches, old stores | 35,600 | None | 71 ms |
+| New | Old | 34,500 | None | 121 ms |
+| Old | New | 10,600 | 26,869 | 236 ms |
+
+The old servers completed about a fifth more writes than the new ones, in larger batches, but most of them too late. The old client collapses by itself, so it must be upgraded. Before its latency limited the connection to an old node, the new client got 12,500 there.
+
+With the whole CPU saturated, the store's queues stay empty. The excess waits for the credit of the connections, and other accounts wait in the same sockets and run queues. That is why their gets are slow.
+
+## Cost
+
+The main workload at 350,000 per second on 12 cores, with separate caches, in three alternating runs of 10 s. They compare the commit that replaced the limiters with its parent.
+
+| | Server µs per operation | Client and generator µs | Worst get p99, ms | Steal |
+| --- | --- | --- | --- | --- |
+| Before | 25.7; 24.8; 23.7 | 28.7; 28.2; 27.5 | 16.0; 4.7; 4.0 | 1.0; 0.2; 0.1% |
+| After | 25.7; 24.7; 23.9 | 29.2; 28.7; 28.1 | 5.8; 5.1; 4.5 | 1.9; 0.5; 0.3% |
+
+The servers' CPU is unchanged, and the client's rose by 0.5 µs. The p99 follows the steal, so a loss of up to 0.5 ms cannot be excluded.
+
+Two tests have wider limits. A store whose only queue is its socket now delays a quiet account by 108 ms, where the old limit was 60. And a slow cache loses 0.138 of the keys instead of 0.129, as the mean of four seeds, which the send interval causes. The old code exceeded that test's limit of 0.14 per period on two of those seeds.
