@@ -85,6 +85,11 @@ func (l *localReader) tryStart(r *read, minPosition routing.Position) bool {
 	return true
 }
 
+// hasReached reports whether the local replica has applied position. Reading it then costs less than any message.
+func (l *localReader) hasReached(target *rangeState, position routing.Position) bool {
+	return l.reader != nil && l.reader.FindReplica(target.tag.RangeID).GetPosition(target.tag.WitnessEpoch) >= position
+}
+
 // findStore returns the store of replica if a remote fetch could go there too, and otherwise nil. Range IDs
 // and store IDs repeat in other clusters, and a store that has lost its disk can join another than its cache.
 func (l *localReader) findStore(target *rangeState, replica *readpath.Replica) *storeClient {

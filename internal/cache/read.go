@@ -181,7 +181,7 @@ func (r *read) evaluate() {
 	}
 	r.target.quorumLostAt = 0
 	if r.candidate.position < barrier {
-		if r.fetch != nil || r.awaitTieBreaker() {
+		if r.fetch != nil || !r.worker.fetcher.local.hasReached(r.target, barrier) && r.awaitTieBreaker() {
 			return
 		}
 		if r.reader.handleStaleCandidate(); !r.reserveValue(len(r.valueBuffer)) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -73,26 +74,41 @@ func Exclude(excluded []int) error {
 		return errors.New("no CPU remains for this process")
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), remaining.Count()))
-	return forEachThread(func(threadID int) error { return unix.SchedSetaffinity(threadID, &remaining) })
+	return forEachThread(nil, func(threadID int) error { return unix.SchedSetaffinity(threadID, &remaining) })
 }
 
-// LowerPriority adds niceness to every thread of this process, except those in excludedIDs.
-func LowerPriority(niceness int, excludedIDs []int) error {
+// LowerPriority adds niceness to every thread of this process, except those in excludedIDs, and sets their timeSlice.
+func LowerPriority(niceness int, timeSlice time.Duration, excludedIDs []int) error {
 	attributes, err := unix.SchedGetAttr(0, 0)
 	if err != nil {
 		return os.NewSyscallError("sched_getattr", err)
 	}
-	return forEachThread(func(threadID int) error {
-		if slices.Contains(excludedIDs, threadID) {
-			return nil
-		}
-		return unix.Setpriority(unix.PRIO_PROCESS, threadID, int(attributes.Nice)+niceness)
-	})
+	attributes.Nice, attributes.Runtime = attributes.Nice+int32(niceness), uint64(timeSlice)
+	return forEachThread(excludedIDs, func(threadID int) error { return unix.SchedSetAttr(threadID, attributes, 0) })
+}
+
+// SetTimeSlice sets that of the calling thread. Kernels before 6.12 ignore it.
+func SetTimeSlice(timeSlice time.Duration) error {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return os.NewSyscallError("sched_getattr", err)
+	}
+	attributes.Runtime = uint64(timeSlice)
+	return os.NewSyscallError("sched_setattr", unix.SchedSetAttr(0, attributes, 0))
+}
+
+// PinOtherThreads restricts every thread of this process to cpus, except those in excludedIDs.
+func PinOtherThreads(cpus, excludedIDs []int) error {
+	var set unix.CPUSet
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	return forEachThread(excludedIDs, func(threadID int) error { return unix.SchedSetaffinity(threadID, &set) })
 }
 
 // forEachThread changes a setting that a thread inherits from its creator. So it repeats until a
 // pass finds no new thread.
-func forEachThread(change func(threadID int) error) error {
+func forEachThread(excludedIDs []int, change func(threadID int) error) error {
 	isChanged := map[string]bool{}
 	for previousCount := -1; len(isChanged) != previousCount; {
 		previousCount = len(isChanged)
@@ -102,7 +118,7 @@ func forEachThread(change func(threadID int) error) error {
 		}
 		for _, thread := range threads {
 			id, err := strconv.Atoi(thread.Name())
-			if err == nil {
+			if err == nil && !slices.Contains(excludedIDs, id) {
 				err = change(id)
 			}
 			if err != nil && !errors.Is(err, unix.ESRCH) {

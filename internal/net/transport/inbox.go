@@ -1,10 +1,15 @@
 package transport
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // inbox passes callbacks from any goroutine to the loop. It wakes the loop only if it is asleep.
 type inbox struct {
 	wake func()
+	// hasInput is set after each change that take has yet to report, and sometimes after one that it has.
+	hasInput atomic.Bool
 
 	mutex     sync.Mutex
 	callbacks []func()
@@ -37,6 +42,7 @@ func (b *inbox) unlockAndWake() {
 	wasSleeping := b.isSleeping
 	b.isSleeping = false
 	b.mutex.Unlock()
+	b.hasInput.Store(true) // Within the mutex, it would make a polling loop wait for that.
 	if wasSleeping {
 		b.wake()
 	}
@@ -55,6 +61,7 @@ func (b *inbox) take() (callbacks []func(), isOpen bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.isSleeping = false
+	b.hasInput.Store(false)
 	b.taken, b.callbacks = b.callbacks, b.taken[:0]
 	return b.taken, !b.isClosed
 }

@@ -35,6 +35,9 @@ const yieldInterval = 8 * time.Millisecond
 // pollCount is how many times LoopConfig.PollInterval a loop keeps polling after a socket event.
 const pollCount = 8
 
+// pollGap separates two polls of a loop on a reserved CPU.
+const pollGap = 2 * time.Microsecond
+
 // minParkTimeout keeps short timers precise: a parked loop can wake 1 ms late.
 const minParkTimeout = 4 * time.Millisecond
 
@@ -98,7 +101,9 @@ type Loop struct {
 	intake    batching.Intake
 	activity  activity
 	ticker    ticker
-	conns     *connSet
+	// reservation is nil without Pin.MayReserve.
+	reservation *reservation
+	conns       *connSet
 	// watchCallbacks has those of WatchDescriptor, by descriptor.
 	watchCallbacks map[int32]func()
 	// The socket events of the current iteration.
@@ -243,6 +248,7 @@ func (l *Loop) runIteration() bool {
 
 	l.intake.RecordRead(l.now, l.conns.counts.requestingConns)
 	l.activity.recordIteration(l.now)
+	l.updateReservation()
 	l.config.Metrics.recordIteration(l.conns.counts)
 	l.conns.counts = trafficCounts{}
 	clear(posted)
@@ -262,7 +268,25 @@ func (l *Loop) pollSockets() bool {
 	return hasEvents
 }
 
+// pollForEvents is waitForEvents on a reserved CPU. A sender then wakes nobody, and in a virtual machine the
+// CPU stays with the guest.
+func (l *Loop) pollForEvents() {
+	deadline := l.timers.getNextDeadline(l.now + utilizationWindow)
+	for !l.pollSockets() && !l.inbox.hasInput.Load() {
+		now := time.Since(clockOrigin)
+		if now >= deadline {
+			return
+		}
+		for time.Since(clockOrigin) < now+pollGap { //nolint:revive // A poll takes a lock that senders need.
+		}
+	}
+}
+
 func (l *Loop) waitForEvents() {
+	if l.reservation.isActive() {
+		l.pollForEvents()
+		return
+	}
 	nextReadAt, isIdle := l.intake.GetNextReadAt(), l.activity.isIdle()
 	if l.activity.isBusy() && !l.poller.hasOwnThread {
 		l.yieldPeriodically()

@@ -2,7 +2,9 @@ package transport
 
 import (
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -30,7 +32,7 @@ func TestLoopsArePinnedAndPrioritized(t *testing.T) {
 	require.NoError(t, err)
 	original, pins := getThreadSettings(t), make([]Pin, len(cpus))
 	for index := range pins {
-		pins[index] = Pin{startLoop(t, LoopConfig{}), cpus[index : index+1]}
+		pins[index] = Pin{Loop: startLoop(t, LoopConfig{}), CPUs: cpus[index : index+1]}
 	}
 	require.NoError(t, PinLoops(pins))
 
@@ -44,4 +46,43 @@ func TestLoopsArePinnedAndPrioritized(t *testing.T) {
 		pins[0].Loop.Run(func() {})
 		runtime.GC()
 	}
+}
+
+func TestReservationFollowsTheUtilization(t *testing.T) {
+	r, now := &reservation{}, time.Duration(0)
+	for _, step := range []struct {
+		utilization float64
+		isExpected  bool
+	}{{0.4, false}, {0.6, true}, {0.4, true}, {0.2, false}, {0.4, false}} {
+		wasActive := r.isActive()
+		now += utilizationWindow
+		hasChanged := r.recordIteration(now-time.Duration(step.utilization*float64(utilizationWindow)), now)
+		require.Equal(t, step.isExpected, r.isActive())
+		require.Equal(t, step.isExpected != wasActive, hasChanged)
+	}
+}
+
+func TestLoadedLoopReservesItsCPUAndReturnsIt(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	cpus, err := cpuset.GetAllowed()
+	require.NoError(t, err)
+	if len(cpus) < 2 {
+		t.Skip("needs 2 CPUs")
+	}
+	loop := startLoop(t, LoopConfig{})
+	require.NoError(t, PinLoops([]Pin{{Loop: loop, CPUs: cpus[:1], MayReserve: true}}))
+	hasOtherThreadCPUs := func(expected []int) bool {
+		allowed, err := cpuset.GetAllowed()
+		return err == nil && slices.Equal(expected, allowed)
+	}
+	require.Eventually(t, func() bool {
+		loop.Run(func() { time.Sleep(utilizationWindow) })
+		return hasOtherThreadCPUs(cpus[1:])
+	}, time.Minute, time.Millisecond)
+
+	hasFired := make(chan struct{})
+	loop.Post(func() { loop.After(time.Millisecond, func() { close(hasFired) }) })
+	<-hasFired
+	runtime.GC() // A polling loop must let a collection run.
+	require.Eventually(t, func() bool { return hasOtherThreadCPUs(cpus) }, time.Minute, time.Millisecond)
 }

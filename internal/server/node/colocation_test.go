@@ -65,7 +65,7 @@ func TestPartsOfAStoreAndItsCacheFitOneLimit(t *testing.T) {
 
 func TestLoopsArePinnedOnlyIfTheProcessOwnsItsCPUs(t *testing.T) {
 	listCPUs := func(hasStore bool, loopCount, threadFlag int) (pinned [][]int) {
-		cache := &node{environment: environment{config: &Config{Cache: CacheConfig{ThreadCount: threadFlag}}, loops: make([]*transport.Loop, loopCount)}}
+		cache := &node{environment: environment{config: &Config{Role: wire.NodeRole_NODE_ROLE_CACHE, Cache: CacheConfig{ThreadCount: threadFlag}}, loops: make([]*transport.Loop, loopCount)}}
 		owner := cache
 		if hasStore {
 			owner = &node{environment: environment{loops: make([]*transport.Loop, 1)}}

@@ -38,11 +38,8 @@ func (p *Process) configureThreads() {
 	if first.config.Role == wire.NodeRole_NODE_ROLE_STORE && runtime.GOMAXPROCS(0) < minStoreProcessorCount && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(minStoreProcessorCount)
 	}
-	if last.config.Role != wire.NodeRole_NODE_ROLE_CACHE {
-		return
-	}
 	cpus, err := cpuset.GetAllowed()
-	if pins := listPins(cpus, first, last); len(pins) > 0 {
+	if pins := listPins(cpus, first, last); err == nil && len(pins) > 0 {
 		err = transport.PinLoops(pins)
 	}
 	if err != nil {
@@ -50,19 +47,21 @@ func (p *Process) configureThreads() {
 	}
 }
 
-// listPins gives each loop of cache one of cpus, if the process seems to own them all. Otherwise it returns
-// nothing, because other processes would choose the same CPUs. owner is cache or its store.
-func listPins(cpus []int, owner, cache *node) (pins []transport.Pin) {
-	loopCount := len(cache.loops)
+// listPins returns the loops that get threads of their own. Those of a cache get one of cpus each, and only if the
+// process seems to own all cpus, because other processes would choose the same ones. first is last, or its store.
+func listPins(cpus []int, first, last *node) (pins []transport.Pin) {
+	loopCount, isColocated := len(last.loops), first != last
 	switch {
-	case owner == cache && loopCount == len(cpus):
-	case owner != cache && loopCount == len(cpus)/2 && cache.config.Cache.ThreadCount == 0:
-		pins = append(pins, transport.Pin{Loop: owner.loops[0], CPUs: cpus[loopCount:]})
+	case last.config.Role == wire.NodeRole_NODE_ROLE_WITNESS: // Each get waits for it, so it must preempt a store's workers.
+		return []transport.Pin{{Loop: last.loops[0], CPUs: cpus}}
+	case last.config.Role == wire.NodeRole_NODE_ROLE_CACHE && !isColocated && loopCount == len(cpus):
+	case isColocated && loopCount == len(cpus)/2 && last.config.Cache.ThreadCount == 0:
+		pins = append(pins, transport.Pin{Loop: first.loops[0], CPUs: cpus[loopCount:]})
 	default:
 		return nil
 	}
-	for index, loop := range cache.loops {
-		pins = append(pins, transport.Pin{Loop: loop, CPUs: cpus[index : index+1]})
+	for index, loop := range last.loops {
+		pins = append(pins, transport.Pin{Loop: loop, CPUs: cpus[index : index+1], MayReserve: isColocated})
 	}
 	return pins
 }
