@@ -125,7 +125,7 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 	}
 	c.set.counts.sentMessages++
 	c.needsStream = c.needsStream || !message.MayBeLost
-	if delay > 0 && len(c.frames) < maxHeldBytes {
+	if delay > 0 && len(c.frames) < maxHeldBytes && (c.needsStream || len(c.frames) <= maxDatagramFrameBytes) {
 		c.set.scheduleFlush(c, delay)
 	} else {
 		c.set.markDirty(c)
@@ -269,11 +269,9 @@ func (c *conn) flush() {
 	if c.socket == noSocket {
 		return
 	}
-	if frames := c.frames; c.canSendAsDatagram() && !c.blocked.outbound {
-		c.frames = frames[:0]
-		if c.sendDatagram(frames); c.isClosed {
-			return
-		}
+	c.sendFramesAsDatagrams()
+	if c.isClosed {
+		return
 	}
 	var err error
 	if !c.blocked.outbound {

@@ -156,10 +156,25 @@ func (c *conn) closeDatagramSocket() {
 	c.datagrams = datagramPath{}
 }
 
-// canSendAsDatagram reports whether the unflushed frames may leave as one datagram.
-func (c *conn) canSendAsDatagram() bool {
-	return !c.needsStream && len(c.frames) > 0 && len(c.frames) <= maxDatagramFrameBytes &&
-		c.datagrams.isUsable(c.set.loop.now)
+// sendFramesAsDatagrams sends the unflushed frames if they may be lost and fit two datagrams, which cost less
+// than one write to the stream.
+func (c *conn) sendFramesAsDatagrams() {
+	frames := c.frames
+	if c.needsStream || len(frames) == 0 || c.blocked.outbound || !c.datagrams.isUsable(c.set.loop.now) {
+		return
+	}
+	firstBytes := len(frames)
+	if firstBytes > maxDatagramFrameBytes {
+		firstBytes = countWholeFrameBytes(frames, maxDatagramFrameBytes)
+	}
+	if len(frames)-firstBytes > maxDatagramFrameBytes {
+		return
+	}
+	c.frames = frames[:0]
+	c.sendDatagram(frames[:firstBytes])
+	if firstBytes < len(frames) && !c.isClosed {
+		c.sendDatagram(frames[firstBytes:])
+	}
 }
 
 // sendDatagram adds frames to the batch that leaves at the end of the iteration.

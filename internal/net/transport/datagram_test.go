@@ -191,7 +191,8 @@ func TestOnlySmallOutputThatMayBeLostIsADatagram(t *testing.T) {
 		"the largest":             {[]*wire.Message{client.newCall(fullPayloadBytes, true)}, 1},
 		"one byte more":           {[]*wire.Message{client.newCall(fullPayloadBytes+1, true)}, 0},
 		"two small":               {[]*wire.Message{client.newCall(10, true), client.newCall(10, true)}, 1},
-		"too large together":      {[]*wire.Message{client.newCall(700, true), client.newCall(700, true)}, 0},
+		"two datagrams":           {[]*wire.Message{client.newCall(10, true), client.newCall(700, true), client.newCall(700, true)}, 2},
+		"too large together":      {[]*wire.Message{client.newCall(700, true), client.newCall(700, true), client.newCall(700, true)}, 0},
 		"without MayBeLost":       {[]*wire.Message{client.newCall(10, false)}, 0},
 		"after one that must not": {[]*wire.Message{client.newCall(10, false), client.newCall(10, true)}, 0},
 	} {

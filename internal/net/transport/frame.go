@@ -36,6 +36,17 @@ func appendFrame(buffer []byte, message *wire.Message, pool *bufferPool) ([]byte
 	return extended, nil
 }
 
+// countWholeFrameBytes returns the size of the first frames that fit in maxBytes, which is below len(frames).
+func countWholeFrameBytes(frames []byte, maxBytes int) (byteCount int) {
+	for {
+		frameBytes := frameHeaderBytes + int(binary.BigEndian.Uint32(frames[byteCount:]))
+		if byteCount+frameBytes > maxBytes {
+			return byteCount
+		}
+		byteCount += frameBytes
+	}
+}
+
 // frameDecoder splits a byte stream into messages. Each message owns a buffer of its own.
 type frameDecoder struct {
 	header       [frameHeaderBytes]byte
