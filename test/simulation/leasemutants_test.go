@@ -19,6 +19,8 @@ var leaseMutants = []mutant{
 	{"registration-is-not-committed", simulationPackage, replace("control/controller", "nil, m.registry.getRecords()", "nil, nil")},
 	{"registration-is-per-address", simulationPackage, replace("control/controller", "\tif cache == nil {\n",
 		"if cache == nil {\ng.registrations = slices.DeleteFunc(g.registrations, func(old *registration) bool { return old.Address == heartbeat.Node.Address })\n")},
+	{"binding-of-another-kernel-ends-registration", simulationPackage, replace("control/controller", " && bytes.Equal(a.PortId, b.GetPortId())", " && !bytes.Equal(nil, b.GetPortId())")},
+	{"earlier-binding-ends-registration", simulationPackage, replace("control/controller", "a.SinceBootNanoseconds < b.", "a.SinceBootNanoseconds != b.")},
 	{"expiry-without-wait", simulationPackage, replace("control/controller", "g.members.runAfterLeases(func() {", "g.members.cell.loop.Post(func() {")},
 	{"expiring-registration-counts-as-confirmed", simulationPackage, replace("control/controller", "return cache.confirmedRosterVersion <", "return !cache.IsExpiring && cache.confirmedRosterVersion <")},
 	{"expiring-registration-is-listed", simulationPackage, replace("control/controller", "\t\tif !cache.IsExpiring {\n", "{\n")},

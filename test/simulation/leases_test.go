@@ -331,7 +331,7 @@ func TestScriptRevocationWaitsForEveryLoopOfACache(t *testing.T) {
 
 func TestScriptNewCacheAtTheSameAddressDoesNotEndTheOldRegistration(t *testing.T) {
 	s := newLeaseScript(t, Options{})
-	s.readerCache.Kill()
+	s.readerCache.CutPower() // To the controller, that is another machine which takes over the address.
 	s.readerCache.Start()
 	require.True(t, s.RunUntil(s.readerCache.IsReady, time.Second))
 	s.killTwoWitnesses()

@@ -3,10 +3,12 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
@@ -55,6 +57,9 @@ type Node struct {
 	// cache is the same for a cache.
 	cache       *cache.Cache
 	isDestroyed bool
+	// portID is that of a cache's wire.PortBinding. It changes with each run, unless wasKilled says that the kernel has survived the last.
+	portID    []byte
+	wasKilled bool
 	// hasRestarted means that the current or the last run has started with an ID.
 	hasRestarted bool
 	// holderIDs are the position holders in the last report of a store with a proven disk.
@@ -133,7 +138,10 @@ func (n *Node) listProcessMembers() []*Node {
 }
 
 // Kill is SIGKILL: connections are reset, and unsynced writes survive.
-func (n *Node) Kill() { n.crash("kill", copyDisk(n.getOwner().disk.memory, true), true) }
+func (n *Node) Kill() {
+	n.getOwner().wasKilled = n.getOwner().wasKilled || n.IsRunning()
+	n.crash("kill", copyDisk(n.getOwner().disk.memory, true), true)
+}
 
 // CutPower silences the machine and drops its unsynced writes.
 func (n *Node) CutPower() { n.crash("power loss", copyDisk(n.getOwner().disk.memory, false), false) }
@@ -259,7 +267,12 @@ func (n *Node) startCache() error {
 		simulatedLoops, loops = append(simulatedLoops, loop), append(loops, loop)
 	}
 	config := n.cluster.options.Cache
-	config.Node, config.JoinAddresses, config.Logger = n.Node, n.getJoinAddresses(), n.logger
+	config.Node, config.JoinAddresses, config.Logger = proto.CloneOf(n.Node), n.getJoinAddresses(), n.logger
+	if !n.getOwner().wasKilled {
+		n.portID = fmt.Append(nil, n.Address, n.cluster.Now())
+	}
+	n.getOwner().wasKilled = false
+	config.Node.PortBinding = &wire.PortBinding{PortId: n.portID, SinceBootNanoseconds: int64(n.cluster.Now())}
 	c, err := cache.New(loops, config)
 	if err != nil {
 		return err

@@ -119,7 +119,7 @@ func (m *membership) probeLeaseHolders(n *node, cache *registration) {
 	probeAddress(peers.GetMember(unfenced), func() { m.registry.recordFencedWitness(unfenced.Id) })
 	probeAddress(peers.Get(cache.Address), func() { cache.hasExited = true })
 	// A later process at the address shows itself by a registration, which it may not need by itself.
-	peers.Get(cache.Address).Send(&wire.Message{Body: &wire.Message_RequestRegistration{RequestRegistration: &wire.RequestRegistration{Cell: m.cell.term.Cell}}})
+	m.registry.requestRegistration(cache)
 }
 
 // probeExit tells done whether the address of peer refuses connections or has another node.

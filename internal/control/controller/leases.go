@@ -105,6 +105,9 @@ func (m *membership) cancelRevocation(n *node) {
 func (m *membership) notifyCaches() {
 	for _, cache := range m.registry.registrations {
 		sendRosterChange(cache.conn)
+		if cache.PortBinding != nil {
+			m.registry.requestRegistration(cache) // A successor's registration would end this one.
+		}
 	}
 }
 

@@ -1,18 +1,20 @@
 package controller
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
 // registry lists the cache processes, of any cell, that may be asking this cell's witnesses. It is
 // part of the membership record.
 //
-// A registration ends only by release or expiry, and never at once because another process has its
-// address. A silent cache may be a suspended virtual machine, so expiry does not rely on
+// A registration ends by release, by expiry, or because a later process holds its port in the same kernel.
+// The same address is no such proof: another machine can take it over. A silent cache may be a suspended virtual machine, so expiry does not rely on
 // the cache's clocks alone: the controller commits its intent, from then on tells each witness with
 // its lease to refuse the registration's ID, and removes the registration after the earlier leases.
 // It keeps it for as long as a quorum of witnesses may not know that, because the cache could
@@ -60,6 +62,9 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	}
 	if cache == nil {
 		record := &wire.RegistrationRecord{Incarnation: heartbeat.Incarnation, Address: heartbeat.Node.Address}
+		if c.getClusterVersion() >= clusterversion.V5 {
+			record.PortBinding = heartbeat.Node.PortBinding
+		}
 		cache = &registration{RegistrationRecord: record}
 		g.registrations = append(g.registrations, cache)
 		g.forgetLoss(cache.Address)
@@ -75,12 +80,32 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		cache.UnfencedWitness = nil
 		m.save()
 	}
+	g.removePredecessors(heartbeat.Node.PortBinding)
 	m.finishConfirmedRevocations()
 	response := &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: m.getCacheRoster(), Members: m.listNodesSince(heartbeat.ConfirmedRosterVersion)}
 	if heartbeat.Cache != nil {
 		response.ProbedStores = c.caches.probedStores
 	}
 	c.grantLease(r, response)
+}
+
+// removePredecessors ends the registrations of the processes that held the port of binding earlier.
+func (g *registry) removePredecessors(binding *wire.PortBinding) {
+	for _, cache := range slices.Clone(g.registrations) {
+		if isEarlierBinding(cache.PortBinding, binding) {
+			g.remove(cache)
+		}
+	}
+}
+
+func isEarlierBinding(a, b *wire.PortBinding) bool {
+	return len(a.GetPortId()) > 0 && bytes.Equal(a.PortId, b.GetPortId()) && a.SinceBootNanoseconds < b.SinceBootNanoseconds
+}
+
+// requestRegistration makes the process at the address of cache register, which one of another cell does only on demand.
+func (g *registry) requestRegistration(cache *registration) {
+	c := g.members.cell
+	c.stores.peers.Get(cache.Address).Send(&wire.Message{Body: &wire.Message_RequestRegistration{RequestRegistration: &wire.RequestRegistration{Cell: c.term.Cell}}})
 }
 
 // find returns the registration of a cache process, or nil.

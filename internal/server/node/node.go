@@ -113,6 +113,11 @@ func (n *node) openPorts() (err error) {
 	if n.listener, err = transport.Listen(n.config.ListenAddress, n.credentials); err != nil {
 		return fmt.Errorf("open the native port: %w", err)
 	}
+	if n.config.Role == wire.NodeRole_NODE_ROLE_CACHE {
+		if n.description.PortBinding, err = describePortBinding(n.listener.Addr(), n.description.Address); err != nil {
+			n.logger.Warn("after a crash, this cache can delay a witness's revocation until its lease ends", "error", err)
+		}
+	}
 	if n.httpListener, err = net.Listen("tcp", n.config.HTTPListenAddress); err != nil {
 		return fmt.Errorf("open the HTTP port: %w", err)
 	}
@@ -162,15 +167,16 @@ func (n *node) openService() (err error) {
 	return err
 }
 
+// closeTransport releases the native port only after the loops have stopped, as wire.PortBinding promises.
 func (n *node) closeTransport() {
+	for _, loop := range n.loops {
+		loop.Close()
+	}
 	if n.listener != nil {
 		n.listener.Close()
 	}
 	if n.httpListener != nil {
 		n.httpListener.Close()
-	}
-	for _, loop := range n.loops {
-		loop.Close()
 	}
 }
 

@@ -256,6 +256,22 @@ func (m *Node) CheckKnownFields() error {
 	if err := m.GetRelease().CheckKnownFields(); err != nil {
 		return err
 	}
+	if err := m.GetPortBinding().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *PortBinding) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -794,6 +810,9 @@ func (m *RegistrationRecord) CheckKnownFields() error {
 		}
 	}
 	if err := m.GetUnfencedWitness().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetPortBinding().CheckKnownFields(); err != nil {
 		return err
 	}
 	return nil
