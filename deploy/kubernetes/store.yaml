@@ -16,7 +16,7 @@ spec:
       labels: {app.kubernetes.io/name: zephyr, app.kubernetes.io/component: store}
     spec:
       # The hand-off after SIGTERM takes at most 10 s.
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 60
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true

@@ -59,6 +59,7 @@ func TestScriptDelayedHeartbeatOfAKilledCacheKeepsItsSuccessorRegistered(t *test
 	sendDelayed()
 	delayed.GetControl().GetHeartbeat().ReleasesRegistration = true
 	sendDelayed()
+	s.scheduleRemoval(s.witnessIDs[1])
 	require.Greater(t, s.measureWrite(), leaseWait)
 	s.requireFreshReads()
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,6 +53,10 @@ func (n *node) startHTTPServer() {
 	server := &http.Server{
 		Handler: n.restrictAnonymous(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set(adminclient.AddressHeader, n.description.Address)
+			if n.isDraining.Load() && request.ProtoMajor == 1 {
+				// The client's next connection goes to another node. The close of an idle one would race with a request.
+				writer.Header().Set("Connection", "close")
+			}
 			handler.ServeHTTP(writer, request)
 		})),
 		Protocols:         &protocols,
@@ -63,8 +68,10 @@ func (n *node) startHTTPServer() {
 		ErrorLog:          newHTTPErrorLog(n.logger),
 	}
 	n.httpServer = httpapi.NewServer(server, &httpapi.DirectHandler{
-		Backend: n.apiBackend, IsHostAllowed: n.isHostAllowed,
-		Headers: []unary.Field{{Name: strings.ToLower(adminclient.AddressHeader), Value: n.description.Address}},
+		Backend: n.apiBackend,
+		// While the node drains, all calls go to server.Handler, which ends their connections.
+		IsHostAllowed: func(host string) bool { return !n.isDraining.Load() && n.isHostAllowed(host) },
+		Headers:       []unary.Field{{Name: strings.ToLower(adminclient.AddressHeader), Value: n.description.Address}},
 	}, n.budgets.clients, adminclient.HealthPath, adminclient.ReadinessPath)
 	listener := httpapi.NewListener(n.httpListener.(*net.TCPListener), n.budgets.httpHandshakes)
 	if n.credentials != nil {
@@ -104,6 +111,10 @@ func (n *node) handleMetrics(writer http.ResponseWriter, request *http.Request) 
 func handleHealth(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }
 
 func (n *node) handleReadiness(writer http.ResponseWriter, request *http.Request) {
+	// A load balancer sends requests only to a cache, but may check the store in its process, as Kubernetes does.
+	if slices.ContainsFunc(n.process.nodes, func(other *node) bool { return other.apiBackend != nil }) {
+		n.healthChecks.recordCheck(request, time.Now())
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), readinessTimeout)
 	defer cancel()
 	var isReady bool

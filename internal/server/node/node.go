@@ -65,6 +65,7 @@ type node struct {
 	httpServer   *h1server.Server
 	service      service
 	isDraining   atomic.Bool
+	healthChecks healthCheckHistory
 }
 
 func newNode(process *Process, config *Config) *node {
@@ -89,7 +90,6 @@ func (n *node) serve() {
 // drain hands off the node's work until ctx ends, and closes its HTTP port.
 func (n *node) drain(ctx context.Context) {
 	n.logger.Info("draining")
-	n.isDraining.Store(true)
 	err := errors.Join(n.waitOnLoop(ctx, n.service.Drain), n.httpServer.Shutdown(ctx))
 	if errors.Is(err, context.DeadlineExceeded) {
 		n.logger.Warn("stopping before the drain is complete", "timeout", drainTimeout)

@@ -97,6 +97,7 @@ func (p *Process) reportFatal(err error) {
 
 // Shutdown hands off the nodes' work and then closes them. The end of ctx cuts the hand-off short.
 func (p *Process) Shutdown(ctx context.Context) error {
+	p.waitForLoadBalancers(ctx)
 	drainContext, cancelDrain := context.WithTimeout(ctx, drainTimeout)
 	defer cancelDrain()
 	var drains sync.WaitGroup
@@ -117,6 +118,22 @@ func (p *Process) Shutdown(ctx context.Context) error {
 		n.logger.Info("stopped")
 	}
 	return nil
+}
+
+// waitForLoadBalancers fails /readyz, and lets all nodes serve until those who poll it have noticed, or ctx ends.
+func (p *Process) waitForLoadBalancers(ctx context.Context) {
+	var delay time.Duration
+	for _, n := range p.nodes {
+		n.isDraining.Store(true)
+		delay = max(delay, n.healthChecks.getShutdownDelay(time.Now()))
+	}
+	if delay > 0 {
+		p.nodes[0].logger.Info("serving until the load balancers that poll /readyz have noticed the shutdown", "delay", delay)
+	}
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
 }
 
 func (p *Process) closeTransports() {
