@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -13,6 +14,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/placement"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
+
+// lookupInterval separates the lookups of a migration's missing routes.
+const lookupInterval = 500 * time.Millisecond
 
 // migrationLog persists each outbound migration from before its start until its outcome is known.
 // While the root is down, nothing else tells a later controller that a range may live in another
@@ -47,6 +51,7 @@ func (l *migrationLog) tick() {
 		case l.hasFailed(span):
 			deletions = append(deletions, l.removeSpan(rangeID))
 		case !l.hasLeft(span):
+			l.lookUpMissingRoute(rangeID, span)
 		case l.isCellLost(span.Cell) || l.cell.directory.GetCell(span.Cell).GetState() == wire.CellState_CELL_STATE_REMOVED:
 			deletions = append(deletions, l.removeSpan(rangeID))
 		case !l.isConfirming[rangeID]:
@@ -54,6 +59,23 @@ func (l *migrationLog) tick() {
 		}
 	}
 	l.cell.storage.commit(deletions...)
+}
+
+// lookUpMissingRoute asks the target of an earlier controller's migration for the first route that the table lacks. Until the
+// root has recorded the migration, the directory assigns its keys to this cell, and only a route leads the caches to them.
+func (l *migrationLog) lookUpMissingRoute(rangeID uint64, span *wire.Span) {
+	c := l.cell
+	if l.sources[rangeID] != nil || keys.IsSystem(span.StartKey) || c.uptime%lookupInterval != 0 {
+		return
+	}
+	for key := span.StartKey; bytes.Compare(key, span.EndKey) < 0; {
+		d := c.ranges.routes.Find(key).GetRange()
+		if d == nil || d.Generation <= span.Generation && !c.members.isHeldByQuorum(d) {
+			c.uplink.lookUpRange(span.Cell, &wire.LookupRange{Key: key})
+			return
+		}
+		key = d.EndKey
+	}
 }
 
 // removeSpan returns the deletion that the caller must commit.
