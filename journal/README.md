@@ -74,6 +74,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 
 - [Placement policy](placement.md)
 - [Balancing against capacity](capacity.md)
+- [Scattering in all cells at once](scatter.md)
 - [Failure domains as constraints](failure-domains.md)
 - [Splitting by load](split-policy.md)
 - [What the controllers persist](controller-state.md)
@@ -244,6 +245,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A leader that neither a cache nor the controller reached kept its ranges](bugs/leader-cut-off-from-cache-and-controller.md)
 - [A gRPC call that waited 10 minutes got `Internal`](bugs/long-grpc-call-gets-internal.md)
 - [A store stayed declared as lost after its return](bugs/loss-declared-during-return.md)
+- [A restarted cell had no route to a range that had left it while the root was down](bugs/migration-known-only-to-the-root.md)
 - [Noise and pauses in the load caused migrations between cells](bugs/migrations-settle-slowly.md)
 - [Ranges whose splits a store had missed returned one at a time](bugs/missed-splits-delay-elections.md)
 - [A move kept handing its range to a store without witnesses](bugs/move-chooses-blocked-successor.md)

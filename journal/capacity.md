@@ -49,6 +49,23 @@ no longer had, for 14 s, so a range whose rate is falling stays.
 
 Without the gate, migrations for space began in the middle of a scatter. A manual split now suspends them for 10 s.
 
+## Results
+
+| Test | Before | After |
+| --- | --- | --- |
+| Model of a production cell: cold data copied for 200,000 random or ascending writes/s | 22 and 73 TB | None |
+| The same cell, with large copies running on each store: hot ranges moved by one plan | 0 of 14 | As many as without those copies |
+| Four cells of one CPU each on a quiet host, 130,000 writes/s with a new prefix every 18 s: share served, in three alternating runs | 52%, 57%, 67% | 71%, 80%, 80% |
+| Two such cells on a busy host, 50,000 writes/s, one run each | 79% | 95% |
+| Eight cells with 170 MB each and 15,000 ascending writes/s for 40 s: bytes copied during and after the flood | 2 MB | None |
+
+The target of 85% on four cells is **missed**. A second cell served the flood 3 to 5 s after each new prefix. All four
+did after 3 to 10 s, in all nine cases. Detection and split take about 2 s. Migrations
+took from 0.7 s to 19 s. A quiet tenant's get p99 did not improve: it was 156 to 195 ms before, and 162 to 203 ms after. Its median rose from
+4 to 18 ms to 18 to 33 ms, because the flood now reaches every cell. The last row is too small to reproduce the 465 MB, so the model is the evidence for cold data.
+
+Each change's own gain was not measured on the quiet host.
+
 ## Noise
 
 Eight simulated cells with 128 ranges, 15% of noise per cell and second, and an average cell just below the trigger:
@@ -58,16 +75,23 @@ Eight simulated cells with 128 ranges, 15% of noise per cell and second, and an 
 | Any range moves at once | 217 |
 | Large ranges need 10 s of overload, and a target that keeps spare capacity | 12 |
 
-With the default capacity, those cells are at a third of it, and nothing migrates.
+With the default capacity, those cells are at a third of it, and nothing migrates. The test used to allow 3 migrations. It now allows none
+there, and 21 near the capacity. One migration remained in a pause of the load, towards a cell that had reported the pause first. A target now
+judges the offer of a large range by its own peak of the last 10 to 20 s.
 
 ## Costs
 
 - Stores are less even. After doubling from 3 to 6, the worst store of a model cell is on average 10% from the mean of bytes, but can be 30%.
-  Load is not evened out by copies at all. Noise caused 32 further moves or splits in 200 such cells within the next minute.
+  Load is not evened out by copies at all. Noise caused 32 further moves or splits in 200 such cells within the next minute,
+  and the test allows 50. Under the first planner, 22 of 1,000 cells did not come to rest.
 - A cell whose load is spread evenly over large ranges sheds none of it, because no copy pays. It needs more stores.
 - The saturation signal covers writes only. Reads count against the nominal capacity.
 
 ## Open
 
 A receiver flushes its memtable before it installs a snapshot with deduplication records. That took 70 to 600 ms on idle cells that shared
-a CPU with the source, and up to 2.8 s on busy ones. It is most of a small range's move. Ingesting those records with the snapshot would avoid it.
+a CPU with the source, and up to 2.8 s on busy ones. Ingesting those records with the snapshot would avoid it, if the
+history and the descriptor changes that also require the flush can be handled. Each snapshot also reads all deduplication records of its store.
+
+On a saturated cell, ascending keys that wait in the clients arrive so reordered that the sampler takes them for random ones. The range
+then splits, and its tail moves without gain: five migrations and 148 MB in one such run, all of the hot tenant's own data by the cells' sizes.

@@ -18,9 +18,11 @@ import (
 )
 
 const (
-	maxConcurrentSplits = 64
-	maxSplitAttempts    = 3
-	splitRetryDelay     = 250 * time.Millisecond
+	// A split with its migration takes about 0.3 s, nearly all of it in round trips and fsyncs.
+	concurrentSplitsPerCell = 16
+	maxConcurrentSplits     = 1024
+	maxSplitAttempts        = 3
+	splitRetryDelay         = 250 * time.Millisecond
 )
 
 // ErrRetryTimeout marks the error of a client that makes its own retries, so that Split adds none.
@@ -66,8 +68,9 @@ func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, bou
 	}
 	// Each step splits a span in the middle and moves the upper half, and both halves continue in
 	// parallel. So the source cell changes with every step, and the time is logarithmic.
+	cellCount := len(slices.Compact(slices.Sorted(slices.Values(cells))))
 	group, ctx := errgroup.WithContext(ctx)
-	slots := semaphore.NewWeighted(maxConcurrentSplits)
+	slots := semaphore.NewWeighted(int64(min(maxConcurrentSplits, concurrentSplitsPerCell*cellCount)))
 	var scatterSpan func(start, end int)
 	scatterSpan = func(start, end int) {
 		if start == end {

@@ -102,6 +102,11 @@ func (d *directory) handleListCells(r request, query *wire.ListCells) {
 		return
 	}
 	response := &wire.ListCellsResponse{CellOfKey: d.FindCellID(query.GetKey()), Records: d.Cells()}
+	if query != nil && query.BriefForCell != nil {
+		response.Records = slices.DeleteFunc(slices.Clone(response.Records), func(cell *wire.Cell) bool {
+			return cell.Id != response.CellOfKey && cell.Id != *query.BriefForCell
+		})
+	}
 	for _, cell := range d.listCells() {
 		response.Cells = append(response.Cells, cell.Id)
 	}

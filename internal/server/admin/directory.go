@@ -13,7 +13,7 @@ import (
 
 // listCells reads the directory from the cache's own controller. If that does not answer within
 // half of probeTimeout, the root is asked too.
-func (s *service) listCells(ctx context.Context, key []byte, timeout time.Duration) (*wire.ListCellsResponse, error) {
+func (s *service) listCells(ctx context.Context, query *wire.ListCells, timeout time.Duration) (*wire.ListCellsResponse, error) {
 	s.loop.Post(func() { s.topology.addFromLink(s.link.GetTopology()) }) // It runs before the calls below.
 	type result struct {
 		response *wire.ControlResponse
@@ -27,7 +27,7 @@ func (s *service) listCells(ctx context.Context, key []byte, timeout time.Durati
 		case <-ctx.Done():
 			results <- result{err: connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())}
 		case <-time.After(delay):
-			control := &wire.Control{Cell: cell, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{Key: key}}}
+			control := &wire.Control{Cell: cell, Body: &wire.Control_ListCells{ListCells: query}}
 			response, err := s.callController(ctx, control, timeout-delay)
 			results <- result{response, err}
 		}
@@ -50,7 +50,7 @@ func (s *service) listCells(ctx context.Context, key []byte, timeout time.Durati
 // discoverCells is listCells for any outage. Without a controller it lists the cells that the
 // stores know, and no cell for key.
 func (s *service) discoverCells(ctx context.Context, key []byte) *wire.ListCellsResponse {
-	if directory, err := s.listCells(ctx, key, getProbeTimeout(ctx)); err == nil {
+	if directory, err := s.listCells(ctx, &wire.ListCells{Key: key}, getProbeTimeout(ctx)); err == nil {
 		return directory
 	}
 	directory := &wire.ListCellsResponse{Cells: []uint32{s.self.Cell}, Records: s.surveyCell(ctx, s.self.Cell).ListCells()}

@@ -63,7 +63,7 @@ func (s *service) findRoute(ctx context.Context, key []byte, likelyCell uint32) 
 			return route, nil
 		}
 	}
-	directory, err := s.listCells(ctx, key, electionTimeout)
+	directory, err := s.listCells(ctx, &wire.ListCells{Key: key}, electionTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ const (
 	verifyTimeout    = 5 * time.Minute
 	// splitRetryDelay is the pause before a key's cell is looked up again.
 	splitRetryDelay = 50 * time.Millisecond
+	// directoryTimeout is how long the directory may take to show a migration. While the root is down, only the target knows of it.
+	directoryTimeout = 2 * time.Second
 )
 
 type service struct {
@@ -51,8 +53,10 @@ func (s *service) Split(
 	key := keys.GetSplitKey(split)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
+	control := &wire.Control_Split{Split: split}
+	var leftAt time.Time // when the cell that the directory names first denied having the key
 	for {
-		directory, err := s.listCells(ctx, key, electionTimeout)
+		directory, err := s.listCells(ctx, &wire.ListCells{Key: key, BriefForCell: &split.Cell}, electionTimeout)
 		if err != nil {
 			return nil, err
 		}
@@ -62,7 +66,12 @@ func (s *service) Split(
 		if findCell(directory, split.Cell).GetState() == wire.CellState_CELL_STATE_DRAINING {
 			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cell %d is draining", split.Cell))
 		}
-		response, err := s.callController(ctx, &wire.Control{Cell: directory.CellOfKey, Body: &wire.Control_Split{Split: split}}, operationTimeout)
+		response, err := s.callController(ctx, &wire.Control{Cell: directory.CellOfKey, Body: control}, operationTimeout)
+		if errors.Is(err, errOtherCell) && leftAt.IsZero() {
+			leftAt = time.Now()
+		} else if errors.Is(err, errOtherCell) && split.Cell != 0 && time.Since(leftAt) >= directoryTimeout {
+			response, err = s.callController(ctx, &wire.Control{Cell: split.Cell, Body: control}, operationTimeout)
+		}
 		if err == nil {
 			return connect.NewResponse(response.GetSplit()), nil
 		}
@@ -103,7 +112,7 @@ func (s *service) Recover(
 func (s *service) callRangeCell(
 	ctx context.Context, cell uint32, control *wire.Control, timeout time.Duration,
 ) (response *wire.ControlResponse, err error) {
-	directory, err := s.listCells(ctx, nil, electionTimeout)
+	directory, err := s.listCells(ctx, &wire.ListCells{}, electionTimeout)
 	if err != nil {
 		return nil, err
 	}

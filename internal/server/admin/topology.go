@@ -68,7 +68,9 @@ func (t *topology) newSurvey(cell uint32) *controller.Survey {
 	for _, n := range t.nodes[cell] {
 		for _, role := range []wire.NodeRole{wire.NodeRole_NODE_ROLE_STORE, wire.NodeRole_NODE_ROLE_WITNESS, wire.NodeRole_NODE_ROLE_CACHE} {
 			if n.Role == member.FormatRole(role) {
-				survey.AddHint(&wire.Node{Role: role, Name: n.Name, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Machine: n.Machine})
+				survey.AddHint(&wire.Node{
+					Role: role, Name: n.Name, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Machine: n.Machine, Release: n.Release,
+				})
 			}
 		}
 	}

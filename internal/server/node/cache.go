@@ -12,8 +12,8 @@ import (
 const (
 	// maxAdminCallCount applies to each admin procedure. One call can dial every node, or list every range.
 	maxAdminCallCount = 8
-	// An ExportPart holds only one connection, and a backup runs several for each store.
-	memoryBytesPerExport = 1 << 20
+	// An ExportPart or a Split waits for only one node. A backup runs several for each store, and a scatter for each cell.
+	memoryBytesPerBulkCall = 1 << 20
 )
 
 type cacheService struct{ *cache.Cache }
@@ -37,7 +37,8 @@ func openCacheService(env *environment) (service, error) {
 	adminService := admin.NewService(loops[0], started.Link(), env.description, env.config.JoinAddresses)
 	adminPath, adminHandler := zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput(),
 		httpapi.WithConcurrencyLimits(maxAdminCallCount, map[string]int{
-			zephyrv1connect.AdminServiceExportPartProcedure: int(env.config.MemoryBytes / memoryBytesPerExport),
+			zephyrv1connect.AdminServiceExportPartProcedure: int(env.config.MemoryBytes / memoryBytesPerBulkCall),
+			zephyrv1connect.AdminServiceSplitProcedure:      int(env.config.MemoryBytes / memoryBytesPerBulkCall),
 		}))
 	env.adminRoutes.Handle(adminPath, httpapi.LimitBodies(adminHandler))
 	env.adminRoutes.Handle("GET "+statuspage.Path, httpapi.LimitRendering(maxAdminCallCount, statuspage.New(adminService)))

@@ -2312,7 +2312,9 @@ func (x *CacheReport) GetReachableStoreIds() []uint32 {
 type ListCells struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A storage key whose cell to look up, or empty.
-	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// If set, the response needs only the records of the key's cell and of this one.
+	BriefForCell  *uint32 `protobuf:"varint,100,opt,name=brief_for_cell,json=briefForCell,proto3,oneof" json:"brief_for_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2352,6 +2354,13 @@ func (x *ListCells) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *ListCells) GetBriefForCell() uint32 {
+	if x != nil && x.BriefForCell != nil {
+		return *x.BriefForCell
+	}
+	return 0
 }
 
 type ListCellsResponse struct {
@@ -4040,9 +4049,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\baccounts\x18\b \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
 	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x122\n" +
 	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\x12.\n" +
-	"\x13reachable_store_ids\x18\x15 \x03(\rR\x11reachableStoreIds\"\x1d\n" +
+	"\x13reachable_store_ids\x18\x15 \x03(\rR\x11reachableStoreIds\"[\n" +
 	"\tListCells\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"y\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
+	"\x0ebrief_for_cell\x18d \x01(\rH\x00R\fbriefForCell\x88\x01\x01B\x11\n" +
+	"\x0f_brief_for_cell\"y\n" +
 	"\x11ListCellsResponse\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\rR\x05cells\x12\x1e\n" +
 	"\vcell_of_key\x18\x02 \x01(\rR\tcellOfKey\x12.\n" +
@@ -4414,6 +4425,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_ListRecoveries)(nil),
 		(*ControlResponse_Settings)(nil),
 	}
+	file_zephyr_wire_v1_control_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
