@@ -167,6 +167,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Datagrams hid a dead TCP connection from the Go client](bugs/datagrams-hide-dead-stream.md)
 - [Plain deletes used up the disk reserve](bugs/deletes-outrun-compactions.md)
 - [A cache forwarded the requests of its own healthy range to a lost cell](bugs/denied-route-is-never-retried.md)
+- [A deposed controller left Go clients only its own cache](bugs/deposed-controller-unlists-caches.md)
 - [A deposed controller replaced healthy witnesses](bugs/deposed-controller-replaces-witnesses.md)
 - [A destroyed voter returned, and its store gave up an intact disk](bugs/destroyed-voter-returns.md)
 - [`Dial` failed before its deadline](bugs/dial-fails-early.md)

@@ -19,6 +19,10 @@ type cacheSet struct {
 	searches map[string]*controllerSearch
 	// probedStores is from listUnobservedStores. It is replaced and never modified.
 	probedStores []*wire.Member
+	// confirmedAt is the controller uptime at the start of the last ReadIndex round that tick has completed. Only
+	// silence before it counts against a cache. A controller that is partitioned with one cache would otherwise
+	// unlist all others before it steps down, and that cache would pass the list on to its clients.
+	confirmedAt time.Duration
 }
 
 type cacheNode struct {
@@ -62,8 +66,22 @@ func (s *cacheSet) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 }
 
 func (s *cacheSet) tick() {
+	c := s.cell
+	startedAt, timeout := c.uptime, min(c.config.SuspectTimeout, c.config.DeadTimeout)
+	if slices.ContainsFunc(s.caches, func(cache *cacheNode) bool { return startedAt-cache.lastSeenAt >= timeout }) {
+		c.term.Range.ConfirmLeadership(func() {
+			s.confirmedAt = startedAt
+			s.removeDeadCaches()
+			s.publishCell()
+		})
+	}
+	s.updateReachability()
+	s.publishCell()
+}
+
+func (s *cacheSet) removeDeadCaches() {
 	s.caches = slices.DeleteFunc(s.caches, func(cache *cacheNode) bool {
-		isDead := s.cell.uptime-cache.lastSeenAt >= s.cell.config.DeadTimeout
+		isDead := s.confirmedAt-cache.lastSeenAt >= s.cell.config.DeadTimeout
 		if isDead {
 			s.cell.events.add("retire", 0, "cache %s is silent", getNodeName(cache.node))
 			if cache.report.GetIsServing() && !s.isDraining(cache) {
@@ -72,12 +90,10 @@ func (s *cacheSet) tick() {
 		}
 		return isDead
 	})
-	s.updateReachability()
-	s.publishCell()
 }
 
 func (s *cacheSet) isServing(cache *cacheNode) bool {
-	return cache.report.GetIsServing() && s.cell.uptime-cache.lastSeenAt < s.cell.config.SuspectTimeout
+	return cache.report.GetIsServing() && s.confirmedAt-cache.lastSeenAt < s.cell.config.SuspectTimeout
 }
 
 func (s *cacheSet) isDraining(cache *cacheNode) bool {
