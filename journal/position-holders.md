@@ -79,6 +79,18 @@ and 2 have the second price too, and always.
 A cell with holders records no absence, skips no terms, holds no votes and asks no witness for a proof. That code stays,
 because smaller cells and clusters of version 4 need it.
 
+## On real processes
+
+All 16 events of that test recovered alone on six machines, in ten trials each. The longest outage was 2.5 s. After a power
+loss, caches get their routes only once the new controller has stopped waiting for the missing stores' reports.
+
+With six stores on two saturated CPUs at 6,000 operations/s, an operation took 267 to 273 µs of server CPU with holders, and 265 to
+268 without. The write p99 was 22 to 34 ms against 20 to 23, in three alternating runs each. A second series with a separate cache had 317 to 325 µs
+against 304 to 328, and 42 to 45 ms against 31 to 40. Two CPUs say little about a real cell, so the cost at peak load is unmeasured. A cell
+of three stores has no holders.
+
+Afterwards, the position of each sync went to three witnesses instead of all. With six witnesses, that is 9 messages per lone write instead of 18.
+
 ## What went wrong on the way
 
 - **Every vote waited for the holders** in the first version. Then 17 tests of the controller failed, in which the three stores
