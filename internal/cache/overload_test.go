@@ -189,3 +189,23 @@ func TestPageThatIsForwardedBackDoesNotShedItself(t *testing.T) {
 	require.Equal(t, expected, items)
 	require.EqualValues(t, 1, other.workers[0].stats.forwards.Load())
 }
+
+// The queue's timer and the poller's can expire in one iteration, before the flush that starts a get's first attempt.
+func TestGetThatLeavesTheQueueIsNotPolledBeforeItsFirstAttempt(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	w := h.cache.workers[0]
+	w.getPool.items, w.admitter.maxRunningCost = nil, 0
+	var calls []*call
+	for range 20 {
+		calls = append(calls, h.startGetAs("heavy", "a"))
+	}
+	calls = append(calls, h.startGetAs("light", "a"))
+	h.world.RunFor(20 * time.Millisecond)
+	w.loop.Post(func() {
+		w.admitter.maxRunningCost = defaultMaxInFlightCost
+		w.admitter.serveQueue()
+		w.poller.pollOperations()
+	})
+	require.Equal(t, len(calls), h.countSuccesses(calls))
+}

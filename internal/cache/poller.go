@@ -49,7 +49,9 @@ func (p *poller) add(o *operation) {
 	if o.isWrite() {
 		firstPollDelay = maxPollInterval // It is never hedged, and usually takes several ticks.
 	}
-	p.entries = append(p.entries, pollEntry{min(o.arrivedAt+o.queueWait+firstPollDelay, o.deadline), o})
+	// No poll may be due in this iteration, at whose end a get starts its first attempt.
+	now := p.loop.Now()
+	p.entries = append(p.entries, pollEntry{max(min(now+firstPollDelay, o.deadline), now+1), o})
 	p.scheduleTick()
 }
 

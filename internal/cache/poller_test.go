@@ -18,6 +18,6 @@ func TestFirstPollFollowsTheLatenessOfTheLoop(t *testing.T) {
 		p.scheduledAt = loop.Now() - tickInterval - lateness
 		p.pollOperations()
 		p.add(&operation{operationState: operationState{request: request{method: method.Get.Method, deadline: time.Hour}}})
-		require.Equal(t, expected, p.entries[0].dueAt, "lateness %v", lateness)
+		require.Equal(t, loop.Now()+expected, p.entries[0].dueAt, "lateness %v", lateness)
 	}
 }
