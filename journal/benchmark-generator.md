@@ -90,3 +90,12 @@ A page that is checked at once is also checked more strictly, because fewer of i
 **Wrong guesses.** I expected pinning to matter, since a prototype had needed it. It changed nothing once the loops had idle time, so it is not in the code. And the 30 µs that the
 generator took in earlier runs were no limit: a loop with few arrivals sleeps and wakes for each, and its cost per operation falls as the rate rises. I cannot explain why the second
 row has a longer send delay than the first.
+
+At full scale, in three runs of 5 s with `--key-scale 0.05`, caches in their own processes, and every answer checked:
+
+| Arrivals per second | Generator CPUs, clients | µs per operation | Send delay p99, ms | The servers |
+| --- | --- | --- | --- | --- |
+| 600,000 | 15, 192 | 18.5, 18.1, 18.1 | 1.09, 0.82, 0.84 | 17 cores, get p99 8 to 10 ms |
+| 800,000 | 20, 256 | 18.8, 16.5, 16.5 | 22.8, 1.62, 1.31 | 12 cores, saturated. They failed 10% in the first run, and nothing in the others. |
+
+So it offers 800,000 per second, but about 1 ms of the get p99 is then its own. No cluster could yet show that rate within the limits, where replies would come in smaller batches.

@@ -91,3 +91,5 @@ system calls, 3.2 for pages, 2.8 in the calls' own goroutines, and about 0.7 in 
 API without a map per object would remove them. `SummaryOnly` avoids the map today.
 
 Not built: the caller's `select` on its context is 0.8 µs. Without it the loop would have to poll the contexts, and a cancellation would return milliseconds late.
+
+With 16 clients and the generator on 20 EPYC CPUs at 340,000 per second, the whole process took 34.2, 31.7 and 35.2 µs per operation before these changes, and 33.6, 32.3 and 31.4 after. That is within the noise, so the target of 12 µs for the client is missed.

@@ -86,6 +86,19 @@ Commit `fa7c455c` had views that never block, so that a loop could run any short
 
 Of the copies that remain, into the reply, its frame and its TLS records, each is 1 to 2% of a LIST in that profile, so none was removed.
 
+### On a cluster
+
+Half the scan is far less than half a LIST. `main` with `--key-scale 0.2` at 380,000 per second, caches beside the stores on 12 EPYC cores, 9 s of warm-up and 7 s measured, in alternating runs. The first run of each row had 2 to 16% steal, and the others under 1%:
+
+| Build | Server µs per operation | Worst get p99, ms |
+| --- | --- | --- |
+| Hash of the records | 24.1, 22.0, 22.5 | 22.5, 4.7, 4.8 |
+| Lowest written key, and hits on the loop | 22.8, 21.7, 21.9 | 8.8, 4.7, 5.1 |
+| Hash of the records, and a workload without LISTs | 20.2, 18.7, 17.3 | 6.7, 4.3, 4.0 |
+
+The gain of 0.3 to 0.6 µs per operation on the quiet runs is what 41 µs less per scan predicts, but it is near the noise, and the tail did not move. LISTs still cost 3 µs per operation or more at this load, of which scans are under 1. So **the goal of halving a LIST is missed.**
+I did not find the rest. Wake-ups of threads that would otherwise sleep are my guess: on three busy CPUs of a Xeon, one pair of runs with and without LISTs differed by only 1.8 µs, or 125 µs per LIST, with 60 in scans.
+
 ## Copying a stored page
 
 A scan copies a page if no other run or memtable has a key in it, it has no deletion, it ends inside the request and the range, and it fits
