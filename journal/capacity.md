@@ -60,7 +60,7 @@ Without the gate, migrations for space began in the middle of a scatter. A manua
 | Eight cells with 170 MB each and 15,000 ascending writes/s for 40 s: bytes copied during and after the flood | 2 MB | None |
 
 The target of 85% on four cells is **missed**. A second cell served the flood 3 to 5 s after each new prefix. All four
-did after 3 to 10 s, in all nine cases. Detection and split take about 2 s. Migrations
+did after 3 to 12 s. Detection and split take about 2 s. Migrations
 took from 0.7 s to 19 s. A quiet tenant's get p99 did not improve: it was 156 to 195 ms before, and 162 to 203 ms after. Its median rose from
 4 to 18 ms to 18 to 33 ms, because the flood now reaches every cell. The last row is too small to reproduce the 465 MB, so the model is the evidence for cold data.
 
