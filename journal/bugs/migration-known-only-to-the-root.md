@@ -12,6 +12,7 @@ where they had gone. The command, too, waited for the directory.
 controller now asks the record's target for every route of that span that it lacks, and passes them to its caches. The command
 asks the target cell itself once the directory has lagged for 2 s.
 
-**Rejected.** Refusing migrations while the root is down would leave those that are in progress when it fails.
+**Rejected.** Refusing migrations while the root is down would leave those that are in progress when it fails. Also replacing the
+route of an outdated local replica failed two tests of `recover`, which needs that route if the target cell is lost.
 
 **Test.** `TestRestartedCellFindsARangeThatLeftWhileTheRootWasDown`, with the mutant `migration-is-known-only-to-the-root`.

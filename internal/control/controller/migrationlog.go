@@ -70,7 +70,7 @@ func (l *migrationLog) lookUpMissingRoute(rangeID uint64, span *wire.Span) {
 	}
 	for key := span.StartKey; bytes.Compare(key, span.EndKey) < 0; {
 		d := c.ranges.routes.Find(key).GetRange()
-		if d == nil || d.Generation <= span.Generation && !c.members.isHeldByQuorum(d) {
+		if d == nil {
 			c.uplink.lookUpRange(span.Cell, &wire.LookupRange{Key: key})
 			return
 		}
