@@ -10,7 +10,7 @@ import (
 
 func (s *Store) newReplicaEnvironment() *replica.Environment {
 	return &replica.Environment{
-		Clock: s.loop, Random: s.loop.Rand(), Peers: s.peers, OnReplicationStall: s.peers.RecordReplicationStall,
+		Clock: s.loop, Random: s.loop.Rand(), Peers: s.peers, OnReplicationStall: s.handleReplicationStall,
 		IsLost: s.recovery.IsLost, IsWitnessRevoked: s.peers.IsWitnessRevoked, GetMaxUnappliedBytes: s.applier.getMaxUnappliedBytes,
 		CanProtect:   s.protection.CanProtect,
 		HasHadLeader: s.replicas.hasHadLeader, FindRouteBefore: s.replicas.findRouteBefore,

@@ -21,7 +21,7 @@ func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report.RefusesLearners = s.reporter.isDraining && !s.receiver.IsReceiving(func(*wire.Descriptor) bool { return true })
 	report.IsStalled, report.NeedsRebuild = !s.isHealthy(), s.repairer.needsRebuild() && !s.reporter.wasReplaying
 	report.RedirectedCacheAddresses = s.controllers.redirectedCaches.Pop(s.controllers.redirectedCaches.Len())
-	report.HasDivergedReplica = s.hasDivergedReplica
+	report.HasDivergedReplica, report.Health = s.hasDivergedReplica, s.monitor.NewReport(s.peers.IsRetained)
 	report.PositionHolderIds, report.IsDiskProven = s.protection.ListHolderIDs(), s.protection.IsDiskProven()
 	report.SilentHolderIds = s.protection.ListSilentHolderIDs()
 	heartbeat.Store = report

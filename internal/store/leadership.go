@@ -84,13 +84,3 @@ func (s *Store) transferLeaderships(chooseSuccessor func(l *leadership) *wire.Re
 	}
 	return rangeCount
 }
-
-// handOffLeaderships lets a store that is only slow finish its repairs, which a transfer would abandon.
-func (s *Store) handOffLeaderships(abandonsRepairs bool) (rangeCount int) {
-	return s.transferLeaderships(func(l *leadership) *wire.Replica {
-		if l.IsRepairing() && !abandonsRepairs {
-			return nil
-		}
-		return l.ChooseHealthySuccessor()
-	})
-}

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// logStallTicks is how long one fsync may take before the store reports itself unhealthy.
-	logStallTicks = 20
 	// lazyWriteTicks bounds how long commit indexes and peers' durable positions stay unwritten.
 	lazyWriteTicks = 5
 )
@@ -34,7 +32,6 @@ type logWriter struct {
 	isWriting   bool
 	// syncedNumber is the number of the last batch that is durable.
 	syncedNumber uint64
-	writeTicks   int
 
 	// durablePosition is what the store advertises. It moves only with entries and votes: otherwise two
 	// stores would keep syncing each other's durable positions for ever.
@@ -133,19 +130,19 @@ func (w *logWriter) write() {
 // writeBatch may have to wait for disk space or file descriptors. Meanwhile the log is stalled, so
 // the store acknowledges nothing and soon takes no part in Raft, which bounds the open batch.
 func (w *logWriter) writeBatch(batch *logBatch) {
-	startedAt := w.loop.Now()
+	w.monitor.Disk.StartSync(w.loop.Now())
 	var durablePosition *wire.DurableLogPosition
 	w.workers.MustRun("write the Raft log", func() (err error) {
 		durablePosition, err = w.file.Write(&batch.Batch, batch.startsSegment)
 		return err
 	}, func() {
-		w.metrics.logSyncSeconds.Observe((w.loop.Now() - startedAt).Seconds())
+		w.metrics.logSyncSeconds.Observe(w.monitor.Disk.FinishSync(w.loop.Now()).Seconds())
 		w.finishWrite(batch, durablePosition)
 	})
 }
 
 func (w *logWriter) finishWrite(batch *logBatch, durablePosition *wire.DurableLogPosition) {
-	w.syncedNumber, w.isWriting, w.writeTicks = batch.number, false, 0
+	w.syncedNumber, w.isWriting = batch.number, false
 	if batch.advancesDurablePosition {
 		w.durablePosition = durablePosition
 		w.bytesSinceCheckpoint += batch.Len()
@@ -179,14 +176,12 @@ func (w *logWriter) runAfterSync(callback func()) {
 }
 
 func (w *logWriter) tick() {
-	if w.isWriting {
-		w.writeTicks++
-	} else if w.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.peers.HasUnsavedDurablePositions()) {
+	if !w.isWriting && w.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.peers.HasUnsavedDurablePositions() || w.monitor.HasSlowDisk()) {
 		w.scheduleWrite()
 	}
 }
 
-func (w *logWriter) isStalled() bool { return w.writeTicks >= logStallTicks }
+func (w *logWriter) isStalled() bool { return w.monitor.Disk.IsStalled() }
 
 // reset records that the log of r starts anew after base.
 func (w *logWriter) reset(r *localReplica, base routing.Position) { w.open.Reset(r.getGroupID(), base) }

@@ -17,15 +17,13 @@ func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosit
 		GetDurablePosition:     s.getDurablePosition,
 		GetReachableWitnessIDs: func() []uint32 { return s.announcer.GetReachableIDs() },
 		IsHealthy:              s.isHealthy,
-		IsCorrupt:              s.isCorrupt,
+		Monitor:                s.monitor,
 		CanAdvertisePosition:   func() bool { return s.recovery.CanAdvertisePosition() },
 		HasPositionHolders:     func() bool { return s.protection.HasHolders() },
 		CheckDurablePosition:   s.checkDurablePosition,
 		OnLivenessChange:       s.handleLivenessChange,
-		TakeBacklogFlag:        func() bool { return s.applier.takeBacklogFlag() },
 		OnAbsenceTimeout:       s.handleAbsenceTimeout,
 		OnRosterChange:         s.handleRosterChange,
-		HandOffLeaderships:     s.handOffLeaderships,
 	})
 }
 

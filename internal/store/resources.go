@@ -5,6 +5,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/health"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/worker"
@@ -17,6 +18,7 @@ type resources struct {
 	config  Config
 	logger  *slog.Logger
 	metrics *metrics
+	monitor *health.Monitor
 	// self has ID 0 until the store has joined a cluster.
 	self      *wire.Member
 	tickCount int

@@ -6,6 +6,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/queue"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/health"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/datadir"
 	"github.com/zephyrline/zephyr/internal/store/exporter"
@@ -59,6 +60,8 @@ type Store struct {
 	replicaEnvironment *replica.Environment
 	executor           executor
 
+	// handOffRetryTick is the tick before which no further hand-off starts.
+	handOffRetryTick     int
 	onDrained            func()
 	isStopping, isClosed bool
 	// hasRecovered is set once no replica has a recovery attempt, and at the latest after the dead timeout.
@@ -82,7 +85,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	}
 	s := &Store{resources: &resources{
 		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics), self: &wire.Member{Address: config.Node.Address},
-		engine: data.Engine, machine: data.Machine, replicas: newReplicaSet(loop, data.Tombstones, data.Groups),
+		engine: data.Engine, machine: data.Machine, replicas: newReplicaSet(loop, data.Tombstones, data.Groups), monitor: health.NewMonitor(),
 	}, hasQuarantinedData: data.HasQuarantinedData}
 	s.workers = worker.NewRunner(loop, s.logger, s.handleWorkFailure)
 	divergedCount := datadir.CountQuarantinedDivergences(config.getDataConfig())

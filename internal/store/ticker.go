@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/store/liveness"
+	"github.com/zephyrline/zephyr/internal/health"
 )
 
 // scheduleTicks runs the next tick. An idle store instead sleeps until its next heartbeats are due
@@ -11,7 +11,7 @@ import (
 func (s *Store) scheduleTicks() {
 	count := 1
 	if s.isIdle() {
-		count = liveness.HeartbeatTicks - s.tickCount%liveness.HeartbeatTicks
+		count = health.HeartbeatTicks - s.tickCount%health.HeartbeatTicks
 	}
 	s.loop.After(time.Duration(count)*tickInterval, func() {
 		for index := 0; index < count && !s.workers.IsHalted(); index++ {
@@ -37,6 +37,7 @@ func (s *Store) tick(isCurrent bool) {
 	s.log.tick()
 	s.tickApplier()
 	s.preVotes.tick()
+	s.tickHealth()
 	s.peers.Tick()
 	if isCurrent {
 		s.replicaEnvironment.StartTick()

@@ -6,6 +6,6 @@
 
 **Cause.** The planner knows no links. A leader cannot copy its range to a target behind the link, and a voter behind it cannot apply the end of a move, for which [a drain must wait](drain-without-evidence.md).
 
-**Open.** No fix was tried. The stores would have to report their links, and the planner to choose leaders and targets by them. The wait costs no data and no service.
+**Fix.** Stores report their links to [the connectivity matrix](../health-monitor.md). A range passes to a voter that reaches its other voters and the target of its repair, and a new replica prefers a store that reaches the other voters.
 
-**Test.** `TestKnownBugDrainWaitsForTheLinkBetweenTheLeaderAndItsOnlyTarget`.
+**Test.** `TestDrainEndsWithoutALinkBetweenTheLeaderAndItsOnlyTarget`.

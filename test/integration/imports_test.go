@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/storage/table", "internal/net/listing", "internal/backup"},
 	{"internal/storage/page", "internal/control/settings"},
 	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/store/importhistory", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
-	{"internal/store/raft", "internal/store/layout", "internal/storage/blockio"},
+	{"internal/health", "internal/store/raft", "internal/store/layout", "internal/storage/blockio"},
 	{
 		"internal/base/routing", "internal/net/rpc",
 		"internal/net/budget", "internal/net/certs", "internal/net/h1server", "internal/net/h2server", "internal/base/cgroup", "internal/base/cpuset", "internal/base/goheap", "internal/base/offheap",

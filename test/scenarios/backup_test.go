@@ -34,6 +34,7 @@ func TestDeposedLeaderExportsNothing(t *testing.T) {
 // A client may have read the write from the follower.
 func TestExportHasAWriteThatOnlyAFollowerHasApplied(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
+	s.hideSyncLatencies()
 	s.putValue(leftKey)
 	leader, follower, _ := s.getReplicas(leftKey)
 	position := s.getAppliedPosition(leader, leftKey)

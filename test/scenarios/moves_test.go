@@ -222,6 +222,7 @@ func TestReplicaThatStopsBeforeItsViewExistsOffersNoSnapshot(t *testing.T) {
 	s.waitUntil("the learner is reported missing", notices.hasMatched)
 	s.RunFor(200 * time.Millisecond)
 
+	s.hideSyncLatencies()
 	leader.Process.SetWorkDelay(simloop.Interval{Min: 500 * time.Millisecond, Max: 500 * time.Millisecond})
 	notices.stop()
 	missing := s.observeRaftMessages(func(m raftMessage) bool { return m.IsMissing && m.isTo(leader) })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/health"
 )
 
 // cacheSet tracks the cell's caches, and publishes the record that sends clients to them. It is
@@ -29,9 +30,8 @@ type cacheNode struct {
 	node       *wire.Node
 	report     *wire.CacheReport
 	lastSeenAt time.Duration // controller uptime
-	// storeFault lasts while the cache is blamed for a failing connection to a store, and sets isCutOffFromStores after cutOffDelay.
-	storeFault         fault
-	isCutOffFromStores bool
+	// exclusion follows the blame for a failing connection to a store.
+	exclusion health.Exclusion
 }
 
 // newCacheSet presumes that the last published caches still serve, so that a change of controller
@@ -49,7 +49,9 @@ func (s *cacheSet) findOrAdd(address string) *cacheNode {
 		return cmp.Compare(cache.node.Address, address)
 	})
 	if !ok {
-		s.caches = slices.Insert(s.caches, index, &cacheNode{node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Address: address}})
+		s.caches = slices.Insert(s.caches, index, &cacheNode{
+			node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Address: address}, exclusion: health.NewExclusion(cutOffDelay, 0),
+		})
 	}
 	return s.caches[index]
 }
@@ -75,7 +77,7 @@ func (s *cacheSet) tick() {
 			s.publishCell()
 		})
 	}
-	s.updateReachability()
+	s.cell.updateConnectivity()
 	s.publishCell()
 }
 
@@ -106,7 +108,7 @@ func (s *cacheSet) getServingAddresses() []string {
 	for _, cache := range s.caches {
 		switch {
 		case !s.isServing(cache):
-		case s.isDraining(cache) || cache.isCutOffFromStores:
+		case s.isDraining(cache) || cache.exclusion.IsActive():
 			draining = append(draining, cache.node.Address)
 		default:
 			serving = append(serving, cache.node.Address)

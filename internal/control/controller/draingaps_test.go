@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -226,7 +227,7 @@ func TestStoreThatKnowsOnlyDrainedStoresFindsTheController(t *testing.T) {
 }
 
 // See journal/bugs/drain-waits-for-broken-link.md.
-func TestKnownBugDrainWaitsForTheLinkBetweenTheLeaderAndItsOnlyTarget(t *testing.T) {
+func TestDrainEndsWithoutALinkBetweenTheLeaderAndItsOnlyTarget(t *testing.T) {
 	f, stores := newFixtureWithStores(t, 4)
 	f.moveRange("key", stores[:3]...)
 	others := f.listStoresWithoutController()
@@ -235,8 +236,10 @@ func TestKnownBugDrainWaitsForTheLinkBetweenTheLeaderAndItsOnlyTarget(t *testing
 	f.partitionNodes([]*simulation.Node{leader}, stores[3:])
 	require.Nil(t, f.drain(drained).GetError())
 	f.writeFor(2*time.Minute, f.client)
-	require.False(t, f.observeDrain(drained).GetIsFinished())
+	require.True(t, f.observeDrain(drained).GetIsFinished())
 	f.requireService("key")
+	require.Equal(t, []string{fmt.Sprintf("The link between %s and %s is down, so neither can lead a range for the other. Check the network.",
+		leader.Name, stores[3].Name)}, f.getStatus(1).StoreFaults)
 	f.Heal()
-	f.waitUntil("the drain", func() bool { return f.observeDrain(drained).GetIsFinished() })
+	f.waitUntil("the repair of the link", func() bool { return len(f.getStatus(1).StoreFaults) == 0 })
 }

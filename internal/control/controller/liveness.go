@@ -9,6 +9,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/health"
 )
 
 const (
@@ -71,10 +72,13 @@ type node struct {
 	spaceFault   fault
 	isFull       bool
 	reserveBytes uint64
-	// cacheFault lasts while the store is blamed for failing connections of caches, and sets isCutOffFromCaches after cutOffDelay.
-	cacheFault         fault
-	isCutOffFromCaches bool
-	load               storeLoad
+	// health is from the last heartbeat, and verdict from the last tick.
+	health      *wire.HealthReport
+	brokenLinks []brokenLink
+	verdict     health.StoreVerdict
+	// cacheExclusion follows verdict.IsMissedByCaches.
+	cacheExclusion health.Exclusion
+	load           storeLoad
 	// isRepairDelayed means that the store is down with its whole zone, or was until a dead timeout before zoneRecoveryEndsAt.
 	isRepairDelayed    bool
 	zoneRecoveryEndsAt time.Duration
@@ -83,7 +87,7 @@ type node struct {
 }
 
 func newNode(record *wire.MemberRecord, now time.Duration) *node {
-	return &node{MemberRecord: record, state: placement.Suspect, lastSeenAt: now}
+	return &node{MemberRecord: record, state: placement.Suspect, lastSeenAt: now, cacheExclusion: health.NewExclusion(cutOffDelay, 0)}
 }
 
 func (n *node) isStore() bool { return n.Node.Role == wire.NodeRole_NODE_ROLE_STORE }
@@ -115,6 +119,7 @@ func (n *node) recordReport(report *wire.StoreReport, now time.Duration) {
 	n.isDrained = n.isDrained && n.refusesLearners && len(report.Replicas) == 0
 	n.diskFault.update(report.IsStalled, now)
 	n.spaceFault.update(report.IsDiskFull, now)
+	n.recordHealth(report.Health, now)
 	n.reserveBytes, n.hasDivergedReplica = report.DiskReserveBytes, report.HasDivergedReplica
 	n.isStopping, n.isRecovering, n.shedPerSecond = report.IsStopping, report.IsRecovering, report.ShedPerSecond
 	n.capacityBytes, n.availableBytes, n.isBulkLoading = report.DiskCapacityBytes, report.DiskAvailableBytes, report.IsBulkLoading
@@ -224,7 +229,8 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.getPlacementState(),
 			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, ReserveBytes: n.reserveBytes, IsFull: n.isFull,
 			CPUCount: n.load.cpuCount, IsSaturated: n.load.isSaturated, IsOverloadLasting: n.load.isOverloadLasting,
-			IsBulkLoading: n.isBulkLoading, IsUnfitToLead: m.isUnfitToLead(n.Id), IsCutOffFromCaches: n.isCutOffFromCaches,
+			IsBulkLoading: n.isBulkLoading, IsUnfitToLead: m.isUnfitToLead(n.Id), IsCutOffFromCaches: n.cacheExclusion.IsActive(),
+			UnreachableStores: n.verdict.UnreachableStoreIDs,
 		}
 		if n.isStore() {
 			stores = append(stores, summary)

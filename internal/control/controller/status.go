@@ -40,6 +40,7 @@ func (m *membership) describeStoreFaults() (descriptions []string) {
 				`%s serves no range as its leader, because it has a replica that "zephyr recover" has replaced. `+
 					"It keeps that until all its keys are in newer ranges with a majority.", n.getName()))
 		}
+		descriptions = append(descriptions, m.describeHealth(n)...)
 		if n.hasDivergedReplica && m.isSendingHeartbeats(n) {
 			descriptions = append(descriptions, fmt.Sprintf(
 				`%s has committed writes that their range has lost, perhaps in a quarantined directory. `+
@@ -79,7 +80,7 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	slices.SortStableFunc(statuses, func(a, b *zephyrv1.NodeStatus) int { return strings.Compare(a.Role, b.Role) })
 	for _, cache := range c.caches.caches {
 		state := placement.Live
-		if !c.caches.isServing(cache) || cache.isCutOffFromStores {
+		if !c.caches.isServing(cache) || cache.exclusion.IsActive() {
 			state = placement.Suspect
 		} else if c.caches.isDraining(cache) {
 			state = placement.Draining
@@ -98,7 +99,7 @@ func newMemberStatus(n *node, usage placement.NodeUsage, isDrained bool) *zephyr
 	status := newNodeStatus(n.Node, n.state, isDrained)
 	status.Id, status.RangeCount, status.LeaderCount, status.StoredBytes = n.Id, uint32(usage.RangeCount), uint32(usage.LeaderCount), usage.SizeBytes
 	status.ReadsPerSecond, status.WritesPerSecond, status.ShedPerSecond = usage.Reads, usage.Writes, n.shedPerSecond
-	if n.isCutOffFromCaches {
+	if n.cacheExclusion.IsActive() {
 		status.State = placement.Suspect.String()
 	}
 	return status

@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// maxTransfersPerStore bounds the leaders that one store gives up in one plan.
@@ -55,7 +58,7 @@ func (p *planner) findTransfer(from *node, fraction float64, isEligible func(*Ra
 		}
 		for _, id := range r.Stores {
 			to := p.getNode(id)
-			if !isLower(to) {
+			if !isLower(to) || !to.reachesAll(r.Stores) {
 				continue
 			}
 			low := p.getLeaderLevel(to, usage{})
@@ -83,14 +86,23 @@ func (p *planner) splitForTransfers() {
 }
 
 // pickLeader returns the live one of stores that should lead r, or 0.
-func (p *planner) pickLeader(r *Range, stores []uint32) (leader uint32) {
+func (p *planner) pickLeader(r *Range, stores []uint32) uint32 {
+	return cmp.Or(p.pickLeaderReaching(r, stores, slices.Concat(r.Stores, stores)), p.pickLeaderReaching(r, stores, nil))
+}
+
+// pickLeaderReaching is like pickLeader, but requires a link to each of followers.
+func (p *planner) pickLeaderReaching(r *Range, stores, followers []uint32) (leader uint32) {
 	var bestLevel float64
 	for _, id := range stores {
-		if store := p.getNode(id); store.State == Live && !store.IsUnfitToLead {
+		if store := p.getNode(id); store.State == Live && !store.IsUnfitToLead && store.reachesAll(followers) {
 			if level := p.getLeaderLevel(store, r.getLeaderUsage()); leader == 0 || level < bestLevel {
 				leader, bestLevel = id, level
 			}
 		}
 	}
 	return leader
+}
+
+func (n *Node) reachesAll(stores []uint32) bool {
+	return !slices.ContainsFunc(n.UnreachableStores, func(id uint32) bool { return slices.Contains(stores, id) })
 }

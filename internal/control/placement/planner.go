@@ -237,13 +237,21 @@ func (p *planner) pickStore(r *Range, members []uint32, replacedID uint32, reaso
 	candidates := slices.DeleteFunc(p.listCandidates(&p.stores, p.ReplicationFactor, members, replacedID), func(store *node) bool {
 		return !store.hasSpaceFor(r.SizeBytes)
 	})
-	hasFailed := func(store *node) bool { return slices.Contains(r.FailedTargets, store.ID) }
-	if slices.ContainsFunc(candidates, func(store *node) bool { return !hasFailed(store) }) {
-		candidates = slices.DeleteFunc(candidates, hasFailed) // The leader may be unable to reach them.
-	}
-	return p.pickNode(p.getVoterLimits(), candidates, removeID(members, replacedID), func(store *node) (float64, bool) {
+	remaining := removeID(members, replacedID)
+	candidates = preferNodes(candidates, func(store *node) bool { return store.reachesAll(remaining) })
+	// The leader may be unable to reach a failed target, although no report says so.
+	candidates = preferNodes(candidates, func(store *node) bool { return !slices.Contains(r.FailedTargets, store.ID) })
+	return p.pickNode(p.getVoterLimits(), candidates, remaining, func(store *node) (float64, bool) {
 		return store.getAdditionCost(r.getReplicaUsage(), p.meanFill), store.canCopy(r, reason)
 	})
+}
+
+// preferNodes deletes the nodes that are not preferred, unless none would remain.
+func preferNodes(nodes []*node, isPreferred func(*node) bool) []*node {
+	if !slices.ContainsFunc(nodes, isPreferred) {
+		return nodes
+	}
+	return slices.DeleteFunc(nodes, func(n *node) bool { return !isPreferred(n) })
 }
 
 // replaceID returns a copy of ids with replacement instead of old.

@@ -42,7 +42,8 @@ func (p *planner) repairReplicas() {
 
 func (p *planner) needsHandOff(r *Range) bool {
 	leader := p.getNode(r.Leader)
-	return r.IsSystem && leader.IsCutOffFromCaches || !r.IsSystem && leader.IsUnfitToLead
+	return r.IsSystem && leader.IsCutOffFromCaches || !r.IsSystem && leader.IsUnfitToLead ||
+		!leader.reachesAll(r.Stores) && p.pickLeaderReaching(r, r.Stores, r.Stores) != 0
 }
 
 func (p *planner) handOffRange(r *Range) {
@@ -97,10 +98,24 @@ func (p *planner) repairRange(r *Range) {
 	for _, replaced := range p.listReplacedNodes(r.Stores) {
 		if store := p.pickStore(r, r.Stores, replaced.ID, ForRepair); store != nil {
 			target.Stores = replaceID(r.Stores, replaced.ID, store.ID)
-			p.addMove(replaced.getReplacementReason(), r, target)
+			if !p.handOffForMove(replaced.getReplacementReason(), r, target.Stores) {
+				p.addMove(replaced.getReplacementReason(), r, target)
+			}
 			return
 		}
 	}
+}
+
+// handOffForMove transfers r to a voter that reaches all of stores if its leader does not, and reports whether it did.
+func (p *planner) handOffForMove(reason Reason, r *Range, stores []uint32) bool {
+	if p.getNode(r.Leader).reachesAll(stores) {
+		return false
+	}
+	leader := p.pickLeaderReaching(r, r.Stores, stores)
+	if leader != 0 {
+		p.addAction(Transfer, reason, r, Placement{Stores: r.Stores, Leader: leader, Witnesses: r.Witnesses})
+	}
+	return leader != 0
 }
 
 // markBlockedRepair marks the stores that could replace a lost replica of r, if none of them has the space. It

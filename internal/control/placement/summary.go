@@ -47,10 +47,12 @@ type Node struct {
 	IsOverloadLasting bool
 	// IsBulkLoading means that the store has recently received files from an importer.
 	IsBulkLoading bool
-	// IsUnfitToLead means that the store works as a follower, but that ranges under its leadership take no write.
+	// IsUnfitToLead means that the store works as a follower, but that ranges under its leadership take no write, or are slow.
 	IsUnfitToLead bool
 	// IsCutOffFromCaches implies IsUnfitToLead, and means that the store must run no controller either.
 	IsCutOffFromCaches bool
+	// UnreachableStores holds the working stores to which this one has no link.
+	UnreachableStores []uint32
 }
 
 // Load is what one range costs. Rates are per second, and the size is that of one replica.

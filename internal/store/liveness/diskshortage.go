@@ -14,7 +14,7 @@ func (t *Tracker) GetDiskShortage(storeID uint32) *wire.DiskShortage {
 		return t.diskShortage
 	}
 	if p := t.findPeer(storeID); p != nil && p.isLive {
-		return p.heartbeat.GetDiskShortage()
+		return p.link.GetHeartbeat().GetDiskShortage()
 	}
 	return nil
 }
@@ -22,7 +22,7 @@ func (t *Tracker) GetDiskShortage(storeID uint32) *wire.DiskShortage {
 // HasDiskShortage reports whether GetDiskShortage may return one for any store.
 func (t *Tracker) HasDiskShortage() bool {
 	for _, p := range t.ordered {
-		if p.heartbeat.GetDiskShortage() != nil {
+		if p.link.GetHeartbeat().GetDiskShortage() != nil {
 			return true
 		}
 	}

@@ -3,10 +3,10 @@ package liveness
 import (
 	"slices"
 	"strings"
-	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/health"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -24,13 +24,7 @@ type peer struct {
 	// unneededTicks counts the ticks since either side last had a range that names the other.
 	unneededTicks int
 
-	// heartbeat is the last one received. It is nil while the peer is not heard.
-	heartbeat *wire.StoreHeartbeat
-	timer     silenceTimer
-	// lag is the local wall clock at the arrival of heartbeat minus the one in it: the transit time
-	// less the peer's clock offset. The heartbeat has the same figure for the opposite direction.
-	lag    time.Duration
-	delays delayMeter
+	link *health.Link
 	// isLive means that messages pass both ways and that the peer's disk works.
 	isLive bool
 	// unreachableTicks counts the ticks since the peer was last live for this store, and downTicks for any peer too.
@@ -48,8 +42,8 @@ type peer struct {
 }
 
 // newPeer copies member, whose address may alias a frame that will be recycled.
-func newPeer(loop event.Loop, member *wire.Member) *peer {
-	p := &peer{member: member.CloneVT(), timer: silenceTimer{intervalTicks: HeartbeatTicks}}
+func newPeer(loop event.Loop, member *wire.Member, link *health.Link) *peer {
+	p := &peer{member: member.CloneVT(), link: link}
 	p.member.Address = strings.Clone(member.Address)
 	p.control.conn, p.bulk.conn = rpc.NewMemberPeer(loop, p.member), rpc.NewMemberPeer(loop, p.member)
 	return p
@@ -63,17 +57,7 @@ func (p *peer) getOutbox(isBulk bool) *outbox {
 }
 
 func (p *peer) reportsWitness(witnessID uint32) bool {
-	return slices.Contains(p.heartbeat.GetReachableWitnessIds(), witnessID)
-}
-
-// getRoundTrip, like getClockOffset, requires a heartbeat with has_received_heartbeat.
-func (p *peer) getRoundTrip() time.Duration {
-	return time.Duration(p.heartbeat.ReceiverLagNanoseconds) + p.lag
-}
-
-// getClockOffset returns how far the peer's wall clock is ahead.
-func (p *peer) getClockOffset() time.Duration {
-	return time.Duration(p.heartbeat.ReceiverLagNanoseconds)/2 - p.lag/2
+	return slices.Contains(p.link.GetHeartbeat().GetReachableWitnessIds(), witnessID)
 }
 
 func (p *peer) close() {
@@ -83,7 +67,7 @@ func (p *peer) close() {
 
 // checkConnections replaces the connections that do not reach the peer.
 func (p *peer) checkConnections() {
-	if !p.heartbeat.GetHasReceivedHeartbeat() {
+	if !p.link.GetHeartbeat().GetHasReceivedHeartbeat() {
 		p.control.conn.Close()
 	} else if p.isLive {
 		p.bulk.sendPing()

@@ -15,7 +15,7 @@ func TestPeerKeepsItsAddressAfterTheFrameIsRecycled(t *testing.T) {
 	if err := member.UnmarshalVTUnsafe(frame); err != nil {
 		t.Fatal(err)
 	}
-	p := newPeer(nil, member)
+	p := newPeer(nil, member, nil)
 	clear(frame)
 	if p.member.Address != "store-7" || p.control.conn.Address() != "store-7" {
 		t.Errorf("the peer has address %q and dials %q, expected store-7", p.member.Address, p.control.conn.Address())

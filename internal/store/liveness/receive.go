@@ -1,8 +1,6 @@
 package liveness
 
 import (
-	"time"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
@@ -27,7 +25,7 @@ func (t *Tracker) HandleBatch(conn event.Conn, batch *wire.StoreBatch) []*wire.R
 	}
 	if !batch.IsBulk {
 		p.inbound = conn
-		p.timer.recordMessage()
+		p.link.RecordMessage()
 	}
 	if isNeeded {
 		p.unneededTicks = 0
@@ -53,18 +51,14 @@ func (t *Tracker) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
 		return
 	}
 	hasSeenBoot := heartbeat.ReceiverBootEpoch == bootEpoch
-	if p.heartbeat == nil {
+	if p.link.GetHeartbeat() == nil {
 		t.sendHeartbeat(p)
 	}
-	if p.heartbeat.GetHasPositionHolders() && !heartbeat.HasPositionHolders {
+	if p.link.GetHeartbeat().GetHasPositionHolders() && !heartbeat.HasPositionHolders {
 		t.RepeatAbsenceTimeouts()
 	}
-	p.heartbeat, p.hasConfirmed = heartbeat, p.hasConfirmed || hasSeenBoot
-	if p.timer.intervalTicks = HeartbeatTicks; heartbeat.IsReplicating {
-		p.timer.intervalTicks = 1
-	}
-	p.lag = time.Duration(t.loop.WallTime().UnixNano() - heartbeat.UnixNanoseconds)
-	p.delays.recordHeartbeat(heartbeat, p.lag)
+	p.hasConfirmed = p.hasConfirmed || hasSeenBoot
+	p.link.RecordHeartbeat(heartbeat, t.loop.WallTime())
 	t.LearnRoster(heartbeat.Roster)
 	t.setLive(p, heartbeat.IsHealthy && heartbeat.HasReceivedHeartbeat && hasSeenBoot)
 }

@@ -84,13 +84,14 @@ func (t *Tracker) newBatchHeader(p *peer, isBulk bool) *wire.StoreBatch {
 }
 
 func (t *Tracker) newHeartbeat(p *peer) *wire.StoreHeartbeat {
-	return &wire.StoreHeartbeat{
+	heartbeat := &wire.StoreHeartbeat{
 		ReceiverBootEpoch: p.bootEpoch, ReceiverDurablePosition: t.GetDurablePosition(p.member.Id),
-		IsHealthy: t.config.IsHealthy(), IsStopping: t.isStopping, IsDegraded: t.degradation.isDegraded(),
-		UnixNanoseconds: t.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
-		HasReceivedHeartbeat: p.heartbeat != nil, SharesRange: p.rangeCount > 0, IsReplicating: p.replicationTicksLeft > 0,
+		IsHealthy: t.config.IsHealthy(), IsStopping: t.isStopping,
+		SharesRange: p.rangeCount > 0, IsReplicating: p.replicationTicksLeft > 0,
 		ReachableWitnessIds: t.config.GetReachableWitnessIDs(), Roster: t.rosters[t.config.Cell], DiskShortage: t.diskShortage,
 		HasPositionHolders: t.config.HasPositionHolders(),
-		LiveStoreIds:       t.liveStoreIDs, PeakReceiverLagNanoseconds: p.delays.takePeakLag(p.lag, t.degradation.isLate(t.loop.Now())),
+		LiveStoreIds:       t.liveStoreIDs,
 	}
+	t.config.Monitor.FillHeartbeat(heartbeat, p.link, t.loop.Now(), t.loop.WallTime())
+	return heartbeat
 }

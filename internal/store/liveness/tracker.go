@@ -2,7 +2,7 @@
 //
 // It carries their Raft messages, and detects their failures with one heartbeat per pair of stores,
 // so that an idle range needs none. Heartbeats also carry the durable positions that reveal an old disk, the
-// rosters that revoke witnesses, and the clocks by which a store notices that it is degraded.
+// rosters that revoke witnesses, and the measurements of package health.
 package liveness
 
 import (
@@ -12,13 +12,12 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/intmap"
+	"github.com/zephyrline/zephyr/internal/health"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
 
 const (
-	// HeartbeatTicks is the interval between two heartbeats to a peer. It is 1 for replicationTicks after
-	// an append, so that followers notice the failure of a leader with writes sooner.
-	HeartbeatTicks   = 3
+	// For replicationTicks after an append, a heartbeat follows every tick, so that followers notice the failure of a leader with writes sooner.
 	replicationTicks = 10
 	// redialTicks of silence replace the connection, which TCP's backoff may keep silent.
 	redialTicks = 40
@@ -34,20 +33,20 @@ type Config struct {
 	// DurablePositions has the peers' durable positions that the store had saved before its boot.
 	DurablePositions map[uint32]*wire.DurableLogPosition
 	Logger           *slog.Logger
+	// Monitor gets a link for each peer.
+	Monitor *health.Monitor
 
 	// GetSelf returns the store, with ID 0 until it has joined a cluster.
 	GetSelf func() *wire.Member
 	// GetDurablePosition returns how far the store has synced its log.
 	GetDurablePosition     func() *wire.DurableLogPosition
 	GetReachableWitnessIDs func() []uint32
-	// IsHealthy reports whether the store's disk makes progress, and IsCorrupt whether it has a damaged file.
-	IsHealthy, IsCorrupt func() bool
+	// IsHealthy reports whether the store's disk makes progress.
+	IsHealthy func() bool
 	// CanAdvertisePosition reports whether the store has compared its disk with the positions that others hold.
 	CanAdvertisePosition func() bool
 	// HasPositionHolders reports whether the store can boot without evidence from a silent voter.
 	HasPositionHolders func() bool
-	// TakeBacklogFlag reports whether any replica has been far behind its commit index since the last call.
-	TakeBacklogFlag func() bool
 
 	// CheckDurablePosition receives a durable position of the store that the peer at holderAddress has seen. It retires the
 	// store and returns false if the disk has not reached durablePosition.
@@ -55,8 +54,6 @@ type Config struct {
 	OnLivenessChange     func(storeID uint32, isLive bool)
 	OnAbsenceTimeout     func(storeID uint32)
 	OnRosterChange       func()
-	// HandOffLeaderships starts transfers to stores that are not degraded, and returns their number.
-	HandOffLeaderships func(abandonsRepairs bool) (rangeCount int)
 }
 
 // Tracker holds the peers of one store. It belongs to one loop.
@@ -77,7 +74,6 @@ type Tracker struct {
 	durablePositionTable
 	rosterTable
 	diskShortage *wire.DiskShortage
-	degradation  degradationMonitor
 }
 
 // NewTracker returns a tracker without peers.
@@ -123,7 +119,7 @@ func (t *Tracker) findPeer(storeID uint32) *peer { return t.byID.Get(uint64(stor
 func (t *Tracker) getOrAddPeer(member *wire.Member) *peer {
 	p := t.findPeer(member.Id)
 	if p == nil {
-		p = newPeer(t.loop, member)
+		p = newPeer(t.loop, member, t.config.Monitor.AddLink(member.Id))
 		p.control.conn.OnDisconnect = func(error) { t.markSilent(p) }
 		t.byID.Set(uint64(member.Id), p)
 		t.ordered = append(t.ordered, p)
@@ -143,12 +139,23 @@ func (t *Tracker) IsLive(storeID uint32) bool {
 	return t.isSelf(storeID) && t.config.IsHealthy()
 }
 
+// IsDegraded requires that storeID is this store or a live one.
+func (t *Tracker) IsDegraded(storeID uint32) bool {
+	if t.isSelf(storeID) {
+		return t.config.Monitor.IsDegraded()
+	}
+	return t.findPeer(storeID).link.GetHeartbeat().IsDegraded
+}
+
+// IsRetained reports whether a local descriptor or a call of RetainStore names storeID, which must be a peer.
+func (t *Tracker) IsRetained(storeID uint32) bool { return t.findPeer(storeID).rangeCount > 0 }
+
 // CanLead reports whether storeID is this store or a live one, and is not stopping.
 func (t *Tracker) CanLead(storeID uint32) bool {
 	if t.isSelf(storeID) {
 		return !t.isStopping
 	}
-	return t.IsLive(storeID) && !t.findPeer(storeID).heartbeat.IsStopping
+	return t.IsLive(storeID) && !t.findPeer(storeID).link.GetHeartbeat().IsStopping
 }
 
 // HasExceededAbsenceTimeout reports whether another store has been live neither for this one nor for its peers for Config.AbsenceTicks.
@@ -168,7 +175,7 @@ func (t *Tracker) HasPositionHolders(storeID uint32) bool {
 	if t.isSelf(storeID) {
 		return t.config.HasPositionHolders()
 	}
-	return t.findPeer(storeID).heartbeat.HasPositionHolders
+	return t.findPeer(storeID).link.GetHeartbeat().HasPositionHolders
 }
 
 // RepeatAbsenceTimeouts calls Config.OnAbsenceTimeout again for each peer that has exceeded it. It is for a store that has given
@@ -192,7 +199,7 @@ func (t *Tracker) CountDownTicks(storeID uint32) int {
 // CountSilentTicks returns for how long storeID has sent nothing, or 0 if it is not a peer.
 func (t *Tracker) CountSilentTicks(storeID uint32) int {
 	if p := t.findPeer(storeID); p != nil {
-		return p.timer.silentTicks
+		return p.link.CountSilentTicks()
 	}
 	return 0
 }
@@ -200,7 +207,7 @@ func (t *Tracker) CountSilentTicks(storeID uint32) int {
 // NeedsEveryTick reports whether entries flow to or from a live peer, or one has missed a heartbeat.
 func (t *Tracker) NeedsEveryTick() bool {
 	return slices.ContainsFunc(t.ordered, func(p *peer) bool {
-		return p.isLive && (p.replicationTicksLeft > 0 || p.heartbeat.IsReplicating || p.timer.silentTicks > HeartbeatTicks)
+		return p.isLive && (p.replicationTicksLeft > 0 || p.link.GetHeartbeat().IsReplicating || p.link.CountSilentTicks() > health.HeartbeatTicks)
 	})
 }
 
@@ -217,25 +224,20 @@ func (t *Tracker) ReachesWitnessQuorum(storeID uint32, witnesses []*wire.Member)
 	return witness.IsQuorum(reachableCount, revokedCount)
 }
 
-// Tick advances all timeouts, and sends the heartbeats that are due.
+// Tick follows each tick of the monitor, and sends the heartbeats that are due.
 func (t *Tracker) Tick() {
 	t.tickCount++
-	t.degradation.recordTick(t.loop.Now())
-	if t.tickCount%HeartbeatTicks == 0 {
-		t.updateDegradation()
-	}
 	for _, p := range t.ordered {
 		t.tickPeer(p)
 	}
 	t.ordered = slices.DeleteFunc(t.ordered, func(p *peer) bool { return p.unneededTicks >= retentionTicks })
-	if t.tickCount%HeartbeatTicks == 0 {
+	if t.tickCount%health.HeartbeatTicks == 0 {
 		t.sendHeartbeats()
 	}
 }
 
 func (t *Tracker) tickPeer(p *peer) {
-	p.timer.tick()
-	if p.timer.isExpired() {
+	if p.link.HasTimedOut() {
 		t.markSilent(p)
 	}
 	if p.replicationTicksLeft > 0 {
@@ -260,6 +262,7 @@ func (t *Tracker) tickPeer(p *peer) {
 		p.unneededTicks = 0
 	} else if p.unneededTicks >= retentionTicks {
 		p.close()
+		t.config.Monitor.RemoveLink(p.link)
 		t.recordLiveness(p.member.Id, false)
 		t.byID.Set(uint64(p.member.Id), nil)
 	}
@@ -268,7 +271,7 @@ func (t *Tracker) tickPeer(p *peer) {
 // isLiveForAnotherPeer reports whether only the link to p has failed, which may be this store's fault.
 func (t *Tracker) isLiveForAnotherPeer(p *peer) bool {
 	return slices.ContainsFunc(t.ordered, func(other *peer) bool {
-		return other.isLive && slices.Contains(other.heartbeat.LiveStoreIds, p.member.Id)
+		return other.isLive && slices.Contains(other.link.GetHeartbeat().LiveStoreIds, p.member.Id)
 	})
 }
 
@@ -280,7 +283,7 @@ func (t *Tracker) recordLiveness(storeID uint32, isLive bool) {
 }
 
 func (t *Tracker) markSilent(p *peer) {
-	p.heartbeat = nil
+	p.link.MarkSilent()
 	t.setLive(p, false)
 }
 

@@ -74,6 +74,120 @@ func (NodeRole) EnumDescriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{0}
 }
 
+type HealthStatus int32
+
+const (
+	HealthStatus_HEALTH_STATUS_UNSPECIFIED HealthStatus = 0
+	HealthStatus_HEALTH_STATUS_UP          HealthStatus = 1
+	HealthStatus_HEALTH_STATUS_SLOW        HealthStatus = 2
+	HealthStatus_HEALTH_STATUS_DOWN        HealthStatus = 3
+)
+
+// Enum value maps for HealthStatus.
+var (
+	HealthStatus_name = map[int32]string{
+		0: "HEALTH_STATUS_UNSPECIFIED",
+		1: "HEALTH_STATUS_UP",
+		2: "HEALTH_STATUS_SLOW",
+		3: "HEALTH_STATUS_DOWN",
+	}
+	HealthStatus_value = map[string]int32{
+		"HEALTH_STATUS_UNSPECIFIED": 0,
+		"HEALTH_STATUS_UP":          1,
+		"HEALTH_STATUS_SLOW":        2,
+		"HEALTH_STATUS_DOWN":        3,
+	}
+)
+
+func (x HealthStatus) Enum() *HealthStatus {
+	p := new(HealthStatus)
+	*p = x
+	return p
+}
+
+func (x HealthStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HealthStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_wire_v1_control_proto_enumTypes[1].Descriptor()
+}
+
+func (HealthStatus) Type() protoreflect.EnumType {
+	return &file_zephyr_wire_v1_control_proto_enumTypes[1]
+}
+
+func (x HealthStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HealthStatus.Descriptor instead.
+func (HealthStatus) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+// StoreFault makes a store that answers a bad leader.
+type StoreFault int32
+
+const (
+	StoreFault_STORE_FAULT_UNSPECIFIED         StoreFault = 0
+	StoreFault_STORE_FAULT_SLOW_DISK           StoreFault = 1
+	StoreFault_STORE_FAULT_SLOW_LINKS          StoreFault = 2
+	StoreFault_STORE_FAULT_WRONG_CLOCK         StoreFault = 3
+	StoreFault_STORE_FAULT_PAUSES              StoreFault = 4
+	StoreFault_STORE_FAULT_CORRUPT_FILE        StoreFault = 5
+	StoreFault_STORE_FAULT_UNDELIVERED_ENTRIES StoreFault = 6
+)
+
+// Enum value maps for StoreFault.
+var (
+	StoreFault_name = map[int32]string{
+		0: "STORE_FAULT_UNSPECIFIED",
+		1: "STORE_FAULT_SLOW_DISK",
+		2: "STORE_FAULT_SLOW_LINKS",
+		3: "STORE_FAULT_WRONG_CLOCK",
+		4: "STORE_FAULT_PAUSES",
+		5: "STORE_FAULT_CORRUPT_FILE",
+		6: "STORE_FAULT_UNDELIVERED_ENTRIES",
+	}
+	StoreFault_value = map[string]int32{
+		"STORE_FAULT_UNSPECIFIED":         0,
+		"STORE_FAULT_SLOW_DISK":           1,
+		"STORE_FAULT_SLOW_LINKS":          2,
+		"STORE_FAULT_WRONG_CLOCK":         3,
+		"STORE_FAULT_PAUSES":              4,
+		"STORE_FAULT_CORRUPT_FILE":        5,
+		"STORE_FAULT_UNDELIVERED_ENTRIES": 6,
+	}
+)
+
+func (x StoreFault) Enum() *StoreFault {
+	p := new(StoreFault)
+	*p = x
+	return p
+}
+
+func (x StoreFault) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StoreFault) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_wire_v1_control_proto_enumTypes[2].Descriptor()
+}
+
+func (StoreFault) Type() protoreflect.EnumType {
+	return &file_zephyr_wire_v1_control_proto_enumTypes[2]
+}
+
+func (x StoreFault) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StoreFault.Descriptor instead.
+func (StoreFault) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{2}
+}
+
 // Control is a message for a controller. A store that does not run that controller answers
 // NOT_LEADER with redirect_addresses.
 type Control struct {
@@ -1865,8 +1979,10 @@ type StoreReport struct {
 	AwaitedRestoreVersion uint64 `protobuf:"varint,70,opt,name=awaited_restore_version,json=awaitedRestoreVersion,proto3" json:"awaited_restore_version,omitempty"`
 	// A replica, which may be in quarantined data, has committed entries that its range has lost.
 	HasDivergedReplica bool `protobuf:"varint,80,opt,name=has_diverged_replica,json=hasDivergedReplica,proto3" json:"has_diverged_replica,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Unset from version 4.
+	Health        *HealthReport `protobuf:"bytes,200,opt,name=health,proto3" json:"health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -2102,6 +2218,129 @@ func (x *StoreReport) GetHasDivergedReplica() bool {
 	return false
 }
 
+func (x *StoreReport) GetHealth() *HealthReport {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// HealthReport is the state of a store's health.Monitor.
+type HealthReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The links to the stores with which the sender shares a range.
+	Links []*LinkHealth `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	// Why the store hands off its leaderships. A fault stays listed until the store accepts them again.
+	Faults []StoreFault `protobuf:"varint,2,rep,packed,name=faults,proto3,enum=zephyr.wire.v1.StoreFault" json:"faults,omitempty"`
+	// As in StoreHeartbeat.
+	SyncLatencyNanoseconds int64 `protobuf:"varint,3,opt,name=sync_latency_nanoseconds,json=syncLatencyNanoseconds,proto3" json:"sync_latency_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *HealthReport) Reset() {
+	*x = HealthReport{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthReport) ProtoMessage() {}
+
+func (x *HealthReport) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
+func (*HealthReport) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HealthReport) GetLinks() []*LinkHealth {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *HealthReport) GetFaults() []StoreFault {
+	if x != nil {
+		return x.Faults
+	}
+	return nil
+}
+
+func (x *HealthReport) GetSyncLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.SyncLatencyNanoseconds
+	}
+	return 0
+}
+
+type LinkHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Status        HealthStatus           `protobuf:"varint,2,opt,name=status,proto3,enum=zephyr.wire.v1.HealthStatus" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkHealth) Reset() {
+	*x = LinkHealth{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkHealth) ProtoMessage() {}
+
+func (x *LinkHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkHealth.ProtoReflect.Descriptor instead.
+func (*LinkHealth) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LinkHealth) GetStoreId() uint32 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *LinkHealth) GetStatus() HealthStatus {
+	if x != nil {
+		return x.Status
+	}
+	return HealthStatus_HEALTH_STATUS_UNSPECIFIED
+}
+
 type RangeLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -2117,7 +2356,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2368,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2381,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -2203,7 +2442,7 @@ type CacheReport struct {
 
 func (x *CacheReport) Reset() {
 	*x = CacheReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2454,7 @@ func (x *CacheReport) String() string {
 func (*CacheReport) ProtoMessage() {}
 
 func (x *CacheReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2467,7 @@ func (x *CacheReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheReport.ProtoReflect.Descriptor instead.
 func (*CacheReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CacheReport) GetIsServing() bool {
@@ -2321,7 +2560,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2572,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2585,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListCells) GetKey() []byte {
@@ -2376,7 +2615,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2627,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2640,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListCellsResponse) GetCells() []uint32 {
@@ -2437,7 +2676,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2688,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2701,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRanges) GetStartKey() []byte {
@@ -2492,7 +2731,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2743,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2756,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRangesResponse) GetRanges() []*v1.RangeStatus {
@@ -2552,7 +2791,7 @@ type RetireNode struct {
 
 func (x *RetireNode) Reset() {
 	*x = RetireNode{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2803,7 @@ func (x *RetireNode) String() string {
 func (*RetireNode) ProtoMessage() {}
 
 func (x *RetireNode) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2816,7 @@ func (x *RetireNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNode.ProtoReflect.Descriptor instead.
 func (*RetireNode) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetireNode) GetNodeId() uint32 {
@@ -2597,7 +2836,7 @@ type DeclareCellLost struct {
 
 func (x *DeclareCellLost) Reset() {
 	*x = DeclareCellLost{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2848,7 @@ func (x *DeclareCellLost) String() string {
 func (*DeclareCellLost) ProtoMessage() {}
 
 func (x *DeclareCellLost) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2861,7 @@ func (x *DeclareCellLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCellLost.ProtoReflect.Descriptor instead.
 func (*DeclareCellLost) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeclareCellLost) GetCell() uint32 {
@@ -2648,7 +2887,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2899,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2912,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -2714,7 +2953,7 @@ type LookupSpans struct {
 
 func (x *LookupSpans) Reset() {
 	*x = LookupSpans{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2965,7 @@ func (x *LookupSpans) String() string {
 func (*LookupSpans) ProtoMessage() {}
 
 func (x *LookupSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2978,7 @@ func (x *LookupSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupSpans.ProtoReflect.Descriptor instead.
 func (*LookupSpans) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupSpans) GetKeys() [][]byte {
@@ -2771,7 +3010,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +3022,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +3035,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -2879,7 +3118,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3130,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3143,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -3000,7 +3239,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3251,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3264,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -3110,7 +3349,7 @@ type OfferRange struct {
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3361,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3374,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -3216,7 +3455,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3467,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3480,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -3380,7 +3619,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3631,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3644,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -3457,7 +3696,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3708,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3721,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -3543,7 +3782,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3794,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3807,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -3617,7 +3856,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3868,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3881,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -3705,7 +3944,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3956,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3969,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -3795,7 +4034,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +4046,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +4059,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -3993,7 +4232,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xf2\t\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa9\n" +
+	"\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -4028,7 +4268,16 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x1aredirected_cache_addresses\x18? \x03(\tR\x18redirectedCacheAddresses\x12'\n" +
 	"\x0frestore_version\x18@ \x01(\x04R\x0erestoreVersion\x126\n" +
 	"\x17awaited_restore_version\x18F \x01(\x04R\x15awaitedRestoreVersion\x120\n" +
-	"\x14has_diverged_replica\x18P \x01(\bR\x12hasDivergedReplica\"\xba\x01\n" +
+	"\x14has_diverged_replica\x18P \x01(\bR\x12hasDivergedReplica\x125\n" +
+	"\x06health\x18\xc8\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\"\xae\x01\n" +
+	"\fHealthReport\x120\n" +
+	"\x05links\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LinkHealthR\x05links\x122\n" +
+	"\x06faults\x18\x02 \x03(\x0e2\x1a.zephyr.wire.v1.StoreFaultR\x06faults\x128\n" +
+	"\x18sync_latency_nanoseconds\x18\x03 \x01(\x03R\x16syncLatencyNanoseconds\"]\n" +
+	"\n" +
+	"LinkHealth\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\rR\astoreId\x124\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x1c.zephyr.wire.v1.HealthStatusR\x06status\"\xba\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -4194,7 +4443,21 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x15NODE_ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fNODE_ROLE_STORE\x10\x01\x12\x15\n" +
 	"\x11NODE_ROLE_WITNESS\x10\x02\x12\x13\n" +
-	"\x0fNODE_ROLE_CACHE\x10\x03B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x0fNODE_ROLE_CACHE\x10\x03*s\n" +
+	"\fHealthStatus\x12\x1d\n" +
+	"\x19HEALTH_STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10HEALTH_STATUS_UP\x10\x01\x12\x16\n" +
+	"\x12HEALTH_STATUS_SLOW\x10\x02\x12\x16\n" +
+	"\x12HEALTH_STATUS_DOWN\x10\x03*\xd8\x01\n" +
+	"\n" +
+	"StoreFault\x12\x1b\n" +
+	"\x17STORE_FAULT_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15STORE_FAULT_SLOW_DISK\x10\x01\x12\x1a\n" +
+	"\x16STORE_FAULT_SLOW_LINKS\x10\x02\x12\x1b\n" +
+	"\x17STORE_FAULT_WRONG_CLOCK\x10\x03\x12\x16\n" +
+	"\x12STORE_FAULT_PAUSES\x10\x04\x12\x1c\n" +
+	"\x18STORE_FAULT_CORRUPT_FILE\x10\x05\x12#\n" +
+	"\x1fSTORE_FAULT_UNDELIVERED_ENTRIES\x10\x06B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_control_proto_rawDescOnce sync.Once
@@ -4208,171 +4471,179 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_control_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                   // 0: zephyr.wire.v1.NodeRole
-	(*Control)(nil),                 // 1: zephyr.wire.v1.Control
-	(*FinalizeUpgrade)(nil),         // 2: zephyr.wire.v1.FinalizeUpgrade
-	(*AnnounceRoot)(nil),            // 3: zephyr.wire.v1.AnnounceRoot
-	(*ControlResponse)(nil),         // 4: zephyr.wire.v1.ControlResponse
-	(*Node)(nil),                    // 5: zephyr.wire.v1.Node
-	(*PortBinding)(nil),             // 6: zephyr.wire.v1.PortBinding
-	(*Identity)(nil),                // 7: zephyr.wire.v1.Identity
-	(*Heartbeat)(nil),               // 8: zephyr.wire.v1.Heartbeat
-	(*RosterChange)(nil),            // 9: zephyr.wire.v1.RosterChange
-	(*HeartbeatResponse)(nil),       // 10: zephyr.wire.v1.HeartbeatResponse
-	(*ListRecoveries)(nil),          // 11: zephyr.wire.v1.ListRecoveries
-	(*RecoveryList)(nil),            // 12: zephyr.wire.v1.RecoveryList
-	(*RegistrationList)(nil),        // 13: zephyr.wire.v1.RegistrationList
-	(*StoreReport)(nil),             // 14: zephyr.wire.v1.StoreReport
-	(*RangeLoad)(nil),               // 15: zephyr.wire.v1.RangeLoad
-	(*CacheReport)(nil),             // 16: zephyr.wire.v1.CacheReport
-	(*ListCells)(nil),               // 17: zephyr.wire.v1.ListCells
-	(*ListCellsResponse)(nil),       // 18: zephyr.wire.v1.ListCellsResponse
-	(*ListRanges)(nil),              // 19: zephyr.wire.v1.ListRanges
-	(*ListRangesResponse)(nil),      // 20: zephyr.wire.v1.ListRangesResponse
-	(*RetireNode)(nil),              // 21: zephyr.wire.v1.RetireNode
-	(*DeclareCellLost)(nil),         // 22: zephyr.wire.v1.DeclareCellLost
-	(*LookupRange)(nil),             // 23: zephyr.wire.v1.LookupRange
-	(*LookupSpans)(nil),             // 24: zephyr.wire.v1.LookupSpans
-	(*CellReport)(nil),              // 25: zephyr.wire.v1.CellReport
-	(*CellReportResponse)(nil),      // 26: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),               // 27: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),              // 28: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),        // 29: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),           // 30: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),          // 31: zephyr.wire.v1.RecoveryRecord
-	(*DrainOrder)(nil),              // 32: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),      // 33: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),            // 34: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),         // 35: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),     // 36: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),         // 37: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),         // 38: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),        // 39: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),       // 40: zephyr.v1.RecoverRequest
-	(*Span)(nil),                    // 41: zephyr.wire.v1.Span
-	(*GetSettings)(nil),             // 42: zephyr.wire.v1.GetSettings
-	(*v1.ChangeSettingRequest)(nil), // 43: zephyr.v1.ChangeSettingRequest
-	(*v1.GetStatusResponse)(nil),    // 44: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),        // 45: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),        // 46: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),       // 47: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),      // 48: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),             // 49: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                   // 50: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),           // 51: zephyr.wire.v1.RoutingUpdate
-	(*Settings)(nil),                // 52: zephyr.wire.v1.Settings
-	(*v1.Release)(nil),              // 53: zephyr.v1.Release
-	(*Bootstrap)(nil),               // 54: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil),    // 55: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),                  // 56: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 57: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 58: zephyr.wire.v1.PositionHolders
-	(*v1.NamedLoad)(nil),            // 59: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 60: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 61: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),              // 62: zephyr.wire.v1.Descriptor
-	(CellState)(0),                  // 63: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 64: zephyr.wire.v1.Recover
+	(HealthStatus)(0),               // 1: zephyr.wire.v1.HealthStatus
+	(StoreFault)(0),                 // 2: zephyr.wire.v1.StoreFault
+	(*Control)(nil),                 // 3: zephyr.wire.v1.Control
+	(*FinalizeUpgrade)(nil),         // 4: zephyr.wire.v1.FinalizeUpgrade
+	(*AnnounceRoot)(nil),            // 5: zephyr.wire.v1.AnnounceRoot
+	(*ControlResponse)(nil),         // 6: zephyr.wire.v1.ControlResponse
+	(*Node)(nil),                    // 7: zephyr.wire.v1.Node
+	(*PortBinding)(nil),             // 8: zephyr.wire.v1.PortBinding
+	(*Identity)(nil),                // 9: zephyr.wire.v1.Identity
+	(*Heartbeat)(nil),               // 10: zephyr.wire.v1.Heartbeat
+	(*RosterChange)(nil),            // 11: zephyr.wire.v1.RosterChange
+	(*HeartbeatResponse)(nil),       // 12: zephyr.wire.v1.HeartbeatResponse
+	(*ListRecoveries)(nil),          // 13: zephyr.wire.v1.ListRecoveries
+	(*RecoveryList)(nil),            // 14: zephyr.wire.v1.RecoveryList
+	(*RegistrationList)(nil),        // 15: zephyr.wire.v1.RegistrationList
+	(*StoreReport)(nil),             // 16: zephyr.wire.v1.StoreReport
+	(*HealthReport)(nil),            // 17: zephyr.wire.v1.HealthReport
+	(*LinkHealth)(nil),              // 18: zephyr.wire.v1.LinkHealth
+	(*RangeLoad)(nil),               // 19: zephyr.wire.v1.RangeLoad
+	(*CacheReport)(nil),             // 20: zephyr.wire.v1.CacheReport
+	(*ListCells)(nil),               // 21: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),       // 22: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),              // 23: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),      // 24: zephyr.wire.v1.ListRangesResponse
+	(*RetireNode)(nil),              // 25: zephyr.wire.v1.RetireNode
+	(*DeclareCellLost)(nil),         // 26: zephyr.wire.v1.DeclareCellLost
+	(*LookupRange)(nil),             // 27: zephyr.wire.v1.LookupRange
+	(*LookupSpans)(nil),             // 28: zephyr.wire.v1.LookupSpans
+	(*CellReport)(nil),              // 29: zephyr.wire.v1.CellReport
+	(*CellReportResponse)(nil),      // 30: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),               // 31: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),              // 32: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),        // 33: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),           // 34: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),          // 35: zephyr.wire.v1.RecoveryRecord
+	(*DrainOrder)(nil),              // 36: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),      // 37: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),            // 38: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),         // 39: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),     // 40: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),         // 41: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),         // 42: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),        // 43: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),       // 44: zephyr.v1.RecoverRequest
+	(*Span)(nil),                    // 45: zephyr.wire.v1.Span
+	(*GetSettings)(nil),             // 46: zephyr.wire.v1.GetSettings
+	(*v1.ChangeSettingRequest)(nil), // 47: zephyr.v1.ChangeSettingRequest
+	(*v1.GetStatusResponse)(nil),    // 48: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 49: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 50: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 51: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 52: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 53: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 54: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 55: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 56: zephyr.wire.v1.Settings
+	(*v1.Release)(nil),              // 57: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 58: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 59: zephyr.wire.v1.StoreDurablePosition
+	(*Roster)(nil),                  // 60: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 61: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 62: zephyr.wire.v1.PositionHolders
+	(*v1.NamedLoad)(nil),            // 63: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 64: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 65: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),              // 66: zephyr.wire.v1.Descriptor
+	(CellState)(0),                  // 67: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 68: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
-	8,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	36, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	17, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
-	19, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	37, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	38, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	39, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	40, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	25, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	28, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
-	23, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	21, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	24, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
-	3,  // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
-	11, // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
-	22, // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
-	41, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
-	41, // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
-	2,  // 18: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
-	42, // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
-	43, // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
-	10, // 21: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	44, // 22: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	18, // 23: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	20, // 24: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	45, // 25: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	46, // 26: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	47, // 27: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	48, // 28: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	26, // 29: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	49, // 30: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	50, // 31: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	9,  // 32: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	51, // 33: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	12, // 34: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	52, // 35: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	10, // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
+	40, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	21, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	23, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	41, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	42, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	43, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	44, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	29, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	32, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	27, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	25, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
+	28, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
+	5,  // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
+	13, // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
+	26, // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
+	45, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
+	45, // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
+	4,  // 18: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
+	46, // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
+	47, // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
+	12, // 21: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	48, // 22: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	22, // 23: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	24, // 24: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	49, // 25: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	50, // 26: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	51, // 27: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	52, // 28: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	30, // 29: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	53, // 30: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	54, // 31: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	11, // 32: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	55, // 33: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	14, // 34: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	56, // 35: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
 	0,  // 36: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	53, // 37: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
-	6,  // 38: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	57, // 37: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	8,  // 38: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
 	0,  // 39: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	54, // 40: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	55, // 41: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	30, // 42: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	52, // 43: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
-	5,  // 44: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	14, // 45: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	16, // 46: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	56, // 47: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	27, // 48: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	13, // 49: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	5,  // 50: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	30, // 51: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	57, // 52: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	57, // 53: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	58, // 54: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	52, // 55: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	41, // 56: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	50, // 57: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	15, // 58: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	59, // 59: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	59, // 60: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	60, // 61: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	61, // 62: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	62, // 63: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	60, // 64: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	27, // 65: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	41, // 66: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	51, // 67: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	27, // 68: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	27, // 69: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	62, // 70: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	27, // 71: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	52, // 72: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	15, // 73: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	27, // 74: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	27, // 75: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	34, // 76: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	33, // 77: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	32, // 78: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	63, // 79: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	30, // 80: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	34, // 81: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	41, // 82: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	62, // 83: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	64, // 84: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	48, // 85: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	62, // 86: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	57, // 87: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	6,  // 88: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	5,  // 89: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	58, // 40: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	59, // 41: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	34, // 42: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	56, // 43: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	7,  // 44: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	16, // 45: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	20, // 46: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	60, // 47: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	31, // 48: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	15, // 49: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	7,  // 50: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	34, // 51: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	61, // 52: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	61, // 53: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
+	62, // 54: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	56, // 55: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	45, // 56: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	54, // 57: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	19, // 58: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	17, // 59: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	18, // 60: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,  // 61: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,  // 62: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	63, // 63: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	63, // 64: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	64, // 65: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	65, // 66: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	66, // 67: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	64, // 68: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	31, // 69: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	45, // 70: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	55, // 71: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	31, // 72: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	31, // 73: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	66, // 74: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	31, // 75: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	56, // 76: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	19, // 77: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	31, // 78: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	31, // 79: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	38, // 80: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	37, // 81: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	36, // 82: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	67, // 83: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	34, // 84: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	38, // 85: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	45, // 86: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	66, // 87: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	68, // 88: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	52, // 89: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	66, // 90: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	61, // 91: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	8,  // 92: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	7,  // 93: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -4425,14 +4696,14 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_ListRecoveries)(nil),
 		(*ControlResponse_Settings)(nil),
 	}
-	file_zephyr_wire_v1_control_proto_msgTypes[15].OneofWrappers = []any{}
+	file_zephyr_wire_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   35,
+			NumEnums:      3,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -452,6 +452,52 @@ func (m *StoreReport) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetHealth().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *HealthReport) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Links {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Faults {
+		switch value := element; value {
+		case 0, 1, 2, 3, 4, 5, 6:
+		default:
+			return knownfields.NewEnumError("zephyr.wire.v1.HealthReport.faults", int32(value))
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *LinkHealth) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	switch value := m.GetStatus(); value {
+	case 0, 1, 2, 3:
+	default:
+		return knownfields.NewEnumError("zephyr.wire.v1.LinkHealth.status", int32(value))
+	}
 	return nil
 }
 

@@ -204,7 +204,7 @@ type StoreHeartbeat struct {
 	// The sender's wall clock when the receiver's last heartbeat arrived, minus the one in that
 	// heartbeat. Meaningful only with has_received_heartbeat.
 	ReceiverLagNanoseconds int64 `protobuf:"zigzag64,10,opt,name=receiver_lag_nanoseconds,json=receiverLagNanoseconds,proto3" json:"receiver_lag_nanoseconds,omitempty"`
-	// The sender's clock is wrong or its network is slow, so other stores should lead.
+	// The sender has or recently had a StoreFault, or is catching up, so other stores should lead.
 	IsDegraded bool `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	// The sender has recently sent entries, and sends a heartbeat in every tick until one says otherwise.
 	IsReplicating bool `protobuf:"varint,12,opt,name=is_replicating,json=isReplicating,proto3" json:"is_replicating,omitempty"`
@@ -216,8 +216,10 @@ type StoreHeartbeat struct {
 	PeakReceiverLagNanoseconds *int64 `protobuf:"zigzag64,25,opt,name=peak_receiver_lag_nanoseconds,json=peakReceiverLagNanoseconds,proto3,oneof" json:"peak_receiver_lag_nanoseconds,omitempty"`
 	// The sender has position holders, so it needs no evidence from a silent voter after a boot.
 	HasPositionHolders bool `protobuf:"varint,70,opt,name=has_position_holders,json=hasPositionHolders,proto3" json:"has_position_holders,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The duration of the sender's last sync of its log, or of the running one if that is longer. Unset from version 4.
+	SyncLatencyNanoseconds *int64 `protobuf:"varint,200,opt,name=sync_latency_nanoseconds,json=syncLatencyNanoseconds,proto3,oneof" json:"sync_latency_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeat) Reset() {
@@ -360,6 +362,13 @@ func (x *StoreHeartbeat) GetHasPositionHolders() bool {
 		return x.HasPositionHolders
 	}
 	return false
+}
+
+func (x *StoreHeartbeat) GetSyncLatencyNanoseconds() int64 {
+	if x != nil && x.SyncLatencyNanoseconds != nil {
+		return *x.SyncLatencyNanoseconds
+	}
+	return 0
 }
 
 // DiskShortage tells the leaders of a store's ranges which writes it has no space for.
@@ -1979,7 +1988,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
 	"\ais_bulk\x18\b \x01(\bR\x06isBulk\x12'\n" +
-	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\xcf\x06\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\xac\a\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
 	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
@@ -2000,8 +2009,10 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\rdisk_shortage\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.DiskShortageR\fdiskShortage\x12$\n" +
 	"\x0elive_store_ids\x18\x14 \x03(\rR\fliveStoreIds\x12F\n" +
 	"\x1dpeak_receiver_lag_nanoseconds\x18\x19 \x01(\x12H\x00R\x1apeakReceiverLagNanoseconds\x88\x01\x01\x120\n" +
-	"\x14has_position_holders\x18F \x01(\bR\x12hasPositionHoldersB \n" +
-	"\x1e_peak_receiver_lag_nanoseconds\"k\n" +
+	"\x14has_position_holders\x18F \x01(\bR\x12hasPositionHolders\x12>\n" +
+	"\x18sync_latency_nanoseconds\x18\xc8\x01 \x01(\x03H\x01R\x16syncLatencyNanoseconds\x88\x01\x01B \n" +
+	"\x1e_peak_receiver_lag_nanosecondsB\x1b\n" +
+	"\x19_sync_latency_nanoseconds\"k\n" +
 	"\fDiskShortage\x128\n" +
 	"\bpressure\x18\x01 \x01(\x0e2\x1c.zephyr.wire.v1.DiskPressureR\bpressure\x12!\n" +
 	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\xc1\x05\n" +

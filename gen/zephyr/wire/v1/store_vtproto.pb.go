@@ -85,6 +85,10 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 		tmpVal := *rhs
 		r.PeakReceiverLagNanoseconds = &tmpVal
 	}
+	if rhs := m.SyncLatencyNanoseconds; rhs != nil {
+		tmpVal := *rhs
+		r.SyncLatencyNanoseconds = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -833,6 +837,9 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 		return false
 	}
 	if this.HasPositionHolders != that.HasPositionHolders {
+		return false
+	}
+	if p, q := this.SyncLatencyNanoseconds, that.SyncLatencyNanoseconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2130,6 +2137,13 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncLatencyNanoseconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SyncLatencyNanoseconds))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HasPositionHolders {
 		i--
@@ -4036,6 +4050,9 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	if m.HasPositionHolders {
 		n += 3
 	}
+	if m.SyncLatencyNanoseconds != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SyncLatencyNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5512,6 +5529,26 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPositionHolders = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatencyNanoseconds", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SyncLatencyNanoseconds = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9671,6 +9708,26 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasPositionHolders = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatencyNanoseconds", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SyncLatencyNanoseconds = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

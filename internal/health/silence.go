@@ -1,4 +1,4 @@
-package liveness
+package health
 
 const (
 	// A peer is suspected once its heartbeat is minGraceTicks late, or latenessFactor times as late

@@ -1,0 +1,52 @@
+package controller
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+var faultDescriptions = map[wire.StoreFault]string{
+	wire.StoreFault_STORE_FAULT_SLOW_DISK:           "its disk is slow",
+	wire.StoreFault_STORE_FAULT_SLOW_LINKS:          "its links to most stores are slow",
+	wire.StoreFault_STORE_FAULT_WRONG_CLOCK:         "its clock is wrong",
+	wire.StoreFault_STORE_FAULT_PAUSES:              "its process is paused most of the time",
+	wire.StoreFault_STORE_FAULT_CORRUPT_FILE:        "it has a corrupt file",
+	wire.StoreFault_STORE_FAULT_UNDELIVERED_ENTRIES: "its large packets do not arrive",
+}
+
+// describeFaults returns a clause about the store that has sent report.
+func describeFaults(report *wire.HealthReport) string {
+	var clauses []string
+	for _, fault := range report.GetFaults() {
+		clause, isKnown := faultDescriptions[fault]
+		if !isKnown {
+			clause = fmt.Sprintf("it has fault %d of a later release", fault)
+		} else if fault == wire.StoreFault_STORE_FAULT_SLOW_DISK {
+			clause += fmt.Sprintf(" (the last sync took %d ms)", time.Duration(report.SyncLatencyNanoseconds).Milliseconds())
+		}
+		clauses = append(clauses, clause)
+	}
+	return strings.Join(clauses, " and ")
+}
+
+// describeHealth returns the part of CellStatus.StoreFaults that comes from the monitor of n.
+func (m *membership) describeHealth(n *node) (descriptions []string) {
+	switch {
+	case !m.isSendingHeartbeats(n):
+	case n.diskFault.isActive:
+		descriptions = append(descriptions, fmt.Sprintf("The disk of %s is stalled, so the store takes no part in its ranges.", n.getName()))
+	case len(n.health.GetFaults()) > 0:
+		descriptions = append(descriptions, fmt.Sprintf(
+			"%s hands off its ranges until this has not recurred for a while: %s.", n.getName(), describeFaults(n.health)))
+	}
+	for _, id := range n.verdict.UnreachableStoreIDs {
+		if other := m.find(id); other != nil && id > n.Id {
+			descriptions = append(descriptions, fmt.Sprintf(
+				"The link between %s and %s is down, so neither can lead a range for the other. Check the network.", n.getName(), other.getName()))
+		}
+	}
+	return descriptions
+}

@@ -1,0 +1,60 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newMatrix returns three live stores with the IDs 0 to 2, and a cache for each list of unreachable stores.
+func newMatrix(unreachableStoreIDs ...[]uint32) *ConnectivityMatrix {
+	m := &ConnectivityMatrix{}
+	for id := range uint32(3) {
+		m.Stores = append(m.Stores, StoreRow{ID: id, IsWorking: true, IsLive: true, IsSystemVoter: true})
+	}
+	for _, storeIDs := range unreachableStoreIDs {
+		m.Caches = append(m.Caches, CacheRow{UnreachableStoreIDs: storeIDs})
+	}
+	return m
+}
+
+func TestVerdictBlamesOneEndOfEachFailure(t *testing.T) {
+	stopped, pending, searched := newMatrix([]uint32{0}, []uint32{0}), newMatrix([]uint32{0}, nil), newMatrix(nil)
+	stopped.Stores[0] = StoreRow{}
+	pending.Stores[0].IsCutOff, pending.Stores[0].HasFollower = true, true
+	searched.Searches = [][]uint32{{1, 2}}
+	for name, testCase := range map[string]struct {
+		matrix                       *ConnectivityMatrix
+		isStoreMissed, isCacheBlamed []bool
+	}{
+		"no failure":              {newMatrix(nil, nil), []bool{false, false, false}, []bool{false, false}},
+		"one link":                {newMatrix([]uint32{1}, nil), []bool{false, true, false}, []bool{false, false}},
+		"one cache misses two":    {newMatrix([]uint32{0, 1}, nil), []bool{false, false, false}, []bool{true, false}},
+		"each cache misses one":   {newMatrix([]uint32{0}, []uint32{1}), []bool{true, true, false}, []bool{false, false}},
+		"stopped store":           {stopped, []bool{false, false, false}, []bool{false, false}},
+		"store keeps its ranges":  {pending, []bool{true, false, false}, []bool{true, false}},
+		"search misses the store": {searched, []bool{true, false, false}, []bool{false}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			verdict := DeriveVerdict(testCase.matrix)
+			require.Equal(t, testCase.isCacheBlamed, verdict.IsCacheBlamed)
+			for index, store := range verdict.Stores {
+				require.Equal(t, testCase.isStoreMissed[index], store.IsMissedByCaches, "store %d", index)
+			}
+		})
+	}
+}
+
+func TestOnlyAMinorityOfStoresCountsAsDegraded(t *testing.T) {
+	m := newMatrix()
+	m.Stores[0].IsDegraded = true
+	require.True(t, DeriveVerdict(m).Stores[0].IsDegraded)
+	m.Stores[1].IsDegraded = true
+	require.False(t, DeriveVerdict(m).Stores[0].IsDegraded)
+}
+
+func TestOneReportBreaksALinkBetweenWorkingStores(t *testing.T) {
+	m := newMatrix()
+	m.Stores[0].DownStoreIDs, m.Stores[2] = []uint32{1, 2}, StoreRow{ID: 2}
+	require.Equal(t, []StoreVerdict{{UnreachableStoreIDs: []uint32{1}}, {UnreachableStoreIDs: []uint32{0}}, {}}, DeriveVerdict(m).Stores)
+}

@@ -1,0 +1,49 @@
+# One health monitor, and leaders with slow disks
+
+## The problem
+
+An independent model-run test delayed each fsync of a leader by 500 ms. The median put rose from 2 ms to over 500 for good, and `status` showed no fault. The store's degradation score had seven inputs, and the disk was none of them. A review counted 14 failure detectors. Stores and the controller both moved leadership, from different data, and the planner knew no links, so [a drain could wait for ever](bugs/drain-waits-for-broken-link.md).
+
+## The design
+
+[The manual](../docs/health.md) describes it. Package `health` has a `Monitor` per store, a `ConnectivityMatrix` with the pure `DeriveVerdict`, and one `Exclusion` that both sides use to turn a fault into a decision.
+
+| Detector | Before | After |
+| --- | --- | --- |
+| Pair heartbeats | `liveness.Tracker` | `Monitor` |
+| Degradation score | Its own counter, with four constants for four kinds of hold | `Monitor` and `Exclusion` |
+| Log and apply stalls | A counter in the log writer, and one in the applier | `Monitor` for the log. The applier keeps its counter. |
+| Slow disks | None | `Monitor` |
+| Cache reachability | One function that read and changed the controller's state, with two timers | `DeriveVerdict` and `Exclusion` |
+| Links between stores | None | `DeriveVerdict` |
+| Ping and redial, hedge penalties, datagram silence | 3 | Unchanged: they act within a request, in clients too. |
+| Raft timers, blocked commit gate, stalled replication | 3 | Unchanged. The last reports to the `Monitor`. |
+| Controller's heartbeats, reverse pings, witness probes, foreign voter pings | 4 | Unchanged. The first two give the matrix its `IsWorking`. |
+
+So 14 mechanisms became 13, which now cover two more kinds of fault. Caches and witnesses have no `Monitor` yet.
+
+## Choices
+
+- **A relative threshold.** A disk is slow only beside most other stores. With a fixed threshold, a cell of slow or saturated disks would exclude every store. Heartbeats carry the running sync's duration too, so a stall of a shared volume shows on all stores at once.
+- **Two speeds.** The usual 1.5 s would leave writes waiting for three syncs of 500 ms. So one sync of 250 ms suffices for a store that leads. Applied to followers too, that rule kept one from leading for 3 s after a slow replay. A sync is counted in ticks, so a paused process does not blame its disk.
+- **An idle slow disk keeps syncing** empty batches, four times a second. Otherwise one late sync would be its last figure for ever.
+- **A store counts as degraded only after a third of the delay.** The score did so at once, but a single sync of 20 ms is common, and would have made a store refuse transfers.
+- **A hold ends when no other node is in service.** Otherwise two stores that relapsed earlier would pin the ranges on a third whose disk is slow now.
+- **Not built: applying before the leader's own sync.** Raft already commits on two followers' syncs, but a replica applies only what it has synced. Lifting that lets the engine flush a state that is ahead of the log, which a boot takes for a snapshot. It needs a flush that waits for the log. With the hand-off, it would save one wait of 250 ms per fault.
+
+## Results
+
+Real processes on three shared CPUs, with `strace` adding 500 ms to each fsync of the leader, one run each:
+
+| | Before | After |
+| --- | --- | --- |
+| Median put, caches in their own processes | Over 500 ms | 2.1 to 2.7 ms |
+| Longest put | | 209 ms |
+| Longest put, get and list, with colocated caches and 20 keys | | 267, 58 and 106 ms |
+| Errors | | 0 |
+
+A get of a key whose write is in flight can still wait as long as that write, once.
+
+## Tests
+
+`TestLeaderWithSlowDiskHandsOffItsRanges`, `TestLeadersStayIfAllDisksAreSlow`, `TestStoreWithFlappingDiskIsExcludedForLongerEachTime` and those of package `health`. Scenarios that need a leader which stays with a slow disk now call `hideSyncLatencies`.
