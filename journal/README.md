@@ -40,6 +40,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Table files, the block cache and direct reads](table-files.md)
 - [Page encoding](page-encoding.md)
 - [The merge policy of the storage engine](merge-policy.md)
+- [Measuring what deletes and overwrites have made obsolete](overwritten-bytes.md)
 - [The main job beyond memory](beyond-memory.md)
 - [Listing behind deleted keys](deleted-keys.md)
 - [Reads and writes around Pebble](state-engine.md) (superseded)

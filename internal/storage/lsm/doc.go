@@ -34,7 +34,8 @@
 // # Merges
 //
 // The debt of a part of the base is the delta above it, the records that this deletes, and unused
-// parts of files. While the total exceeds a share of the base, the parts with the highest share of
+// parts of files. Samples of the base correct it where the replaced records are the large ones.
+// While the total exceeds a share of the base, the parts with the highest share of
 // debt are rewritten. When there are too many runs, some are merged with each other. A flood of writes
 // just lets the debt grow, which makes each merge into the base more efficient.
 //

@@ -58,10 +58,14 @@ func estimateSize(e *extent, span storage.Span) (int64, error) {
 }
 
 func (f *file) estimateSize(span storage.Span) (int64, error) {
-	start, err := f.EstimateOffset(span.Start)
-	if err != nil {
-		return 0, err
-	}
-	end, err := f.EstimateOffset(span.End)
+	start, end, err := f.estimateOffsets(span)
 	return end - start, err
+}
+
+func (f *file) estimateOffsets(span storage.Span) (start, end int64, err error) {
+	if start, err = f.EstimateOffset(span.Start); err != nil {
+		return 0, 0, err
+	}
+	end, err = f.EstimateOffset(span.End)
+	return start, end, err
 }

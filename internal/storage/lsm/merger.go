@@ -18,6 +18,8 @@ const (
 	// The engine is idle after idleInterval with fewer than idleBytes of commits.
 	idleInterval = 5 * time.Second
 	idleBytes    = 256 << 10
+	// versionsPerSampleBatch replaces idleInterval between two batches of samples in an engine without a clock.
+	versionsPerSampleBatch = 7
 )
 
 // merger runs the steps of all merges, one at a time.
@@ -36,12 +38,14 @@ type merger struct {
 	// mutex is held during a step, and guards the fields below.
 	mutex     sync.Mutex
 	scheduler scheduler
+	sampler   overwriteSampler
 	pacer     *pacer
 }
 
 func (m *merger) initialize(e *Engine) {
 	m.engine, m.wake, m.pacer = e, newSignal(), e.newPacer(m.getBacklog)
 	m.scheduler = scheduler{limits: e.limits, getSize: e.getExtentSize}
+	m.sampler.engine = e
 	m.fileBytes.Store(e.limits.minFileBytes)
 }
 
@@ -67,13 +71,16 @@ func (m *merger) reportChange() {
 		m.wake.notify()
 		return
 	}
+	if m.engine.versions.current.Load().number%versionsPerSampleBatch == 0 {
+		m.sampleOverwrites()
+	}
 	for hasWorked := true; hasWorked; {
 		hasWorked, _ = m.tryStep(false) // The next change repeats a failed merge.
 	}
 }
 
 func (m *merger) run() {
-	e, isIdle, committedBytes := m.engine, false, int64(0)
+	e, isIdle, committedBytes, addedShare := m.engine, false, int64(0), 0.0
 	ticker := time.NewTicker(idleInterval)
 	defer ticker.Stop()
 	for {
@@ -83,12 +90,18 @@ func (m *merger) run() {
 		case <-ticker.C:
 			previousBytes, wasIdle := committedBytes, isIdle
 			committedBytes = e.committedBytes.Load()
-			if isIdle = committedBytes-previousBytes < idleBytes; isIdle == wasIdle {
+			isIdle = committedBytes-previousBytes < idleBytes
+			addedShare = m.sampleOverwrites()
+			if isIdle == wasIdle && addedShare == 0 {
 				continue
 			}
 		case <-m.wake:
 		}
 		hasWorked, err := m.tryStep(isIdle)
+		// An idle engine does not wait for the ticker while the samples find enough to cause merges.
+		if isIdle && !hasWorked && err == nil && addedShare > idleDebtShare {
+			addedShare, hasWorked = m.sampleOverwrites(), true
+		}
 		if m.isWorking.Store(hasWorked); hasWorked {
 			m.wake.notify()
 		} else if err != nil && e.lifetime.Err() == nil {
@@ -96,6 +109,16 @@ func (m *merger) run() {
 			time.AfterFunc(4*retryDelay, m.wake.notify)
 		}
 	}
+}
+
+// sampleOverwrites returns the result of sampleBatch. Under load it runs once per idleInterval, which bounds its reads.
+func (m *merger) sampleOverwrites() (addedShare float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.engine.checkWritable() != nil || m.engine.options.DisableMerges {
+		return 0
+	}
+	return m.sampler.sampleBatch()
 }
 
 // tryStep takes one step of the most pressing job, if there is any.
@@ -221,8 +244,15 @@ func (m *merger) runLocked(work func() error) error {
 // getExtentSize implements sizeFunc. Without the file's index it assumes the smallest size.
 func (e *Engine) getExtentSize(extent *extent, span storage.Span) int64 {
 	size, err := estimateSize(extent, span)
-	if err != nil && !errors.Is(e.damage.convertReadError(extent, err), storage.ErrCorrupt) {
-		e.getLogger().Warn("the size of a storage file is unknown", "error", err)
+	if err != nil {
+		e.reportEstimateError(e.damage.convertReadError(extent, err))
 	}
 	return max(size, 1)
+}
+
+// reportEstimateError omits corruption, which the damageSet has reported.
+func (e *Engine) reportEstimateError(err error) {
+	if !errors.Is(err, storage.ErrCorrupt) {
+		e.getLogger().Warn("a read of a storage file for a size estimate failed", "error", err)
+	}
 }

@@ -46,7 +46,7 @@ type region struct {
 	runs      runRange
 	baseBytes int64
 	// deltaBytes is the size of the delta, and debtBytes estimates the disk space that the region takes
-	// beyond its base: the delta, the records that it deletes, and a share of the parts of files
+	// beyond its base: the delta, the records that it deletes or shrinks, and a share of the parts of files
 	// that belong to no extent any more.
 	deltaBytes, debtBytes int64
 	isDamaged             bool
@@ -173,7 +173,7 @@ func countRegions(starts [][]byte, span storage.Span) int {
 
 func measureRegion(t tree, span storage.Span, starts [][]byte, cutFiles map[*file]*cutFile, getSize sizeFunc) region {
 	r := region{span: span, runs: allRuns}
-	var deadBytes, deletionCount, baseRecordCount float64
+	var deadBytes, overwrittenBytes, deletionCount, baseRecordCount float64
 	for id, e := range t.selectExtents(span) {
 		size := getSize(e, span)
 		shareOfFile := min(float64(size)/float64(e.file.GetDataSize()+1), 1)
@@ -183,6 +183,7 @@ func measureRegion(t tree, span storage.Span, starts [][]byte, cutFiles map[*fil
 		}
 		if id == baseID {
 			r.baseBytes += size
+			overwrittenBytes += e.overwrites.share * float64(size)
 			baseRecordCount += shareOfFile * float64(e.file.RecordCount)
 		} else {
 			r.deltaBytes += size
@@ -193,8 +194,9 @@ func measureRegion(t tree, span storage.Span, starts [][]byte, cutFiles map[*fil
 			deletionCount += shareOfFile * float64(e.file.DeletionCount)
 		}
 	}
+	// The mean size of a record is known at once. The samples follow later, and also hold for records above the mean.
 	deletedBytes := float64(r.baseBytes) * min(deletionCount/(baseRecordCount+1), 1)
-	r.debtBytes = r.deltaBytes + int64(deadBytes+deletedBytes)
+	r.debtBytes = int64(deadBytes + max(float64(r.deltaBytes)+deletedBytes, overwrittenBytes))
 	return r
 }
 

@@ -20,6 +20,8 @@ type extent struct {
 	isWhole bool
 	// measuredBytes caches the size of an extent that is not whole, and is 0 until it is known.
 	measuredBytes atomic.Int64
+	// overwrites belongs to the overwriteSampler.
+	overwrites overwriteSample
 }
 
 func newExtent(f *file, span storage.Span) *extent {
