@@ -106,7 +106,7 @@ Afterwards, the position of each sync went to three witnesses instead of all. Wi
 - **Holders outlived their use,** as an independent model-run test found on real processes. Two dead machines stayed holders after their
   ranges had been repaired, so a third loss stopped a fully replicated cell. And a store that was down while three of its holders
   were drained could never change them. Dead holders are now dropped once the cell is fully replicated, and the controller tells a
-  store which silent ones it has retired.
+  store which silent ones it has retired. That fix first gave the dead holders back at the next failure, so only a working store is ever added.
 
 ## Not built: a position in shared memory
 

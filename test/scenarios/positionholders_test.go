@@ -188,6 +188,8 @@ func TestDeadHoldersAreDroppedAfterTheRepair(t *testing.T) {
 	leader, _, _ := s.getReplicas(leftKey)
 	leader.CutPower()
 	s.requireWriteWithin(leftKey, maxOverlapOutage)
+	s.RunFor(10 * time.Second) // The controller learns that the cell is no longer fully replicated.
+	s.requireWriteWithin(leftKey, maxOverlapOutage)
 }
 
 func TestStoreReplacesHoldersThatWereRetiredWhileItWasDown(t *testing.T) {

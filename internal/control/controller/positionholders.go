@@ -61,19 +61,19 @@ func (m *membership) hasReportedAllRanges(store *node) bool {
 }
 
 // chooseHolders returns five stores among nodes, by ascending ID, or none if the cell has too few machines. Each is on
-// a machine of its own. It keeps those of currentIDs, and replaces one that does not work only by one that does.
+// a machine of its own. It keeps those of currentIDs unless a working store can replace a failed one, and adds only working ones.
 func chooseHolders(store *node, nodes []*node, currentIDs []uint32) (chosen []*node) {
-	candidates := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.isStore() || n.IsDraining || n.Node.Machine == "" })
+	candidates := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool {
+		return !n.isStore() || n.IsDraining || n.Node.Machine == "" || !n.isWorking() && !slices.Contains(currentIDs, n.Id)
+	})
 	getRank := func(n *node) int {
-		switch isCurrent := slices.Contains(currentIDs, n.Id); {
-		case isCurrent && n.isWorking():
-			return 0
-		case n.isWorking():
-			return 1
-		case isCurrent:
+		switch {
+		case !n.isWorking():
 			return 2
+		case slices.Contains(currentIDs, n.Id):
+			return 0
 		}
-		return 3
+		return 1
 	}
 	zoneCounts := map[string]int{store.Node.Zone: 1}
 	for last := store; store.Node.Machine != "" && len(chosen) < routing.PositionHolderCount; chosen = append(chosen, last) {

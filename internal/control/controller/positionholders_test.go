@@ -25,6 +25,7 @@ func TestChooseHolders(t *testing.T) {
 		{"three holders in another zone", "a1 b2 a3 b4 a5 b6", nil, nil},
 		{"spread over zones", "a1 a2 a3 a4 b5 b6 c7 c8", nil, []uint32{2, 5, 6, 7, 8}},
 		{"current holders stay", "a1 b2 c3 a4 b5 c6 a7", []uint32{2, 3, 5, 6, 7}, []uint32{2, 3, 5, 6, 7}},
+		{"a dead store is not added", "a1 b2 c3-dead a4 b5 c6", nil, nil},
 		{"a dead zone stays", "a1 b2 c3-dead a4 b5 c6-dead", []uint32{2, 3, 4, 5, 6}, []uint32{2, 3, 4, 5, 6}},
 		{"a dead holder is replaced", "a1 b2 c3-dead a4 b5 c6 c7", []uint32{2, 3, 4, 5, 6}, []uint32{2, 4, 5, 6, 7}},
 		{"a draining holder is dropped", "a1 b2 c3-draining a4 b5 c6", []uint32{2, 3, 4, 5, 6}, nil},
