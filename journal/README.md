@@ -330,6 +330,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [One account's writes filled a Go client's window for all](bugs/shared-client-window.md)
 - [A restarted cache delayed the revocation of witnesses](bugs/restarted-cache-delays-revocation.md)
 - [A cache exited before its load balancer noticed](bugs/cache-exits-before-health-checks-fail.md)
+- [`status` and `remove` misreported a wait for a store](bugs/status-and-remove-during-a-wait.md)
 - [A short rollback of all stores went unnoticed](bugs/short-rollback-of-all-stores.md)
 - [A restart made a range forget that it had skipped a voter](bugs/skip-forgotten.md)
 - [A silent voter was skipped without proof](bugs/skip-without-proof.md)

@@ -58,14 +58,19 @@ func printCell(writer io.Writer, cell *zephyrv1.CellStatus) (err error) {
 		fmt.Fprintln(writer, "DRAINING: the cell leaves the cluster once it is empty")
 	}
 	printRangeCounts(writer, cell)
-	var downNames []string
+	var downNames, catchingUpNames []string
 	for _, node := range slices.Concat(cell.Nodes, cell.DepartedNodes) {
-		if !node.IsUp && node.State != "drained" && node.State != "removed" {
+		if node.IsCatchingUp {
+			catchingUpNames = append(catchingUpNames, quoteIfUnsafe(node.Name))
+		} else if !node.IsUp && node.State != "drained" && node.State != "removed" {
 			downNames = append(downNames, quoteIfUnsafe(node.Name))
 		}
 	}
 	if len(downNames) > 0 {
 		fmt.Fprintf(writer, "DOWN: %s\n", strings.Join(downNames, ", "))
+	}
+	if len(catchingUpNames) > 0 {
+		fmt.Fprintf(writer, "CATCHING UP: %s\n", strings.Join(catchingUpNames, ", "))
 	}
 	for _, awaited := range cell.AwaitedStores {
 		fmt.Fprintf(writer, "WAITING: %s\n", escapeMessage(awaited.Advice))

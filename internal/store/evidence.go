@@ -146,10 +146,14 @@ func (s *Store) mayHaveLastCopy() bool {
 func (s *Store) listBlockingVoters() (waits []recovery.Wait) {
 	for _, r := range s.scheduler.ticking {
 		for _, store := range r.ListBlockingVoters() {
-			waits = append(waits, recovery.Wait{Store: store, BlockingReason: "it went down while another voter was absent"})
+			waits = append(waits, recovery.Wait{
+				Store: store, RangeID: r.GetRangeID(), BlockingReason: "it went down while another voter was absent",
+			})
 		}
 		for _, store := range s.listUnwitnessedVoters(r) {
-			waits = append(waits, recovery.Wait{Store: store, BlockingReason: "a commit needs every voter while the range's witnesses do not answer"})
+			waits = append(waits, recovery.Wait{
+				Store: store, RangeID: r.GetRangeID(), BlockingReason: "a commit needs every voter while the range's witnesses do not answer",
+			})
 		}
 	}
 	return waits

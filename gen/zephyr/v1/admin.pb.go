@@ -530,6 +530,8 @@ type NodeStatus struct {
 	ShedPerSecond float64 `protobuf:"fixed64,15,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
 	// The node is running, reachable and caught up.
 	IsUp bool `protobuf:"varint,16,opt,name=is_up,json=isUp,proto3" json:"is_up,omitempty"`
+	// The store is running and reachable, and not up only because it has just started or reconnected.
+	IsCatchingUp bool `protobuf:"varint,200,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The rest is for caches. Errors are "unavailable" and "deadline_exceeded".
 	ErrorsPerSecond float64 `protobuf:"fixed64,17,opt,name=errors_per_second,json=errorsPerSecond,proto3" json:"errors_per_second,omitempty"`
 	// The point reads on which cache_hit_rate is based.
@@ -681,6 +683,13 @@ func (x *NodeStatus) GetShedPerSecond() float64 {
 func (x *NodeStatus) GetIsUp() bool {
 	if x != nil {
 		return x.IsUp
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
 	}
 	return false
 }
@@ -2081,7 +2090,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"rangeCount\x12\x12\n" +
 	"\x04veto\x18\x06 \x01(\tR\x04veto\x126\n" +
 	"\x17skipped_in_milliseconds\x18\a \x01(\rR\x15skippedInMilliseconds\x12\x16\n" +
-	"\x06advice\x18\b \x01(\tR\x06advice\"\xcf\x05\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\"\xf6\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2101,7 +2110,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\r \x01(\x01R\x0fwritesPerSecond\x12$\n" +
 	"\x0ecache_hit_rate\x18\x0e \x01(\x01R\fcacheHitRate\x12&\n" +
 	"\x0fshed_per_second\x18\x0f \x01(\x01R\rshedPerSecond\x12\x13\n" +
-	"\x05is_up\x18\x10 \x01(\bR\x04isUp\x12*\n" +
+	"\x05is_up\x18\x10 \x01(\bR\x04isUp\x12%\n" +
+	"\x0eis_catching_up\x18\xc8\x01 \x01(\bR\fisCatchingUp\x12*\n" +
 	"\x11errors_per_second\x18\x11 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
 	"\x12lookups_per_second\x18\x12 \x01(\x01R\x10lookupsPerSecond\x120\n" +
 	"\baccounts\x18\x13 \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +

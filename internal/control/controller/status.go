@@ -74,7 +74,9 @@ func listCriticalDomains(assessment *placement.Assessment) (domains []*zephyrv1.
 
 func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	for _, n := range c.members.nodes {
-		statuses = append(statuses, newMemberStatus(n, c.scheduler.assessment.Nodes[n.Id], memberTarget{c, n}.getProgress().IsFinished))
+		status := newMemberStatus(n, c.scheduler.assessment.Nodes[n.Id], memberTarget{c, n}.getProgress().IsFinished)
+		status.IsCatchingUp = n.isStore() && !n.isWorking() && c.members.isSendingHeartbeats(n) && !n.isStopping && n.describeFault() == ""
+		statuses = append(statuses, status)
 	}
 	// Stores come before witnesses.
 	slices.SortStableFunc(statuses, func(a, b *zephyrv1.NodeStatus) int { return strings.Compare(a.Role, b.Role) })

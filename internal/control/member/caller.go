@@ -8,6 +8,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
+// A store that has not answered a call for pingInterval gets a ping. If that has no reply within pingTimeout, the
+// search continues, so that a silent store does not take the call's whole timeout.
+const (
+	pingInterval = 250 * time.Millisecond
+	pingTimeout  = 750 * time.Millisecond
+)
+
 // Caller delivers Control messages to whichever store runs the addressed controller. It belongs
 // to one loop.
 type Caller struct {
@@ -17,7 +24,7 @@ type Caller struct {
 	// lastAddresses holds, by cell, the store that answered last.
 	lastAddresses map[uint32]string
 	// failedAt holds when each store last gave no reply, unless it has replied since. A search tries
-	// those last, because a silent one can take the whole timeout of every call that starts with it.
+	// those last, because a silent one delays every call that starts with it.
 	failedAt map[string]time.Duration
 	isClosed bool
 }
@@ -49,8 +56,16 @@ type controlCall struct {
 	caller   *Caller
 	control  *wire.Control
 	deadline time.Duration
-	done     func(reply *wire.Message)
-	search   search
+	// done is nil once it has been called.
+	done   func(reply *wire.Message)
+	search search
+}
+
+func (c *controlCall) finish(reply *wire.Message) {
+	if done := c.done; done != nil {
+		c.done = nil
+		done(reply)
+	}
 }
 
 func (c *controlCall) getSeeds() []string {
@@ -63,8 +78,9 @@ func (c *controlCall) retry(failure *wire.Error) {
 	address, delay := c.search.advance(loop.Now(), failure.RedirectAddresses, c.getSeeds)
 	loop.After(min(delay, c.deadline-loop.Now()), func() {
 		switch {
+		case c.done == nil:
 		case c.caller.isClosed || loop.Now() >= c.deadline:
-			c.done(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "controller of cell %d: %s", c.control.Cell, failure.Message))
+			c.finish(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "controller of cell %d: %s", c.control.Cell, failure.Message))
 		case address == "":
 			c.retry(failure)
 		default:
@@ -73,24 +89,60 @@ func (c *controlCall) retry(failure *wire.Error) {
 	})
 }
 
+// controlAttempt is one request of a call. An answer still counts after the search has continued.
+type controlAttempt struct {
+	call    *controlCall
+	address string
+	// hasFailed means that the search has continued.
+	hasFailed bool
+}
+
 func (c *controlCall) send(address string) {
+	attempt := &controlAttempt{call: c, address: address}
 	request := &wire.Message{Body: &wire.Message_Control{Control: c.control}}
-	c.caller.peers.Get(address).Call(request, c.deadline-c.caller.loop.Now(), func(reply *wire.Message) {
-		if reply.CallId == 0 { // a timeout or a connection error
-			c.caller.failedAt[address] = c.caller.loop.Now()
-		} else {
-			delete(c.caller.failedAt, address)
+	c.caller.peers.Get(address).Call(request, c.deadline-c.caller.loop.Now(), attempt.handleReply)
+	attempt.schedulePing()
+}
+
+func (a *controlAttempt) isPending() bool {
+	return !a.hasFailed && a.call.done != nil && !a.call.caller.isClosed
+}
+
+func (a *controlAttempt) schedulePing() {
+	caller := a.call.caller
+	caller.loop.After(pingInterval, func() {
+		if !a.isPending() {
+			return
 		}
-		failure := reply.GetError()
-		switch failure.GetCode() {
-		case wire.Code_CODE_NOT_LEADER, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_DEADLINE_EXCEEDED:
-			if c.caller.lastAddresses[c.control.Cell] == address {
-				delete(c.caller.lastAddresses, c.control.Cell)
+		caller.peers.Get(a.address).Call(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, pingTimeout, func(reply *wire.Message) {
+			if reply.CallId != 0 {
+				a.schedulePing()
+			} else if a.isPending() {
+				a.handleReply(reply)
 			}
-			c.retry(failure)
-		default:
-			c.caller.lastAddresses[c.control.Cell] = address
-			c.done(reply)
-		}
+		})
 	})
+}
+
+func (a *controlAttempt) handleReply(reply *wire.Message) {
+	caller, cell := a.call.caller, a.call.control.Cell
+	if reply.CallId != 0 {
+		delete(caller.failedAt, a.address)
+	} else if !a.hasFailed { // a timeout or a connection error
+		caller.failedAt[a.address] = caller.loop.Now()
+	}
+	switch failure := reply.GetError(); failure.GetCode() {
+	case wire.Code_CODE_NOT_LEADER, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_DEADLINE_EXCEEDED:
+		if a.hasFailed {
+			return
+		}
+		if caller.lastAddresses[cell] == a.address {
+			delete(caller.lastAddresses, cell)
+		}
+		a.hasFailed = true
+		a.call.retry(failure)
+	default:
+		caller.lastAddresses[cell] = a.address
+		a.call.finish(reply)
+	}
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -164,6 +165,36 @@ func TestRemoveEndsTheWaitOfRestartedStores(t *testing.T) {
 		require.Empty(t, status.AwaitedStores)
 		require.NotContains(t, listDownNames(status), "store-1c")
 	})
+}
+
+func TestOutageWithASilentStoreIsCountedAndEndsWithOneRemove(t *testing.T) {
+	for _, lostIndex := range []int{0, 1, 2} {
+		t.Run(fmt.Sprint("lostIndex=", lostIndex), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				var lostName string
+				service := startService(t, func(*simulation.Cluster) {}, func(cluster *simulation.Cluster) {
+					killNodes(cluster, "witness-1c")
+					stores := cluster.GetNodes(1, simulation.RoleStore)
+					lostName = stores[lostIndex].Name
+					for _, store := range stores {
+						store.CutPower()
+					}
+					for _, store := range slices.Delete(stores, lostIndex, lostIndex+1) {
+						store.Start()
+					}
+					cluster.RunFor(10 * time.Second)
+				})
+				status := getStatuses(t, service)[0]
+				require.EqualValues(t, 3, status.RangeCount+status.SystemRangeCount)
+				require.EqualValues(t, 3, status.AwaitedStores[0].RangeCount)
+				require.EqualValues(t, 3, status.UnavailableRangeCount)
+
+				response, err := removeNode(t, service, lostName)
+				require.NoError(t, err)
+				require.Empty(t, response.RetirementError)
+			})
+		})
+	}
 }
 
 // The filter stands in for a store that waits, so that the test controls the reason.

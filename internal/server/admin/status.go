@@ -36,7 +36,7 @@ func (s *service) getCellStatus(ctx context.Context, cell uint32) *zephyrv1.Cell
 	status := response.GetGetStatus().Cells[0]
 	s.topology.setNodes(status)
 	if status.UnderReplicatedRangeCount+status.LeaderlessRangeCount > 0 || status.MayLackRanges {
-		status.AwaitedStores = s.listAwaitedStores(ctx, status.Nodes)
+		s.addAwaitedStores(ctx, status)
 	}
 	return status
 }
@@ -57,7 +57,7 @@ func (s *service) queryCell(ctx context.Context, control *wire.Control) (*wire.C
 	survey := s.surveyCell(ctx, control.Cell)
 	status := survey.GetStatus()
 	s.topology.setNodes(status)
-	status.AwaitedStores = s.listAwaitedStores(ctx, status.Nodes)
+	s.addAwaitedStores(ctx, status)
 	switch {
 	case len(status.AwaitedStores) > 0:
 		status.Error = fmt.Sprintf("the controller of cell %d does not answer, and its stores wait for evidence", control.Cell)
@@ -70,6 +70,14 @@ func (s *service) queryCell(ctx context.Context, control *wire.Control) (*wire.C
 		status.Error = getMessage(err)
 	}
 	return nil, &outage{survey: survey, status: status}
+}
+
+// addAwaitedStores also counts as unavailable the ranges that have a running majority, and elect no leader because they wait.
+func (s *service) addAwaitedStores(ctx context.Context, status *zephyrv1.CellStatus) {
+	status.AwaitedStores = s.listAwaitedStores(ctx, status.Nodes)
+	for _, awaited := range status.AwaitedStores {
+		status.UnavailableRangeCount = max(status.UnavailableRangeCount, min(status.LeaderlessRangeCount, awaited.RangeCount))
+	}
 }
 
 // listAwaitedStores asks the running stores among nodes whose evidence they wait for. A store that

@@ -236,7 +236,9 @@ func (c *Collector) listVoteWaits() (waits []Wait) {
 		v := c.votes[rangeID][len(c.votes[rangeID])-1]
 		for _, store := range c.listMissingStores(v) {
 			if v.hasFailingWitness && c.getStoreState(store) == storeTimedOut && store.Id != v.Candidate.Id {
-				waits = append(waits, Wait{Store: store, BlockingReason: "an election after a restart needs every voter while the range's witnesses do not answer"})
+				waits = append(waits, Wait{
+					Store: store, RangeID: rangeID, BlockingReason: "an election after a restart needs every voter while the range's witnesses do not answer",
+				})
 			}
 		}
 	}

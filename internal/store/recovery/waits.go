@@ -10,22 +10,29 @@ import (
 // Wait says that a replica takes no part in its range for lack of an answer from Store.
 type Wait struct {
 	Store *wire.Member
+	// RangeID is 0 if the wait is that of the whole store.
+	RangeID uint64
 	// TicksLeft is the time until Store is skipped, unless BlockingReason says why it never is.
 	TicksLeft      int
 	BlockingReason string
 }
 
-// ListWaits returns one element per replica and silent node.
+// ListWaits returns one element per replica, silent node and reason.
 func (c *Collector) ListWaits() (waits []Wait) {
 	witnessWaits := c.listWitnessWaits()
 	for _, attempt := range c.ordered {
 		for _, store := range attempt.voters {
 			if s := c.findSource(store); attempt.isWaiting() && s != nil && c.tickCount-s.answeredAt > 2*pollTicks && !c.IsLost(store) && !c.config.Protector.HasHolders() {
-				waits = append(waits, Wait{Store: store, TicksLeft: max(0, s.answeredAt+c.config.SkipTicks-c.tickCount), BlockingReason: attempt.blockingReason})
+				waits = append(waits, Wait{
+					Store: store, RangeID: attempt.rangeID, TicksLeft: max(0, s.answeredAt+c.config.SkipTicks-c.tickCount), BlockingReason: attempt.blockingReason,
+				})
 			}
 		}
 		if attempt.isWaiting() {
-			waits = append(append(waits, witnessWaits...), attempt.listStalledWaits()...)
+			for _, wait := range slices.Concat(witnessWaits, attempt.listStalledWaits()) {
+				wait.RangeID = attempt.rangeID
+				waits = append(waits, wait)
+			}
 		}
 	}
 	return slices.Concat(waits, c.listVoteWaits(), c.config.Protector.ListWaits())
@@ -34,13 +41,17 @@ func (c *Collector) ListWaits() (waits []Wait) {
 // SummarizeWaits returns one element for each node that waits name.
 func SummarizeWaits(waits []Wait, tickInterval time.Duration) *wire.RecoveryStatus {
 	status := &wire.RecoveryStatus{}
+	isCounted := map[[2]uint64]bool{} // by index in status.Waits, and range ID
 	for _, wait := range waits {
 		index := slices.IndexFunc(status.Waits, func(sum *wire.RecoveryWait) bool { return sum.Store.EqualVT(wait.Store) })
 		if index < 0 {
 			index, status.Waits = len(status.Waits), append(status.Waits, &wire.RecoveryWait{Store: wait.Store})
 		}
 		sum := status.Waits[index]
-		sum.RangeCount++
+		if key := [2]uint64{uint64(index), wait.RangeID}; !isCounted[key] {
+			isCounted[key] = true
+			sum.RangeCount++
+		}
 		sum.SkippedInMilliseconds = max(sum.SkippedInMilliseconds, uint32(int64(wait.TicksLeft)*tickInterval.Milliseconds()))
 		sum.BlockingReason = max(sum.BlockingReason, wait.BlockingReason)
 	}

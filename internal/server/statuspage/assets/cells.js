@@ -6,7 +6,7 @@ const severityByState = { live: "good", draining: "accent", drained: "muted", su
 
 export const sumField = (items, field) => items.reduce((total, item) => total + Number(item[field]), 0);
 export const listDownNodes = (cell) =>
-  [...cell.nodes, ...cell.departedNodes].filter((node) => !node.isUp && node.state !== "drained" && node.state !== "removed");
+  [...cell.nodes, ...cell.departedNodes].filter((node) => !node.isUp && !node.isCatchingUp && node.state !== "drained" && node.state !== "removed");
 const hasNoCache = (cell) => !cell.error && !cell.nodes.some((node) => node.role === "cache" && node.isUp);
 
 /** Returns a badge for each kind of problem in cells, the most severe first. */
@@ -25,6 +25,7 @@ export function createProblemBadges(cells) {
     [sumField(cells, "underWitnessedRangeCount"), "under-witnessed range", "", "warning"],
     [sumField(cells, "atRiskRangeCount"), "range", " at risk from one failure", "warning"],
     [cells.flatMap(listDownNodes).length, "node", " down", "warning"],
+    [cells.flatMap((cell) => cell.nodes).filter((node) => node.isCatchingUp).length, "store", " catching up", "accent"],
   ];
   return problems
     .filter(([count]) => count > 0)
