@@ -13,7 +13,8 @@ import (
 const (
 	// A load balancer stops sending requests after up to failedCheckCount checks, which is the default of HAProxy and Kubernetes.
 	failedCheckCount = 3
-	// maxShutdownDelay covers a check every 10 s.
+	// maxShutdownDelay covers a check every 10 s. It would not help a checker above maxCheckInterval.
+	maxCheckInterval = 11 * time.Second
 	maxShutdownDelay = 35 * time.Second
 	// The interval of a checker follows from its last checkHistoryLength checks.
 	checkHistoryLength = 9
@@ -56,7 +57,7 @@ func (h *healthCheckHistory) getShutdownDelay(now time.Time) (delay time.Duratio
 	defer h.mutex.Unlock()
 	for _, times := range h.checkTimes {
 		// A checker that has missed two checks has stopped.
-		if interval := estimateInterval(times); now.Sub(times[len(times)-1]) < 3*interval {
+		if interval := estimateInterval(times); interval <= maxCheckInterval && now.Sub(times[len(times)-1]) < 3*interval {
 			delay = max(delay, failedCheckCount*interval+interval/2)
 		}
 	}

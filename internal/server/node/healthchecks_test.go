@@ -23,7 +23,8 @@ func TestShutdownDelayFollowsPeriodicHealthChecks(t *testing.T) {
 		"one check was missed":    {map[string][]float64{"a": {9, 7, 5}}, 7 * time.Second},
 		"checker has stopped":     {map[string][]float64{"a": {11, 9, 7}}, 0},
 		"slowest of two checkers": {map[string][]float64{"a": {3, 2, 1}, "b": {9, 5, 1}}, 14 * time.Second},
-		"bounded":                 {map[string][]float64{"a": {61, 31, 1}}, maxShutdownDelay},
+		"bounded":                 {map[string][]float64{"a": {22, 11.5, 1}}, maxShutdownDelay},
+		"checker is too slow":     {map[string][]float64{"a": {51, 26, 1}}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var history healthCheckHistory
