@@ -28,7 +28,7 @@ The debt is the delta, the records that it deletes, and the dead parts of files.
 Gets and listings did not depend on the share. **Wrong guess:** that a few percent would do. It triples the CPU, and saves 4 bytes per key.
 Above a third nothing is gained, because the regions whose debt equals their base are merged anyway.
 
-So the limit is a third while the filters fit a tenth of the memory, and falls to an eighth at 64 times memory. A store without writes
+[A later change](filter-memory.md) lowers the limit further when memory is short. Otherwise it is a third while the filters fit a tenth of the memory, and falls to an eighth at 64 times memory. A store without writes
 merges down to a thirty-second. The limit applies to the total and not to each file: under uniform writes all files would reach it together.
 
 ## The number of runs

@@ -28,8 +28,10 @@ const (
 	Probation
 	// Hot is for a block that is expected to be used repeatedly.
 	Hot
-	// Essential is for indexes and filters. Blocks of the other priorities leave before them.
+	// Essential is for indexes. Blocks of the priorities above leave before them.
 	Essential
+	// Filter is like Essential, but outranks it. A lookup needs the filter of each run, and one index.
+	Filter
 )
 
 // The state of a frame. Its low bits count the pins.
@@ -285,9 +287,16 @@ func (c *Cache) SetLimit(limitBytes int64) {
 	c.blockRegion.Discard(int(frameLimit)*BlockBytes, end)
 }
 
+// GetEssentialCapacity returns the bytes that blocks with the priorities Essential and Filter may take together.
+func (c *Cache) GetEssentialCapacity() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return int64(c.frameLimit-c.frameLimit/dataDivisor) * BlockBytes
+}
+
 // CacheStatistics describes the memory of a Cache.
 type CacheStatistics struct {
-	// BlockBytes is the size of the cached blocks, and EssentialBytes of those with that priority.
+	// BlockBytes is the size of the cached blocks, and EssentialBytes of those with that priority or Filter.
 	BlockBytes, EssentialBytes int64
 	// ResidentBytes includes free frames and the tables.
 	ResidentBytes int64
@@ -299,7 +308,7 @@ func (c *Cache) GetStatistics() CacheStatistics {
 	defer c.mutex.Unlock()
 	return CacheStatistics{
 		BlockBytes:     int64(c.touchedCount-c.queues[freeQueue].length) * BlockBytes,
-		EssentialBytes: int64(c.queues[essentialQueue].length) * BlockBytes,
+		EssentialBytes: int64(c.queues[essentialQueue].length+c.queues[filterQueue].length) * BlockBytes,
 		ResidentBytes:  int64(c.touchedCount)*BlockBytes + int64(len(c.tableRegion.Bytes)),
 	}
 }

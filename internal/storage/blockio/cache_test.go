@@ -72,6 +72,18 @@ func TestEssentialBlocksOutrankOthers(t *testing.T) {
 	require.EqualValues(t, 400/dataDivisor*BlockBytes, statistics.BlockBytes-statistics.EssentialBytes)
 }
 
+func TestFiltersOutrankEssentialBlocks(t *testing.T) {
+	cache := newCache(t, 400)
+	accessBlocks(t, cache, 0, 300, Filter)
+	for range 3 {
+		accessBlocks(t, cache, 1000, 2000, Essential)
+	}
+	require.Equal(t, 300, accessBlocks(t, cache, 0, 300, Filter))
+
+	accessBlocks(t, cache, 2000, 3000, Filter)
+	require.Equal(t, 400/dataDivisor, accessBlocks(t, cache, 1000, 2000, IfSpaceIsFree))
+}
+
 func TestIfSpaceIsFreeEvictsNothing(t *testing.T) {
 	cache := newCache(t, 100)
 	accessBlocks(t, cache, 0, 200, IfSpaceIsFree)

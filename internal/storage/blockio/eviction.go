@@ -2,7 +2,7 @@ package blockio
 
 // Eviction follows S3-FIFO. A new block waits in a short probation queue, and enters the main queue
 // only if it has a hit there or returns soon after its eviction. So a scan, or the long tail of a
-// skewed load, cannot displace the working set. The main and essential queues are clocks: a block at
+// skewed load, cannot displace the working set. The other queues are clocks: a block at
 // the head that has been used returns to the tail. All functions here require the cache's mutex.
 
 type queueID uint8
@@ -13,13 +13,14 @@ const (
 	probationQueue
 	mainQueue
 	essentialQueue
+	filterQueue
 	queueCount
 )
 
 const (
 	// probationDivisor gives the share of the data frames that probation keeps.
 	probationDivisor = 10
-	// dataDivisor gives the share of all frames that essential blocks leave to the others.
+	// dataDivisor gives the share of all frames that essential blocks leave to data, and filters to essential blocks.
 	dataDivisor = 16
 	// maxEvictionSteps bounds the time under the mutex. Beyond half of it, uses are ignored.
 	maxEvictionSteps = 256
@@ -94,6 +95,8 @@ func (c *Cache) evictBlock() {
 func (c *Cache) selectVictimQueue() queueID {
 	probationCount := c.queues[probationQueue].length
 	switch dataCount := probationCount + c.queues[mainQueue].length; {
+	case dataCount <= c.frameLimit/dataDivisor && c.queues[essentialQueue].length <= c.frameLimit/dataDivisor:
+		return filterQueue
 	case dataCount <= c.frameLimit/dataDivisor:
 		return essentialQueue
 	case probationCount > dataCount/probationDivisor:
@@ -104,6 +107,8 @@ func (c *Cache) selectVictimQueue() queueID {
 
 func (c *Cache) selectQueue(key Key, priority Priority) queueID {
 	switch priority {
+	case Filter:
+		return filterQueue
 	case Essential:
 		return essentialQueue
 	case Hot:

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -23,6 +25,7 @@ var (
 	writeCountFlag    = flag.Int("write-count", 3_000_000, "writes of the main job after the load")
 	memoryBytesFlag   = flag.Int64("memory-bytes", 1<<30, "the engine's memory")
 	memTableBytesFlag = flag.Int64("memtable-bytes", 16<<20, "size of a memtable")
+	cacheBytesFlag    = flag.Int64("cache-bytes", 0, "replaces the part of the memory that two memtables leave")
 	debtShareFlag     = flag.Float64("debt-share", 0, "replaces limits.getDebtShare")
 	runCountFlag      = flag.Int("run-count", 0, "replaces limits.minRunCount")
 )
@@ -47,6 +50,9 @@ func newHarness(b *testing.B, isDeterministic bool) *harness {
 	h := &harness{workload: newWorkload(*keyCountFlag), b: b}
 	h.options = storage.Options{Directory: b.TempDir(), MemoryBytes: *memoryBytesFlag, MemTableBytes: *memTableBytesFlag}
 	h.limits, h.options.IsDeterministic = computeTestLimits(h.options), isDeterministic
+	if *cacheBytesFlag > 0 {
+		h.limits.setCacheBytes(*cacheBytesFlag)
+	}
 	if *debtShareFlag > 0 {
 		h.limits.minDebtShare, h.limits.maxDebtShare = *debtShareFlag, *debtShareFlag
 	}
@@ -171,6 +177,46 @@ func BenchmarkMainJob(b *testing.B) {
 	b.ReportMetric(h.getBytesPerKey(), "idle-disk-bytes/key")
 	require.NoError(b, h.engine.Compact(storage.AllKeys))
 	b.ReportMetric(h.getBytesPerKey(), "compacted-disk-bytes/key")
+}
+
+// BenchmarkUniform imports keys, and then overwrites and reads random ones. With a small -cache-bytes
+// it shows what filters and indexes beyond memory cost. journal/filter-memory.md has results.
+func BenchmarkUniform(b *testing.B) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	h := newHarness(b, true)
+	keyCount := uint64(*keyCountFlag)
+	drawRecord := func(index uint64) (key, value []byte) {
+		step := math.MaxUint64 / keyCount
+		return fmt.Appendf(nil, "bucket\x00%016x", index*step+rand.NewPCG(index, 0).Uint64()%step), h.drawValue(h.tenants[len(h.tenants)-1])
+	}
+	span := storage.Span{Start: []byte("bucket\x00"), End: []byte("bucket\x01")}
+	ingestion := h.engine.NewIngestion(span)
+	for index := range keyCount {
+		require.NoError(b, ingestion.Add(drawRecord(index)))
+	}
+	require.NoError(b, ingestion.Finish())
+	require.NoError(b, ingestion.Install([]storage.Span{span}, nil))
+	b.ReportMetric(float64(sumFileBytes(h.engine.treeWriter.getTree()))/float64(keyCount), "imported-bytes/key")
+	drawWrite := func() (key, value []byte) { return drawRecord(h.Uint64N(keyCount)) }
+	h.commitWrites(*keyCountFlag/7, drawWrite)
+	h.reportAmplification("warmup")
+	sums, roundCount := map[string]float64{}, *writeCountFlag/writesPerRound
+	for range roundCount {
+		_, backgroundCPU := h.commitWrites(writesPerRound, drawWrite)
+		sums["background-us/write"] += backgroundCPU / writesPerRound
+		readCount := h.engine.files.GetStatistics().ReadCount
+		for range readsPerRound {
+			key, _ := drawWrite()
+			_, err := h.engine.Get([]storage.Lookup{{Key: key}}, nil)
+			require.NoError(b, err)
+		}
+		sums["reads/get"] += float64(h.engine.files.GetStatistics().ReadCount-readCount) / readsPerRound
+	}
+	for unit, sum := range sums {
+		b.ReportMetric(sum/float64(roundCount), unit)
+	}
+	h.reportAmplification("main")
 }
 
 // BenchmarkBulkLoad commits keys as fast as the background work allows, and opens the engine again.

@@ -8,8 +8,8 @@
 //   - the delta: a few sorted runs with filters, which hold a small share of the data;
 //   - the base: one sorted run without filters or deletions.
 //
-// The filters of the delta fit in memory because the delta is small, and the base needs none because
-// it is searched last. So a point read takes one page from the disk.
+// Merges keep the delta so small that its filters fit in memory, and the base needs none because it
+// is searched last. So a point read takes one page from the disk, and an index block if those do not fit.
 //
 // A run is a sequence of extents, and an extent is the part of an immutable file between two keys. The
 // runs together are the tree. Records have no sequence numbers: their run gives their age.

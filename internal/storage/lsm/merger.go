@@ -128,7 +128,7 @@ func (m *merger) tryStep(isIdle bool) (hasWorked bool, err error) {
 	if err := m.engine.checkWritable(); err != nil || m.engine.options.DisableMerges {
 		return false, err
 	}
-	env := environment{isIdle: isIdle, availableBytes: math.MaxInt64}
+	env := environment{isIdle: isIdle, availableBytes: math.MaxInt64, cacheBytes: m.engine.files.GetIndexCapacity()}
 	if usage, err := m.engine.options.FS.GetDiskUsage(m.engine.options.Directory); err == nil { // Some file systems do not report it.
 		env.availableBytes = int64(min(usage.AvailBytes, math.MaxInt64))
 	}

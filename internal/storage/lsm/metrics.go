@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // counters counts the engine's work since it was opened.
@@ -63,14 +61,8 @@ var metricDefinitions = []metricDefinition{
 }
 
 func sumFileBytes(t tree) (byteCount int64) {
-	isCounted := map[*file]bool{}
-	for _, e := range t.selectExtents(storage.AllKeys) {
-		if !isCounted[e.file] {
-			byteCount += e.file.GetSize()
-		}
-		if !e.isWhole {
-			isCounted[e.file] = true
-		}
+	for f := range t.selectFiles() {
+		byteCount += f.GetSize()
 	}
 	return byteCount
 }

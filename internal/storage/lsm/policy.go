@@ -205,6 +205,8 @@ type environment struct {
 	isIdle bool
 	// availableBytes is the free disk space.
 	availableBytes int64
+	// cacheBytes is the memory that indexes and filters may take.
+	cacheBytes int64
 }
 
 // basePlan is the merges into the base that are due.
@@ -219,14 +221,15 @@ type basePlan struct {
 // within its limit, and all that are cheap to merge. Merging when the total exceeds a
 // limit, and not when a region does, keeps the work even: under uniform writes all regions would
 // reach their limits together.
-func planBaseMerges(regions []region, fileBytes int64, l limits, env environment) (plan basePlan) {
+func planBaseMerges(regions []region, fileBytes int64, l limits, env environment, filters filterBudget) (plan basePlan) {
 	regions = slices.DeleteFunc(slices.Clone(regions), func(r region) bool { return r.isDamaged })
 	var baseBytes int64
 	for _, r := range regions {
 		plan.debtBytes, baseBytes = plan.debtBytes+r.debtBytes, baseBytes+r.baseBytes
 	}
 	getAllowedBytes := func(debtShare float64) int64 { return int64(debtShare*float64(baseBytes)) + fileBytes/8 }
-	plan.allowedBytes = min(getAllowedBytes(l.getDebtShare(baseBytes)), max(env.availableBytes, getAllowedBytes(fullDiskDebtShare)))
+	debtShare := min(l.getDebtShare(baseBytes), filters.getMaxDebtShare(float64(plan.debtBytes)/float64(baseBytes+1)))
+	plan.allowedBytes = min(getAllowedBytes(debtShare), max(env.availableBytes, getAllowedBytes(fullDiskDebtShare)))
 	slices.SortStableFunc(regions, func(a, b region) int { return cmp.Compare(b.getDebtShare(), a.getDebtShare()) })
 	excessBytes := plan.debtBytes - plan.allowedBytes
 	if env.isIdle {

@@ -52,7 +52,7 @@ func TestCutFileMayStartWithLocalRecords(t *testing.T) {
 
 func TestBaseMergesTakeTheHighestSharesUntilTheDebtIsWithinItsLimit(t *testing.T) {
 	plan := func(debtShare float64, regions ...region) (debts []int64) {
-		for _, r := range planBaseMerges(regions, 80, limits{maxDebtShare: debtShare, minDebtShare: debtShare}, environment{availableBytes: 1e6}).regions {
+		for _, r := range planBaseMerges(regions, 80, limits{maxDebtShare: debtShare, minDebtShare: debtShare}, environment{availableBytes: 1e6}, filterBudget{}).regions {
 			debts = append(debts, r.debtBytes)
 		}
 		return debts

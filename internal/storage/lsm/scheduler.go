@@ -69,7 +69,7 @@ func (s *scheduler) updateBaseMerge(t tree, env environment) {
 	if len(s.plan.regions) == 0 {
 		s.fileBytes = chooseFileBytes(measureSpan(t, storage.AllKeys, s.getSize), s.limits.minFileBytes)
 		regions := listRegions(t, s.limits.zones, s.fileBytes, s.getSize)
-		s.plan = planBaseMerges(regions, s.fileBytes, s.limits, env)
+		s.plan = planBaseMerges(regions, s.fileBytes, s.limits, env, measureFilterBudget(t, env.cacheBytes))
 		// A plan costs an index search for each region and run, which the merges that follow it amortize.
 		s.plan.regions = s.plan.regions[:min(len(s.plan.regions), 1+len(regions)/64)]
 	}

@@ -198,6 +198,21 @@ func (t tree) selectExtents(span storage.Span) iter.Seq2[runID, *extent] {
 	}
 }
 
+// selectFiles yields each file once.
+func (t tree) selectFiles() iter.Seq[*file] {
+	return func(yield func(*file) bool) {
+		isYielded := map[*file]bool{}
+		for _, e := range t.selectExtents(storage.AllKeys) {
+			if !isYielded[e.file] && !yield(e.file) {
+				return
+			}
+			if !e.isWhole {
+				isYielded[e.file] = true
+			}
+		}
+	}
+}
+
 // overlaps reports whether an extent overlaps span.
 func (t tree) overlaps(span storage.Span) bool {
 	for range t.selectExtents(span) {

@@ -205,7 +205,7 @@ func (f *File) admitFrame(start uint32, data frame) error {
 	case start < f.indexStart:
 		f.store.cache.Insert(f.getCacheKey(start), data, blockio.Probation)
 	case start < f.rootStart:
-		f.store.cache.Insert(f.getCacheKey(start), data, blockio.Essential)
+		f.store.cache.Insert(f.getCacheKey(start), data, f.getIndexPriority(start))
 	case !bytes.HasSuffix(data, f.appendTrailer(nil)):
 		return f.wrapError(start, errOtherMetadata)
 	default:
@@ -213,6 +213,14 @@ func (f *File) admitFrame(start uint32, data frame) error {
 		f.setRoot(payload[4:][:binary.LittleEndian.Uint32(payload)])
 	}
 	return nil
+}
+
+// getIndexPriority takes a block of the index or of the filter.
+func (f *File) getIndexPriority(block uint32) blockio.Priority {
+	if block >= f.filterStart {
+		return blockio.Filter
+	}
+	return blockio.Essential
 }
 
 func (f *File) setRoot(encoded []byte) {

@@ -49,6 +49,12 @@ func (m *Metadata) GetSize() int64 { return int64(m.blockCount) * blockBytes }
 // GetDataSize returns the bytes of the file's pages.
 func (m *Metadata) GetDataSize() int64 { return int64(m.indexStart) * blockBytes }
 
+// GetIndexSize returns the bytes of the file's index blocks.
+func (m *Metadata) GetIndexSize() int64 { return int64(m.filterStart-m.indexStart) * blockBytes }
+
+// GetFilterSize returns the bytes of the file's filter.
+func (m *Metadata) GetFilterSize() int64 { return int64(m.rootStart-m.filterStart) * blockBytes }
+
 func (m *Metadata) getFixedFields() ([4]*uint64, [5]*uint32) {
 	return [...]*uint64{&m.Number, &m.Salt, &m.RecordCount, &m.DeletionCount},
 		[...]*uint32{&m.indexStart, &m.filterStart, &m.rootStart, &m.blockCount, &m.digest}

@@ -2,7 +2,7 @@
 //
 // A file has its pages, then index blocks, then filter blocks, then a root that indexes the index
 // blocks. The root is loaded by the first read, and stays on the heap. All other blocks share one
-// cache, in which indexes and filters outrank pages. FORMAT.md describes the encoding.
+// cache, in which filters outrank indexes, and those outrank pages. FORMAT.md describes the encoding.
 //
 // An error that a missing, truncated, altered or outdated file causes wraps storage.ErrCorrupt.
 package table
@@ -72,6 +72,9 @@ func (s *Store) SetCacheLimit(limitBytes int64) {
 	s.limitBytes = limitBytes
 	s.cache.SetLimit(s.limitBytes - s.peakRootBytes)
 }
+
+// GetIndexCapacity returns the most bytes of indexes and filters that the cache keeps at its current limit.
+func (s *Store) GetIndexCapacity() int64 { return s.cache.GetEssentialCapacity() }
 
 func (s *Store) addRootBytes(byteCount int) {
 	s.mutex.Lock()

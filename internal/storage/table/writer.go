@@ -205,7 +205,7 @@ func (w *Writer) writeFilter() error {
 		(*filterLine)(blocks[int(block)*blockBytes+int(offset):]).addHash(hash)
 	}
 	for block := range slices.Chunk(blocks, blockBytes) {
-		if err := w.writeFrame(block, 0, blockio.Essential); err != nil {
+		if err := w.writeFrame(block, 0, blockio.Filter); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,37 @@
+# Keeping the filters in memory
+
+## Problem
+An independent model-run test overwrote random keys of 36 million on stores of 128 MiB, and a get took about five disk reads. The debt could reach an eighth of
+the base whatever the memory. Filters and indexes shared one eviction queue, so they displaced each other, and a get read a filter block for each run.
+
+That store's engine has 16 MiB, most of which the memtables and the deduplication index take. Its indexes alone need about 8 MB, so two reads are the minimum there.
+
+## Roofline
+An index takes about 0.25 bytes per key, and a filter 1.5 per key of the delta. With a debt of `d` times the base, merges write about `1 / 2d` bytes per flushed byte.
+So one read per get needs `0.25 + 1.5 d` bytes per key, and memory below that can be bought only with rewriting.
+
+A disk read costs about as much CPU as rewriting a page. With as many uncached gets as writes, and indexes that just fill the cache, the sum of both
+is lowest near `d` = 1/22. Below about 1/32, a smaller delta therefore pays only while the filters themselves do not fit, because they cost a read per run.
+
+## Decision
+- The plan measures the filters and indexes of the tree, and the current limit of the cache, which excludes memtables and lent memory. It lowers the limit of the debt
+  until the filters fit beside the indexes, but not below 1/32 for that. It goes down to 1/128 if the filters alone would not fit. Measuring, instead of assuming 1.3% of
+  a file, covers small records and deletions.
+- Filters outrank indexes in the cache. So what does not fit costs one read, and not one per run.
+
+No format changes. A store whose filters and indexes fit behaves as before. Commits are not slowed down for this limit: a flood still lets the debt grow.
+
+Not built: fewer bits per key in the oldest run, which old readers would accept. Six bits would halve the rewriting, for about 8% of false positives.
+
+## Result
+`go test ./internal/storage/lsm -run none -bench Uniform -benchtime 1x -args -key-count 4000000 -write-count 210000 -memtable-bytes 2000000 -cache-bytes N`.
+The data has 385 MB. Reads and written bytes are deterministic. CPU is from one run each on three busy CPUs. Both changes were measured together.
+
+| Cache | Data per byte of cache | Disk reads per get | Amplification into the base | Within the delta | Flush and merge, µs per write |
+| --- | --- | --- | --- | --- | --- |
+| 1.7 MB | 230 | 1.62 → 1.08 | 5.9 → 18.4 | 2.2 → 1.7 | 8.6 → 18.4 |
+| 1.0 MB | 385 | 2.17 → 1.52 | 5.9 → 16.8 | 2.2 → 1.7 | 8.2 → 18.6 |
+| 0.35 MB | 1,100 | 3.48 → 1.94 | 5.9 → 20.0 | 2.2 → 1.7 | 8.2 → 17.5 |
+
+So the price is three times the rewriting, and about 10 µs per write, for 0.5 to 1.5 reads per get. A store that only takes writes pays it too.
+**One read at any ratio is missed:** once the indexes exceed the cache, a get also reads an index block.
