@@ -41,6 +41,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Page encoding](page-encoding.md)
 - [The merge policy of the storage engine](merge-policy.md)
 - [Measuring what deletes and overwrites have made obsolete](overwritten-bytes.md)
+- [Keeping the filters in memory](filter-memory.md)
 - [The main job beyond memory](beyond-memory.md)
 - [Listing behind deleted keys](deleted-keys.md)
 - [Reads and writes around Pebble](state-engine.md) (superseded)
@@ -286,6 +287,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` refused an intact survivor that had missed an import](bugs/recover-refuses-survivor-without-import.md)
 - [`recover` refused usable replicas](bugs/recover-refuses-usable-replicas.md)
 - [`recover` chose a damaged survivor, and deleted the intact one](bugs/recover-uses-damaged-survivor.md)
+- [Two merges undid each other for ever](bugs/merges-cut-and-copy-for-ever.md)
 - [Recovered ranges never merged](bugs/recovered-ranges-never-merge.md)
 - [`import --recreate-deleted` undid the deletes that followed its start](bugs/recreation-undoes-later-deletes.md)
 - [Refused snapshots delayed all others](bugs/refused-snapshots.md)

@@ -57,6 +57,16 @@ func estimateSize(e *extent, span storage.Span) (int64, error) {
 	return size, err
 }
 
+// estimateMaxSize counts every page that may have a record of e, or all pages if the index cannot be read.
+func estimateMaxSize(e *extent) int64 {
+	start, startErr := e.file.EstimateOffset(e.Start)
+	end, endErr := e.file.EstimateEndOffset(e.End)
+	if startErr != nil || endErr != nil {
+		return e.file.GetDataSize()
+	}
+	return end - start
+}
+
 func (f *file) estimateSize(span storage.Span) (int64, error) {
 	start, end, err := f.estimateOffsets(span)
 	return end - start, err

@@ -101,7 +101,8 @@ func findNextZone(t tree, zones storage.Zones, key []byte) storage.Span {
 // cutFile is a file that has lost some of its keys.
 type cutFile struct {
 	*file
-	runID     runID
+	runID runID
+	// liveBytes is an upper bound. With less, a copy might free nothing, and merges could cut and copy the file in turn for ever.
 	liveBytes int64
 	// spans covers the file's extents and no others, so rewriting them cuts no further file.
 	spans []storage.Span
@@ -114,7 +115,7 @@ func (f *cutFile) isMostlyDead() bool {
 }
 
 // listCutFiles omits the files of transient zones, whose rest is about to expire too.
-func listCutFiles(t tree, zones storage.Zones, getSize sizeFunc) (files []*cutFile, byFile map[*file]*cutFile) {
+func listCutFiles(t tree, zones storage.Zones) (files []*cutFile, byFile map[*file]*cutFile) {
 	byFile = map[*file]*cutFile{}
 	var previous *cutFile
 	for id, e := range t.selectExtents(storage.AllKeys) {
@@ -127,7 +128,7 @@ func listCutFiles(t tree, zones storage.Zones, getSize sizeFunc) (files []*cutFi
 			f = &cutFile{file: e.file, runID: id}
 			files, byFile[e.file] = append(files, f), f
 		}
-		if f.liveBytes += getSize(e, e.Span); f == previous {
+		if f.liveBytes += max(estimateMaxSize(e), 1); f == previous {
 			f.spans[len(f.spans)-1].End = e.End
 		} else {
 			f.spans = append(f.spans, e.Span)
@@ -139,7 +140,7 @@ func listCutFiles(t tree, zones storage.Zones, getSize sizeFunc) (files []*cutFi
 
 // listRegions returns the regions that tile t, and then the mostly dead files.
 func listRegions(t tree, zones storage.Zones, fileBytes int64, getSize sizeFunc) []region {
-	cutFiles, cutFilesByFile := listCutFiles(t, zones, getSize)
+	cutFiles, cutFilesByFile := listCutFiles(t, zones)
 	starts := listRegionStarts(t, zones, fileBytes, getSize)
 	regions := make([]region, 0, len(starts))
 	for index, start := range starts {

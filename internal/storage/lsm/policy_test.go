@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -45,7 +46,7 @@ func TestMergeResultOmitsSpansReplacedDuringTheStep(t *testing.T) {
 
 func TestCutFileMayStartWithLocalRecords(t *testing.T) {
 	cut := tree{}.addExtents(baseID, newWholeExtent(newTestFile(1, "\x00a", "z"))).cutSpan(newSpan("\x00b", "k"), allRuns)
-	files, _ := listCutFiles(cut, layout.Zones, func(*extent, storage.Span) int64 { return 1 })
+	files, _ := listCutFiles(cut, layout.Zones)
 	require.Len(t, files, 1)
 	require.Equal(t, []storage.Span{newSpan("k", "z")}, files[0].spans)
 }
@@ -107,4 +108,19 @@ func TestCommitDelayStartsAtTwiceTheUsualRunsAndGrows(t *testing.T) {
 	require.Equal(t, 2*time.Microsecond, l.getCommitDelay(14, 1000))
 	require.Equal(t, 16*time.Microsecond, l.getCommitDelay(20, 1000))
 	require.Equal(t, time.Millisecond, l.getCommitDelay(1000, 1000))
+}
+
+// The index cannot tell that the large record's page has no key in the span that is cut.
+func TestCutWithoutRecordsDoesNotMakeAFileMostlyDead(t *testing.T) {
+	e := mustOpenLarge(t, vfs.NewMem())
+	e.options.DisableMerges = true
+	var batch storage.Batch
+	batch.Set(formatKey(1), e.drawValue(100_000))
+	batch.Set(formatKey(9), e.drawValue(10))
+	require.NoError(t, e.Commit(batch))
+	e.mustFlush()
+	cut := e.treeWriter.getTree().cutSpan(storage.Span{Start: formatKey(2), End: formatKey(9)}, allRuns)
+	files, _ := listCutFiles(cut, e.limits.zones)
+	require.Len(t, files, 1)
+	require.False(t, files[0].isMostlyDead())
 }

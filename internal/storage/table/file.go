@@ -69,12 +69,24 @@ func (f *File) EstimateOffset(key []byte) (int64, error) {
 	return int64(block) * blockBytes, err
 }
 
+// EstimateEndOffset is like EstimateOffset, but includes the page that may have key. So no record below key lies beyond it.
+func (f *File) EstimateEndOffset(key []byte) (int64, error) {
+	blocks, err := f.findPage(key)
+	return int64(blocks.start+blocks.count) * blockBytes, err
+}
+
 func (f *File) findStartBlock(key []byte) (uint32, error) {
+	blocks, err := f.findPage(key)
+	return blocks.start, err
+}
+
+// findPage returns no blocks up to FirstKey and above LastKey.
+func (f *File) findPage(key []byte) (extent, error) {
 	if bytes.Compare(key, f.FirstKey) <= 0 {
-		return 0, nil
+		return extent{}, nil
 	}
 	if bytes.Compare(key, f.LastKey) > 0 {
-		return f.indexStart, nil
+		return extent{start: f.indexStart}, nil
 	}
 	return f.searchIndexes(func(x index, _ uint32, matchedBytes int) match { return x.findKey(key, matchedBytes) })
 }
@@ -83,20 +95,20 @@ func (f *File) findStartBlock(key []byte) (uint32, error) {
 // key of a deletion.
 func (f *File) FindKeyAtOffset(offset int64) ([]byte, error) {
 	block := uint32(min(max(offset, 0)/blockBytes, int64(f.indexStart-1)))
-	start, err := f.searchIndexes(func(x index, firstBlock uint32, _ int) match { return match{ordinal: x.findBlock(block - firstBlock)} })
+	blocks, err := f.searchIndexes(func(x index, firstBlock uint32, _ int) match { return match{ordinal: x.findBlock(block - firstBlock)} })
 	if err != nil {
 		return nil, err
 	}
 	var pages PageIterator
 	pages.Open(f, f.FirstKey, ScanOptions{})
 	defer pages.Close()
-	encoded, err := pages.moveToBlock(start)
+	encoded, err := pages.moveToBlock(blocks.start)
 	if err != nil {
 		return nil, err
 	}
 	var reader page.Reader
 	if reader.Reset(encoded) != nil || !reader.Next() {
-		return nil, f.wrapError(start, page.ErrCorrupt)
+		return nil, f.wrapError(blocks.start, page.ErrCorrupt)
 	}
 	return bytes.Clone(reader.Key()), nil
 }
@@ -113,26 +125,28 @@ func (f *File) GetCachedShare() float64 {
 }
 
 // searchIndexes applies search to the root and to the index block that it selects, and returns the
-// first block of the page. firstBlock and matchedBytes belong to the index's first entry.
-func (f *File) searchIndexes(search func(x index, firstBlock uint32, matchedBytes int) match) (uint32, error) {
+// blocks of the page. firstBlock and matchedBytes belong to the index's first entry.
+func (f *File) searchIndexes(search func(x index, firstBlock uint32, matchedBytes int) match) (extent, error) {
 	if err := f.loadRoot(); err != nil {
-		return 0, err
+		return extent{}, err
 	}
 	root := f.root.Load().index
 	outer := search(root, 0, 0)
 	block, start := f.indexStart+outer.ordinal, root.getExtent(outer.ordinal).start
+	var found extent
 	visit := func(data frame) {
 		inner := index(data.getPayload())
-		start += inner.getExtent(search(inner, start, outer.matchedBytes).ordinal).start
+		found = inner.getExtent(search(inner, start, outer.matchedBytes).ordinal)
+		found.start += start
 	}
 	cache, key := f.store.cache, f.getCacheKey(block)
 	if data, pinned := cache.Pin(key, cache.Find(key), true); data != nil {
 		visit(data[:])
 		cache.Unpin(pinned)
-		return start, nil
+		return found, nil
 	}
 	err := f.readFrame(extent{block, 1}, visit)
-	return start, err
+	return found, err
 }
 
 func (f *File) loadRoot() error {
