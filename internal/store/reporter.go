@@ -90,7 +90,7 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 			load := &replica.leader.load
 			report.Loads = append(report.Loads, &wire.RangeLoad{
 				RangeId: rangeID, ReadsPerSecond: load.readsPerSecond, WritesPerSecond: load.writesPerSecond,
-				ScanShare: load.scanShare, SizeBytes: load.sizeBytes,
+				ScanShare: load.scanShare, SizeBytes: load.sizeBytes, BusyBuckets: load.tracker.ListBusyBuckets(),
 			})
 		}
 	}

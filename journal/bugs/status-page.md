@@ -57,3 +57,7 @@ A later model-run check repeated all six in Chromium, on two cells:
 | 6 | No sample of 151 had "no store answers" during the scatter. "Healthy" ended 2.6 s into the pause. |
 
 On three busy cores, two reports of that scatter counted a range as lacking a quorum, and one a cell with unreported ranges. Each was gone in the next report. That was not examined further, because it errs on the safe side.
+
+## Busy buckets and long keys
+
+A later independent model-run test found that a hot range was blamed on cached readers when its load came from uncached reads, and on buckets that sent it nothing. The page derived the names from the caches' rates per bucket, which know neither the range nor the hit rate of a bucket. A leader now counts the buckets of one operation in 31, in six slots, and reports those with a tenth of its load: `TestBusyBucketsFollowTheLoad`, `TestRangeIsBlamedOnlyOnTheBucketsThatItsLeaderNames`. The old estimate remains for a cluster in which no leader reports any. Long keys were clipped at 420 pixels, and now wrap.

@@ -1069,6 +1069,9 @@ type RangeStatus struct {
 	State string `protobuf:"bytes,15,opt,name=state,proto3" json:"state,omitempty"`
 	// The range was reported by its stores, not by a controller, so the size and rates are unknown.
 	IsLoadUnknown bool `protobuf:"varint,16,opt,name=is_load_unknown,json=isLoadUnknown,proto3" json:"is_load_unknown,omitempty"`
+	// The buckets that cause at least a tenth of the rates, the busiest first, estimated from the leader's sample.
+	// Empty if the leader or the controller has version 4.
+	BusyBuckets   []string `protobuf:"bytes,200,rep,name=busy_buckets,json=busyBuckets,proto3" json:"busy_buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1216,13 @@ func (x *RangeStatus) GetIsLoadUnknown() bool {
 		return x.IsLoadUnknown
 	}
 	return false
+}
+
+func (x *RangeStatus) GetBusyBuckets() []string {
+	if x != nil {
+		return x.BusyBuckets
+	}
+	return nil
 }
 
 type SplitRequest struct {
@@ -2137,7 +2147,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x10unreported_spans\x18\x03 \x03(\v2\x16.zephyr.v1.RangeStatusR\x0funreportedSpans\":\n" +
 	"\x0eIncompleteCell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xe0\x03\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\x84\x04\n" +
 	"\vRangeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1b\n" +
@@ -2159,7 +2169,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"down_nodes\x18\x0e \x03(\tR\tdownNodes\x12\x14\n" +
 	"\x05state\x18\x0f \x01(\tR\x05state\x12&\n" +
-	"\x0fis_load_unknown\x18\x10 \x01(\bR\risLoadUnknown\"i\n" +
+	"\x0fis_load_unknown\x18\x10 \x01(\bR\risLoadUnknown\x12\"\n" +
+	"\fbusy_buckets\x18\xc8\x01 \x03(\tR\vbusyBuckets\"i\n" +
 	"\fSplitRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +

@@ -3,6 +3,7 @@ package controller
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -30,6 +31,8 @@ type rangeRecord struct {
 	index int
 
 	load loadEstimate
+	// busyBuckets is from the last report of load. It is replaced and never modified.
+	busyBuckets []string
 	// moveBackoff is the delay that set movableAt.
 	moveBackoff, movableAt, exportableAt time.Duration
 
@@ -92,6 +95,10 @@ func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
 	for _, load := range report.Loads {
 		if record := t.find(load.RangeId); record != nil && record.route.LeaderStoreId == store.Id {
 			record.load.addReport(store.Id, placement.DecodeLoad(load))
+			record.busyBuckets = nil
+			for _, name := range load.BusyBuckets {
+				record.busyBuckets = append(record.busyBuckets, strings.ToValidUTF8(string(name), "?"))
+			}
 			t.refresh(record)
 		}
 	}

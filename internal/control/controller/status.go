@@ -129,7 +129,7 @@ func handleListRanges(c *cellController, r request, query *wire.ListRanges) {
 		// The table also has other cells' ranges, and for a moment what a split has left over.
 		if record := c.ranges.find(route.Range.RangeId); record != nil && record.route == route {
 			status := newRangeStatus(route, c.ranges.getSummary(record), c.getReplicaCount(), topology, c.members.find)
-			status.Cell = c.term.Cell
+			status.Cell, status.BusyBuckets = c.term.Cell, record.busyBuckets
 			response.Ranges = append(response.Ranges, status)
 		}
 	}

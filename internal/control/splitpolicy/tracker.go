@@ -92,7 +92,8 @@ type Decision struct {
 type Tracker struct {
 	reads, writes meter
 	// scans counts a part of reads, and takes no samples.
-	scans meter
+	scans   meter
+	buckets bucketCounter
 	// hotDuration is how long the load has been at least 1. The samples cover that period and the
 	// current interval.
 	hotDuration time.Duration
@@ -108,10 +109,16 @@ func (t *Tracker) StartHalving() {
 }
 
 // RecordWrite counts a write. It does not retain key.
-func (t *Tracker) RecordWrite(key []byte) { t.writes.recordOperation(key, 1) }
+func (t *Tracker) RecordWrite(key []byte) {
+	t.writes.recordOperation(key, 1)
+	t.buckets.recordOperation(key, 1)
+}
 
 // RecordRead counts a read that costs as much as cost point reads. It does not retain key.
-func (t *Tracker) RecordRead(key []byte, cost int) { t.reads.recordOperation(key, cost) }
+func (t *Tracker) RecordRead(key []byte, cost int) {
+	t.reads.recordOperation(key, cost)
+	t.buckets.recordOperation(key, cost)
+}
 
 // RecordScan is RecordRead for a read that any replica may serve.
 func (t *Tracker) RecordScan(key []byte, cost int) {
@@ -126,6 +133,7 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, environmen
 	if elapsed > 0 {
 		readLoad, writeLoad := getLoads(t.reads.finishInterval(elapsed), t.writes.finishInterval(elapsed), environment)
 		t.scans.finishInterval(elapsed)
+		t.buckets.finishInterval(t.reads.smoothedRate+t.writes.smoothedRate == 0)
 		var units []loadUnit
 		var isFinished bool
 		if t.remainingHalvingDuration > 0 {

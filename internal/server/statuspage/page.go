@@ -112,7 +112,7 @@ func (p *Page) lookUpRange(ctx context.Context, name string) ([]byte, error) {
 	if len(response.Msg.Ranges) == 0 {
 		return nil, errors.New("no reachable store has reported the range of this key")
 	}
-	return json.Marshal(newRangeSummary(response.Msg.Ranges[0], nil))
+	return json.Marshal(newRangeSummary(response.Msg.Ranges[0], newBucketFinder(response.Msg.Ranges, nil)))
 }
 
 func (p *Page) getReport(ctx context.Context) ([]byte, error) {

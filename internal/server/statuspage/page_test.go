@@ -212,6 +212,17 @@ func TestWriterIsNamedAmongBusierCachedReaders(t *testing.T) {
 	require.Contains(t, decoded.HotBuckets, namedLoad{Name: "writer", WritesPerSecond: 200})
 }
 
+func TestRangeIsBlamedOnlyOnTheBucketsThatItsLeaderNames(t *testing.T) {
+	cache := &zephyrv1.NodeStatus{Role: "cache", IsUp: true, Buckets: []*zephyrv1.NamedLoad{{Name: "cached", ReadsPerSecond: 9000}}}
+	decoded := requestReport(t, New(&fakeSource{nodes: []*zephyrv1.NodeStatus{cache}, ranges: []*zephyrv1.RangeStatus{
+		{Id: 1, StartKey: []byte(keys.UserStart), EndKey: keys.Encode("cached", "m"), ReadsPerSecond: 2},
+		{Id: 2, StartKey: keys.Encode("cached", "m"), EndKey: []byte(keys.UserEnd), ReadsPerSecond: 500, BusyBuckets: []string{"uncached", "other"}},
+	}}))
+	require.Equal(t, []string{"uncached", "other"}, decoded.HotRanges[0].Buckets)
+	require.Empty(t, decoded.HotRanges[1].Buckets)
+	require.Equal(t, []string{"uncached", "other"}, decoded.Rows[1].Buckets)
+}
+
 func TestLookupAcceptsABoundaryAsItIsShown(t *testing.T) {
 	for _, key := range []string{`a"b`, `a\b`, "a\u202e", "a ", "a"} {
 		source := &fakeSource{ranges: []*zephyrv1.RangeStatus{newRange(key, "z", 1)}}

@@ -5,10 +5,7 @@ import (
 	"slices"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 )
-
-const maxBucketsPerSpan = 3
 
 // degradedStates is ordered from the worst on.
 var degradedStates = []string{"unreported", "unavailable", "leaderless", "under-replicated", "under-witnessed", "at-risk"}
@@ -30,10 +27,10 @@ type rangeSummary struct {
 	SizeBytes       *uint64  `json:"sizeBytes"`
 }
 
-func newRangeSummary(r *zephyrv1.RangeStatus, buckets []namedLoad) rangeSummary {
+func newRangeSummary(r *zephyrv1.RangeStatus, finder bucketFinder) rangeSummary {
 	summary := rangeSummary{
 		ID: r.Id, Cell: r.Cell, Start: formatBoundary(r.StartKey), End: formatBoundary(r.EndKey), State: r.State, Leader: r.Leader,
-		Voters: r.Voters, DownNodes: r.DownNodes, Buckets: findBuckets(buckets, string(r.StartKey), string(r.EndKey), r.ReadsPerSecond),
+		Voters: r.Voters, DownNodes: r.DownNodes, Buckets: finder.findBuckets(string(r.StartKey), string(r.EndKey), r.ReadsPerSecond),
 	}
 	if isLoadKnown(r) {
 		summary.ReadsPerSecond, summary.WritesPerSecond, summary.SizeBytes = &r.ReadsPerSecond, &r.WritesPerSecond, &r.SizeBytes
@@ -44,26 +41,6 @@ func newRangeSummary(r *zephyrv1.RangeStatus, buckets []namedLoad) rangeSummary 
 // isLoadKnown is false without a leader too, because the figures are then those of its last report.
 func isLoadKnown(r *zephyrv1.RangeStatus) bool {
 	return !r.IsLoadUnknown && r.State != "unavailable" && r.State != "leaderless"
-}
-
-// findBuckets returns those of buckets that put the most load on the keys from start up to end, whose
-// stores serve readsPerSecond. A span's bounds do not name its buckets: most lie between them.
-func findBuckets(buckets []namedLoad, start, end string, readsPerSecond float64) []string {
-	var overlapping []namedLoad
-	var clientReadsPerSecond float64
-	for _, bucket := range buckets {
-		if prefix := keys.Encode(bucket.Name, ""); string(prefix) < end && string(keys.GetPrefixEnd(prefix)) > start {
-			overlapping, clientReadsPerSecond = append(overlapping, bucket), clientReadsPerSecond+bucket.ReadsPerSecond
-		}
-	}
-	missRate := min(1, readsPerSecond/max(1, clientReadsPerSecond))
-	getStoreLoad := func(bucket namedLoad) float64 { return bucket.WritesPerSecond + missRate*bucket.ReadsPerSecond }
-	slices.SortStableFunc(overlapping, func(a, b namedLoad) int { return cmp.Compare(getStoreLoad(b), getStoreLoad(a)) })
-	names := []string{}
-	for _, bucket := range overlapping[:min(len(overlapping), maxBucketsPerSpan)] {
-		names = append(names, formatName(bucket.Name))
-	}
-	return names
 }
 
 func listUserRanges(ranges []*zephyrv1.RangeStatus) []*zephyrv1.RangeStatus {

@@ -63,10 +63,11 @@ func newReport(status *zephyrv1.GetStatusResponse, ranges []*zephyrv1.RangeStatu
 		return nil, err
 	}
 	accounts, buckets := sumNamedLoads(status, (*zephyrv1.NodeStatus).GetAccounts), sumNamedLoads(status, (*zephyrv1.NodeStatus).GetBuckets)
+	finder := newBucketFinder(ranges, buckets)
 	summarizeRanges := func(ranges []*zephyrv1.RangeStatus, limit int) []rangeSummary {
 		summaries := []rangeSummary{}
 		for _, r := range ranges[:min(len(ranges), limit)] {
-			summaries = append(summaries, newRangeSummary(r, buckets))
+			summaries = append(summaries, newRangeSummary(r, finder))
 		}
 		return summaries
 	}
@@ -81,7 +82,7 @@ func newReport(status *zephyrv1.GetStatusResponse, ranges []*zephyrv1.RangeStatu
 	for _, s := range rows {
 		result.Rows = append(result.Rows, row{
 			Start: formatBoundary([]byte(s.start)), End: formatBoundary([]byte(s.end)), RangeCount: s.rangeCount,
-			Buckets: findBuckets(buckets, s.start, s.end, s.readsPerSecond),
+			Buckets: finder.findBuckets(s.start, s.end, s.readsPerSecond),
 		})
 	}
 	for _, s := range history {

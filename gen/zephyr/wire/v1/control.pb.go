@@ -2349,7 +2349,9 @@ type RangeLoad struct {
 	WritesPerSecond float64 `protobuf:"fixed64,3,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	SizeBytes       uint64  `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The fraction of reads_per_second that is scans, which all replicas serve.
-	ScanShare     float64 `protobuf:"fixed64,5,opt,name=scan_share,json=scanShare,proto3" json:"scan_share,omitempty"`
+	ScanShare float64 `protobuf:"fixed64,5,opt,name=scan_share,json=scanShare,proto3" json:"scan_share,omitempty"`
+	// As in zephyr.v1.RangeStatus.
+	BusyBuckets   [][]byte `protobuf:"bytes,200,rep,name=busy_buckets,json=busyBuckets,proto3" json:"busy_buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2417,6 +2419,13 @@ func (x *RangeLoad) GetScanShare() float64 {
 		return x.ScanShare
 	}
 	return 0
+}
+
+func (x *RangeLoad) GetBusyBuckets() [][]byte {
+	if x != nil {
+		return x.BusyBuckets
+	}
+	return nil
 }
 
 type CacheReport struct {
@@ -4277,7 +4286,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"LinkHealth\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x124\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x1c.zephyr.wire.v1.HealthStatusR\x06status\"\xba\x01\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x1c.zephyr.wire.v1.HealthStatusR\x06status\"\xde\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -4285,7 +4294,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
-	"scan_share\x18\x05 \x01(\x01R\tscanShare\"\xe5\x03\n" +
+	"scan_share\x18\x05 \x01(\x01R\tscanShare\x12\"\n" +
+	"\fbusy_buckets\x18\xc8\x01 \x03(\fR\vbusyBuckets\"\xe5\x03\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +

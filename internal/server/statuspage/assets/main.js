@@ -77,7 +77,7 @@ function renderHottest(report) {
   const emptyNote = report.columns.at(-1).isPartial ? "No requests in the cells that answer." : "No requests.";
   const renderList = (id, items, createList) => updateElement(id, items.length > 0 ? createList(items) : createNote(emptyNote));
   const createNameTable = (title, loads) => createTable([
-    [title, "code", (load) => load.name],
+    [title, "code key", (load) => load.name],
     ["Reads/s", "number", (load) => formatRate(load.readsPerSecond)],
     ["Writes/s", "number", (load) => formatRate(load.writesPerSecond)],
   ], loads, (load) => load.name);

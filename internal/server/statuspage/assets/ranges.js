@@ -22,9 +22,9 @@ function createVoterList({ voters, downNodes }) {
 const columns = {
   id: createColumn("Range", "code", (range) => range.id),
   cell: createColumn("Cell", "", (range) => range.cell),
-  start: ["From", "code", (range) => range.start],
-  end: ["To", "code", (range) => range.end],
-  buckets: ["Busy buckets", "code", (range) => range.buckets.join(", ")],
+  start: ["From", "code key", (range) => range.start],
+  end: ["To", "code key", (range) => range.end],
+  buckets: ["Busy buckets", "code key", (range) => range.buckets.join(", ")],
   state: ["State", "", (range) => createBadge(...badgesByState[range.state])],
   leader: createColumn("Leader", "", (range) => range.leader || "none"),
   voters: createColumn("Voters", "", createVoterList),

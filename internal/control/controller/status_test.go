@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -28,4 +30,15 @@ func TestRestartedStoreIsCatchingUpAndNotDown(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	require.False(t, getStoreStatus().IsCatchingUp)
 	require.True(t, getStoreStatus().IsUp)
+}
+
+func TestRangeStatusNamesTheBucketOfItsLoad(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	for range 300 {
+		f.client.AttemptWrite(f.client.NewWrite(simulation.Operation{Key: "key", Value: f.History.NewValue()}), func(*wire.Error) {})
+		f.RunFor(10 * time.Millisecond)
+	}
+	query := &wire.ListRanges{StartKey: keys.Encode(simulation.Bucket, "key"), IsLookup: true}
+	ranges := f.requireCall(&wire.Control{Cell: 1, Body: &wire.Control_ListRanges{ListRanges: query}}).GetListRanges().Ranges
+	require.Equal(t, []string{simulation.Bucket}, ranges[0].BusyBuckets)
 }
