@@ -128,6 +128,7 @@ func (f *fetcher) beginFetch(r *read, store *storeClient, minPosition routing.Po
 	started := f.newFetch(r, store, minPosition)
 	if r.scan == nil {
 		f.fills.Set(r.keyHash, started)
+		f.worker.load.fetchCount++
 	}
 	f.hedgeCredit = min(f.hedgeCredit+started.work.Cost, maxHedgeCredit)
 	return started

@@ -132,6 +132,9 @@ func (l *localReader) finishRead(item *readpath.Read) {
 		if pending.scan == nil {
 			result.value = item.Response.Values[0]
 		}
+		if !item.HasNeededJob() && pending.scan == nil {
+			f.worker.load.cheapFetchCount++
+		}
 	case errors.Is(item.Err, readpath.ErrShed):
 		failure = errShedKey
 	case errors.Is(item.Err, readpath.ErrLagging):

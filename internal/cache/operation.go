@@ -194,6 +194,9 @@ func (o *operation) finish(reply *wire.Message) {
 	if o.method.Kind != method.KindLookup {
 		// A datagram costs more than the rest of a get, and the next batch probably has a get of this client.
 		delay = w.loop.GetPacingInterval()
+		if w.load.isCrowded {
+			delay *= 2
+		}
 	}
 	w.sendReply(o.request, reply, delay)
 	w.stats.latencies[o.method.Index].observe(w.loop.Now() - o.arrivedAt)

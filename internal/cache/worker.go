@@ -26,6 +26,7 @@ type worker struct {
 	fetcher *fetcher
 	writer  *writer
 	stats   stats
+	load    loadMeter
 
 	admitter   *admitter
 	senders    admission.SenderCounter
@@ -49,7 +50,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 	w.admitter = newAdmitter(loop, config)
 	w.poller = newPoller(loop)
 	w.fetcher = newFetcher(w, config)
-	w.writer = newWriter(loop, w.router, config)
+	w.writer = newWriter(loop, w.router, &w.load, config)
 	w.getPool, w.writePool = newPool[get](config), newPool[write](config)
 	w.replies.initialize()
 	w.registerHandlers()
@@ -68,6 +69,7 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 			message.HopCount = 0 // A forwarded request can pass the admission queue.
 		}
 		w.senders.RecordSender(conn, w.loop.Now())
+		w.load.recordRequest(w.loop.Now(), w.loop.GetPacingInterval())
 		w.handleRequest(conn, message)
 		w.loop.RecycleMessage(message)
 	}
@@ -115,6 +117,7 @@ func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) 
 	w.stats.countReply(&r, reply.GetError().GetCode())
 	reply.CallId, reply.MayBeLost = r.callID, r.mayBeLost
 	admission.WriteGrant(reply, w.loop.Now()-r.arrivedAt, r.queueWait, w.senders.HasManySenders(w.loop.Now()))
+	reply.AffinityRequestRate = w.load.affinityRate
 	r.client.SendWithin(reply, delay)
 }
 

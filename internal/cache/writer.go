@@ -5,6 +5,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -21,10 +22,11 @@ const (
 	writeGracePeriod = 5 * time.Second
 )
 
-// writer sends each range's leader one WriteRequest per iteration.
+// writer sends each range's leader one WriteRequest per iteration, or on a crowded loop one per proposal round.
 type writer struct {
 	loop    event.Loop
 	router  *router
+	load    *loadMeter
 	flusher *event.Trigger
 	open    []*writeBatch
 	pool    pool[writeBatch]
@@ -60,8 +62,8 @@ func (h writeHandle) isCurrent() bool { return h.write.attempt == h.attempt }
 
 func (h writeHandle) prefetch() { prefetch.ForWrite(h.write) }
 
-func newWriter(loop event.Loop, router *router, config *Config) *writer {
-	w := &writer{loop: loop, router: router, pool: newPool[writeBatch](config)}
+func newWriter(loop event.Loop, router *router, load *loadMeter, config *Config) *writer {
+	w := &writer{loop: loop, router: router, load: load, pool: newPool[writeBatch](config)}
 	w.flusher = event.NewTrigger(loop, w.flushBatches)
 	return w
 }
@@ -110,7 +112,11 @@ func (w *writer) openBatch(target *rangeState, store *storeClient, owner batchOw
 	batch.sizeBytes, batch.previousCount = 0, 0
 	batch.owner, batch.previous, target.openWrite = owner, target.openWrite, batch
 	w.open = append(w.open, batch)
-	w.flusher.Schedule()
+	if w.load.isCrowded {
+		w.flusher.ScheduleAfter(batching.GetWriteDelay(w.loop.WallTime()))
+	} else {
+		w.flusher.Schedule()
+	}
 	return batch
 }
 

@@ -4,7 +4,9 @@ import "time"
 
 const (
 	// roundSpread is how long the entries of an aligned round take to arrive from all stores.
-	roundSpread   = time.Millisecond
+	roundSpread = time.Millisecond
+	// writeLead is how long before an aligned round a cache sends its writes, so that the store has read them.
+	writeLead     = time.Millisecond
 	maxArrivalGap = time.Millisecond
 	// typicalReplicaCount converts the writes that a store applies to its share as a leader.
 	typicalReplicaCount = 3
@@ -72,6 +74,12 @@ func (r *Rounds) GetSyncDelay(wallTime time.Time) time.Duration {
 }
 
 func (r *Rounds) isAligned() bool { return r.pacer.interval >= proposalRounds.MaxInterval*3/4 }
+
+// GetWriteDelay returns how long a busy cache holds a write at wallTime, which would otherwise wait for the same
+// aligned round at the store. With a wrong clock or a long path, it waits for up to one round more.
+func GetWriteDelay(wallTime time.Time) time.Duration {
+	return proposalRounds.MaxInterval - getRoundPhase(wallTime.Add(writeLead))
+}
 
 func getRoundPhase(wallTime time.Time) time.Duration {
 	return time.Duration(uint64(wallTime.UnixNano()) % uint64(proposalRounds.MaxInterval))

@@ -34,6 +34,7 @@ type cacheConn struct {
 	inFlightCount int
 
 	batch batch
+	offer affinityOffer
 }
 
 // attempt is one call of an operation.

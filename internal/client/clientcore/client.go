@@ -12,6 +12,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -153,6 +154,9 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	o.client = c
 	c.outstandingCount++
 	c.hedgeCheck.ScheduleAfter(hedgeCheckInterval)
+	if o.method.Kind != method.KindPage { // A page needs packets of its own.
+		c.router.applyAffinity(o)
+	}
 	if cache := c.router.pickCache(&o.cacheOrder); cache.checkPendingProbe() {
 		c.waitForCache(o, cache.newSilenceError().GetError(), minCacheWait)
 	} else {
@@ -184,6 +188,9 @@ func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wir
 func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	o, cache, failure := ended.operation, ended.cache, reply.GetError()
 	c.batcher.recordReply(cache, o)
+	if reply.HeldMilliseconds > 0 { // Otherwise the failure is local, or the cache is of version 4.
+		c.router.recordOffer(cache, o.cell, reply.AffinityRequestRate)
+	}
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-ended.sentAt)
 	if sibling := ended.sibling; sibling != nil {
 		sibling.sibling = nil

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -13,6 +14,8 @@ type cacheOrder struct {
 	cell    uint32
 	keyHash uint64
 	rank    int
+	// firstAddress, unless it is empty, precedes them until a cache is skipped. See affinity.
+	firstAddress string
 	// skippedCache is the last cache at which an attempt failed or was overdue, or nil. The attempt
 	// started at skippedSentAt.
 	skippedCache  *cacheConn
@@ -25,10 +28,15 @@ func (o *cacheOrder) skipCache(cache *cacheConn, sentAt time.Duration) {
 	o.skippedCache, o.skippedSentAt = cache, sentAt
 }
 
-// pickCache returns the first that exists of: a healthy cache of the cell, a responsive one, a
+// pickCache returns the first that exists of: o's first cache if it is healthy, a healthy cache of the cell, a responsive one, a
 // responsive one of another cell if that is permitted, and the cache of o's rank.
 func (r *router) pickCache(o *cacheOrder) *cacheConn {
 	listed := r.cells.GetCell(o.cell).GetCacheAddresses()
+	if o.firstAddress != "" && o.skippedCache == nil && slices.Contains(listed, o.firstAddress) {
+		if cache := r.getCache(o.firstAddress); cache.health.CheckHealth(r.loop.Now()) {
+			return cache
+		}
+	}
 	if cache := r.findHealthyCache(listed, o); cache != nil {
 		return cache
 	}

@@ -25,6 +25,8 @@ type router struct {
 	spans   *routing.SpanCache
 	home    homeCell
 	hotKeys hotKeyDetector
+	// affinities has the cells of which a cache has ever made an offer.
+	affinities map[uint32]*affinity
 	// bypassedAt holds, for the silent cells whose operations go to other cells, when one last did.
 	bypassedAt map[uint32]time.Duration
 
@@ -40,7 +42,7 @@ func newRouter(loop event.Loop, seeds []string, directCellCount int, newCache fu
 	return &router{
 		loop: loop, seeds: seeds, spans: routing.NewSpanCache(maxSpanBytes), bypassedAt: map[uint32]time.Duration{},
 		home:     homeCell{seed: loop.Rand().Uint64(), directCellCount: directCellCount},
-		newCache: newCache, cachesByAddress: map[string]*cacheConn{},
+		newCache: newCache, cachesByAddress: map[string]*cacheConn{}, affinities: map[uint32]*affinity{},
 	}
 }
 

@@ -277,7 +277,8 @@ func (l *Loop) pollForEvents() {
 		if now >= deadline {
 			return
 		}
-		for time.Since(clockOrigin) < now+pollGap { //nolint:revive // A poll takes a lock that senders need.
+		for time.Since(clockOrigin) < now+pollGap {
+			// A poll takes a lock that senders need.
 		}
 	}
 }

@@ -98,6 +98,9 @@ func GetKeys(request *wire.ReadRequest) [][]byte {
 	return request.Keys
 }
 
+// HasNeededJob reports whether the read has needed the disk or a worker.
+func (i *Read) HasNeededJob() bool { return i.work.Cost > 0 }
+
 // getJobKind returns 0 for lookups and 1 for a scan.
 func (i *Read) getJobKind() int {
 	if i.Request.Scan != nil {

@@ -33,6 +33,7 @@ func (m *Message) CloneVT() *Message {
 	r.HeldMilliseconds = m.HeldMilliseconds
 	r.QueueWaitMilliseconds = m.QueueWaitMilliseconds
 	r.HasManySenders = m.HasManySenders
+	r.AffinityRequestRate = m.AffinityRequestRate
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isMessage_Body }).CloneVT()
 	}
@@ -508,6 +509,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.HasManySenders != that.HasManySenders {
+		return false
+	}
+	if this.AffinityRequestRate != that.AffinityRequestRate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1582,6 +1586,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AffinityRequestRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AffinityRequestRate))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HasManySenders {
 		i--
 		if m.HasManySenders {
@@ -2623,6 +2634,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.HasManySenders {
 		n += 3
+	}
+	if m.AffinityRequestRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AffinityRequestRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5025,6 +5039,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasManySenders = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AffinityRequestRate", wireType)
+			}
+			m.AffinityRequestRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AffinityRequestRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7038,6 +7071,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasManySenders = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AffinityRequestRate", wireType)
+			}
+			m.AffinityRequestRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AffinityRequestRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
