@@ -6,7 +6,8 @@
 // arrivals alone, not on CPU time, so the simulation runs it unchanged.
 //
 // There are two stages: a cache's [Intake] and a store's proposal [Rounds]. Witnesses, and the reads of
-// a store, get batches from the first and add no delay. journal/batching.md has the gain of each delay.
+// a store, get batches from the first and add no delay. A crowded cache moves a write's wait for its round
+// from the store to itself ([GetWriteDelay]). journal/batching.md has the gain of each delay.
 package batching
 
 import "time"
