@@ -42,7 +42,9 @@ loss fatal. An operator who knows that the zone is gone removes its stores, and 
 
 The test above now finds no range with a zone's majority. When a second zone is cut off as the first returns, every range
 has a majority of its voters. With recovery on evidence, the returned voters were still recorded as absent, so all 8
-ranges waited for an operator in 2 of 2 trials. That wait is a matter of the quorums, not of placement.
+ranges waited for an operator in 2 of 2 trials. That wait is a matter of the quorums, not of placement. With
+[position holders](../docs/position-holders.md), 7 of 7 trials on six machines resumed by themselves, after about 15 s. An earlier
+build with holders, 9359d9c8, had needed an operator in 2 of 3 trials, for a cause that was not examined.
 
 `TestNoPlanViolatesTheLimits` runs 900 plans under random outages and drains for each of 3, 5 and 6 voters.
 `TestOutageOfAZoneGivesNoOtherAMajority` and its neighbours run the controller in the simulation.
