@@ -42,6 +42,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [The merge policy of the storage engine](merge-policy.md)
 - [Measuring what deletes and overwrites have made obsolete](overwritten-bytes.md)
 - [Keeping the filters in memory](filter-memory.md)
+- [Several merges at once](parallel-merges.md)
 - [The main job beyond memory](beyond-memory.md)
 - [Listing behind deleted keys](deleted-keys.md)
 - [Reads and writes around Pebble](state-engine.md) (superseded)

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -26,6 +27,7 @@ var (
 	memoryBytesFlag   = flag.Int64("memory-bytes", 1<<30, "the engine's memory")
 	memTableBytesFlag = flag.Int64("memtable-bytes", 16<<20, "size of a memtable")
 	cacheBytesFlag    = flag.Int64("cache-bytes", 0, "replaces the part of the memory that two memtables leave")
+	stepCountFlag     = flag.Int("step-count", 0, "replaces limits.maxStepCount")
 	debtShareFlag     = flag.Float64("debt-share", 0, "replaces limits.getDebtShare")
 	runCountFlag      = flag.Int("run-count", 0, "replaces limits.minRunCount")
 )
@@ -53,6 +55,7 @@ func newHarness(b *testing.B, isDeterministic bool) *harness {
 	if *cacheBytesFlag > 0 {
 		h.limits.setCacheBytes(*cacheBytesFlag)
 	}
+	h.limits.maxStepCount = cmp.Or(*stepCountFlag, h.limits.maxStepCount)
 	if *debtShareFlag > 0 {
 		h.limits.minDebtShare, h.limits.maxDebtShare = *debtShareFlag, *debtShareFlag
 	}

@@ -28,8 +28,8 @@
 // and no reader pins it. Merges read only flushed runs, so the tree never has a part of a batch, or one
 // that the caller will replay.
 //
-// Flushes and installations do not wait for a merge. What they cut during a step is cut from the
-// step's result before that is committed.
+// Flushes and installations do not wait for a merge, and several steps run at once when the merges are
+// behind. What the others replace during a step is cut from the step's result before that is committed.
 //
 // # Merges
 //
@@ -42,6 +42,6 @@
 // A step writes one file, so it needs little free space and frees its input at once. It passes on the
 // pages that no other run touches without decoding their values, and so does an export.
 //
-// policy.go and scheduler.go decide, and merger.go acts. journal/merge-policy.md has the measurements,
+// policy.go and scheduler.go decide, and merger.go and mergestep.go act. journal/merge-policy.md has the measurements,
 // and FORMAT.md the files.
 package lsm

@@ -20,7 +20,7 @@ var (
 
 // Engine implements storage.Engine.
 //
-// Its locks are taken in this order: flusher.mutex, merger.mutex, treeWriter.mutex, commitMutex.
+// Its locks are taken in this order: flusher.mutex, merger.stepMutex, merger.mutex, treeWriter.mutex, commitMutex.
 type Engine struct {
 	options storage.Options
 	limits  limits
@@ -154,7 +154,7 @@ func (e *Engine) Close() error {
 	}
 	e.goroutines.Wait()
 	// Callers that work or commit notice the end of the lifetime, and then leave these mutexes.
-	for _, mutex := range []sync.Locker{&e.flusher.mutex, &e.merger.mutex, &e.treeWriter.mutex, &e.commitMutex, &e.closeMutex} {
+	for _, mutex := range []sync.Locker{&e.flusher.mutex, &e.merger.stepMutex, &e.merger.mutex, &e.treeWriter.mutex, &e.commitMutex, &e.closeMutex} {
 		mutex.Lock()
 		defer mutex.Unlock()
 	}

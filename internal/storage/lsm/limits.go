@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"runtime"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -17,6 +18,9 @@ const (
 	maxMemTableCount = 3
 	// maxBufferBytes covers the read-ahead and the output of a flush, a merge and a few copies.
 	maxBufferBytes = 16 << 20
+	// Each further step of a merge takes stepBufferBytes, and needs memoryBytesPerStep and two CPUs.
+	stepBufferBytes, memoryBytesPerStep = 12 << 20, 256 << 20
+	maxAuxiliaryStepCount               = 7
 	// debtBytesPerMemoryByte gives a tenth of the memory to filters, which have about 1.3% of their files' size.
 	debtBytesPerMemoryByte = 8
 	// maxDelayPerByte is in nanoseconds, and still lets a megabyte per second pass.
@@ -32,6 +36,8 @@ type limits struct {
 	minFileBytes  int64
 	// minRunCount is the result of getRunCount for a small delta.
 	minRunCount int
+	// maxStepCount is the number of steps of merges that may run at once.
+	maxStepCount int
 	// Under load, the debt may reach a share of the base between these two.
 	minDebtShare, maxDebtShare float64
 	manifestSlackBytes         int64
@@ -45,12 +51,15 @@ func computeLimits(options storage.Options) limits {
 		zones:         options.Zones,
 		sharedBytes:   memoryBytes - min(memoryBytes/16, maxBufferBytes),
 		memTableBytes: min(cmp.Or(options.MemTableBytes, defaultMemTableBytes), memoryBytes/6),
-		minRunCount:   6, minDebtShare: 1.0 / 8, maxDebtShare: 1.0 / 3, manifestSlackBytes: 1 << 20,
+		maxStepCount:  1, minRunCount: 6, minDebtShare: 1.0 / 8, maxDebtShare: 1.0 / 3, manifestSlackBytes: 1 << 20,
 		watchCount: int(min(memoryBytes>>15+1, 1<<17)),
 	}
 	if options.IsDeterministic || options.IsReadOnly {
 		// A short simulation reaches every kind of merge.
 		l.memTableBytes, l.minRunCount, l.manifestSlackBytes = min(l.memTableBytes, 64<<10), 3, 4<<10
+	} else {
+		auxiliaryCount := min(memoryBytes/memoryBytesPerStep, int64(runtime.GOMAXPROCS(0)-1)/2, maxAuxiliaryStepCount)
+		l.maxStepCount, l.sharedBytes = 1+int(auxiliaryCount), l.sharedBytes-auxiliaryCount*stepBufferBytes
 	}
 	l.minFileBytes = min(max(l.memTableBytes/4, 4*pageBytes), 8<<20)
 	return l

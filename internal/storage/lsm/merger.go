@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
-	"github.com/zephyrline/zephyr/internal/storage/table"
 )
 
 const (
@@ -22,28 +20,29 @@ const (
 	versionsPerSampleBatch = 7
 )
 
-// merger runs the steps of all merges, one at a time.
+// merger runs the steps of all merges. One goroutine does that, and auxiliary ones join it when it is behind.
 type merger struct {
-	engine *Engine
-	wake   signal
+	engine              *Engine
+	wake, auxiliaryWake signal
 	// fileBytes is the current size of new files, and excessBytes the debt above its limit in the last plan.
 	fileBytes, excessBytes atomic.Int64
 	// backlog has the bits of the result of scheduler.getBacklog before the running step.
 	backlog atomic.Uint64
-	// isWorking is false while the merger has nothing to do, or cannot do it.
+	// isWorking is false while the goroutine of run has nothing to do, or cannot do it.
 	isWorking atomic.Bool
-	// waiterCount counts the calls of Compact.
-	waiterCount atomic.Int32
+	// runningCount counts the running steps of background merges, and waiterCount the calls of Compact.
+	runningCount, waiterCount atomic.Int32
 
-	// mutex is held during a step, and guards the fields below.
+	// stepMutex is shared by the steps of background merges. A step of Compact excludes them, because they could outdate it.
+	stepMutex sync.RWMutex
+	// mutex guards the fields below.
 	mutex     sync.Mutex
 	scheduler scheduler
 	sampler   overwriteSampler
-	pacer     *pacer
 }
 
 func (m *merger) initialize(e *Engine) {
-	m.engine, m.wake, m.pacer = e, newSignal(), e.newPacer(m.getBacklog)
+	m.engine, m.wake, m.auxiliaryWake = e, newSignal(), newSignal()
 	m.scheduler = scheduler{limits: e.limits, getSize: e.getExtentSize}
 	m.sampler.engine = e
 	m.fileBytes.Store(e.limits.minFileBytes)
@@ -56,9 +55,11 @@ func (m *merger) getBacklog() float64 {
 	return math.Float64frombits(m.backlog.Load())
 }
 
+func (m *merger) isBehind() bool { return math.Float64frombits(m.backlog.Load()) >= 1 }
+
 // getCommitDelay returns how long a commit of byteCount must wait for the merges.
 func (m *merger) getCommitDelay(byteCount int) time.Duration {
-	if !m.isWorking.Load() {
+	if !m.isWorking.Load() && m.runningCount.Load() == 0 {
 		return 0
 	}
 	return m.engine.limits.getCommitDelay(len(m.engine.treeWriter.getTree().getDelta()), byteCount)
@@ -81,7 +82,7 @@ func (m *merger) reportChange() {
 
 func (m *merger) run() {
 	e, isIdle, committedBytes, addedShare := m.engine, false, int64(0), 0.0
-	ticker := time.NewTicker(idleInterval)
+	pacer, ticker := e.newPacer(m.getBacklog), time.NewTicker(idleInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -97,17 +98,15 @@ func (m *merger) run() {
 			}
 		case <-m.wake:
 		}
-		hasWorked, err := m.tryStep(isIdle)
+		hasWorked, err := m.tryPacedStep(isIdle, pacer)
 		// An idle engine does not wait for the ticker while the samples find enough to cause merges.
 		if isIdle && !hasWorked && err == nil && addedShare > idleDebtShare {
 			addedShare, hasWorked = m.sampleOverwrites(), true
 		}
 		if m.isWorking.Store(hasWorked); hasWorked {
 			m.wake.notify()
-		} else if err != nil && e.lifetime.Err() == nil {
-			e.getLogger().Error("a storage merge failed and will be retried", "error", err)
-			time.AfterFunc(4*retryDelay, m.wake.notify)
 		}
+		m.reportFailure(err)
 	}
 }
 
@@ -121,81 +120,81 @@ func (m *merger) sampleOverwrites() (addedShare float64) {
 	return m.sampler.sampleBatch()
 }
 
-// tryStep takes one step of the most pressing job, if there is any.
+// runAuxiliary takes further steps while the goroutine of run is behind although it does not pause.
+func (m *merger) runAuxiliary() {
+	pacer := m.engine.newPacer(m.getBacklog)
+	m.engine.runOnSignal(m.auxiliaryWake, func() {
+		for hasWorked := true; hasWorked && m.isBehind(); {
+			var err error
+			if hasWorked, err = m.tryPacedStep(false, pacer); hasWorked {
+				m.wake.notify() // The job may have been the only one.
+			}
+			m.reportFailure(err)
+		}
+	})
+}
+
+// reportFailure has no effect if err is nil.
+func (m *merger) reportFailure(err error) {
+	if err != nil && m.engine.lifetime.Err() == nil {
+		m.engine.getLogger().Error("a storage merge failed and will be retried", "error", err)
+		time.AfterFunc(4*retryDelay, m.wake.notify)
+	}
+}
+
+// tryStep is tryPacedStep for a caller that waits.
 func (m *merger) tryStep(isIdle bool) (hasWorked bool, err error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	return m.tryPacedStep(isIdle, m.engine.newPacer(getFullBacklog))
+}
+
+// tryPacedStep takes one step of the most pressing job that has no running step, if there is any.
+func (m *merger) tryPacedStep(isIdle bool, pacer *pacer) (hasWorked bool, err error) {
+	m.stepMutex.RLock()
+	defer m.stepMutex.RUnlock()
 	if err := m.engine.checkWritable(); err != nil || m.engine.options.DisableMerges {
 		return false, err
 	}
-	env := environment{isIdle: isIdle, availableBytes: math.MaxInt64, cacheBytes: m.engine.files.GetIndexCapacity()}
-	if usage, err := m.engine.options.FS.GetDiskUsage(m.engine.options.Directory); err == nil { // Some file systems do not report it.
-		env.availableBytes = int64(min(usage.AvailBytes, math.MaxInt64))
-	}
-	v := m.engine.versions.pin()
-	job := m.scheduler.chooseJob(v.tree, env)
-	m.backlog.Store(math.Float64bits(m.scheduler.getBacklog(v.tree)))
-	m.engine.versions.unpin(v)
-	m.fileBytes.Store(m.scheduler.fileBytes)
-	m.excessBytes.Store(max(m.scheduler.plan.debtBytes-m.scheduler.plan.allowedBytes, 0))
+	job := m.startJob(isIdle)
 	if job == nil {
 		return false, nil
 	}
-	if err := m.runStep(job); err != nil {
+	m.runningCount.Add(1)
+	defer m.runningCount.Add(-1)
+	if m.isBehind() {
+		m.auxiliaryWake.notify()
+	}
+	resumeKey, err := m.engine.runMergeStep(job.mergeJob, pacer)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if job.isRunning = false; err != nil {
 		m.scheduler.reset()
 		if diskerror.IsAccessFailure(err) && !diskerror.IsExhaustion(err) { // Every repetition would fail too.
 			m.engine.endLifetime(fmt.Errorf("merge files: %w", err))
 		}
 		return false, err
 	}
+	job.span.Start = resumeKey
 	return true, nil
 }
 
-// runStep writes about one file of job, commits it, and moves the start of the job's span past it.
-func (m *merger) runStep(job *mergeJob) error {
-	e, pin := m.engine, &spanPin{spans: []storage.Span{job.span}}
-	inputs := e.treeWriter.beginMergeStep(pin).selectRuns(job.runs)
-	defer e.treeWriter.endMergeStep(pin)
-	if !inputs.overlaps(job.span) {
-		job.span.Start = job.span.End
-		return nil
+// startJob returns nil, or a job that it has marked as running.
+func (m *merger) startJob(isIdle bool) *scheduledJob {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	env := environment{isIdle: isIdle, availableBytes: math.MaxInt64, cacheBytes: m.engine.files.GetIndexCapacity()}
+	if usage, err := m.engine.options.FS.GetDiskUsage(m.engine.options.Directory); err == nil { // Some file systems do not report it.
+		env.availableBytes = int64(min(usage.AvailBytes, math.MaxInt64))
 	}
-	// Runs that are flushed during the step are newer than its inputs.
-	runs, isBase := runRange{job.runs.oldest, inputs[0].id}, job.runs.oldest == baseID
-	writtenBytes := &e.counters.runMergedBytes
-	if isBase {
-		writtenBytes = &e.counters.baseMergedBytes
+	v := m.engine.versions.pin()
+	defer m.engine.versions.unpin(v)
+	job := m.scheduler.chooseJob(v.tree, env)
+	m.backlog.Store(math.Float64bits(m.scheduler.getBacklog(v.tree)))
+	m.fileBytes.Store(m.scheduler.fileBytes)
+	m.excessBytes.Store(max(m.scheduler.plan.debtBytes-m.scheduler.plan.allowedBytes, 0))
+	if job != nil {
+		job.isRunning = true
 	}
-	output := e.newFileSeries(table.WriterOptions{HasFilter: !isBase, IsHot: isHot(inputs, job.span)}, job.fileBytes, writtenBytes)
-	c := e.newCursor(nil, inputs, job.span, storage.IteratorOptions{})
-	c.keepsDeletions = !isBase
-	resumeKey, err := copyRecords(c, output, m.pacer)
-	if err == nil {
-		err = output.finishFile()
-	}
-	if err != nil {
-		output.abort(err)
-		return err
-	}
-	merged := job.span
-	if resumeKey != nil {
-		merged.End = resumeKey
-	}
-	unused, err := e.treeWriter.commitMergeStep(merged, runs, output.files)
-	if e.discardFiles(unused, err); err == nil {
-		job.span.Start = merged.End
-	}
-	return err
-}
-
-// isHot reports whether the first file that the oldest of the inputs has in span is mostly cached.
-func isHot(inputs tree, span storage.Span) bool {
-	for _, r := range slices.Backward(inputs) {
-		if extents := r.selectExtents(span); len(extents) > 0 {
-			return extents[0].file.GetCachedShare() > 0.5
-		}
-	}
-	return false
+	return job
 }
 
 // Compact implements storage.Engine.
@@ -226,13 +225,18 @@ func (m *merger) compactRegions(span storage.Span, mergesDelta bool) error {
 	})
 	for _, r := range regions {
 		for job := r.planMerge(fileBytes); err == nil && !job.span.IsEmpty(); {
-			err = m.runLocked(func() error { return m.runStep(&job) })
+			err = m.runLocked(func() (err error) {
+				job.span.Start, err = m.engine.runMergeStep(job, m.engine.newPacer(getFullBacklog))
+				return err
+			})
 		}
 	}
 	return err
 }
 
 func (m *merger) runLocked(work func() error) error {
+	m.stepMutex.Lock()
+	defer m.stepMutex.Unlock()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err := m.engine.checkWritable(); err != nil {

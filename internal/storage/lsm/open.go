@@ -53,6 +53,9 @@ func openEngine(options storage.Options, limits limits) (*Engine, error) {
 	if e.hasGoroutines() {
 		e.goroutines.Go(e.flusher.run)
 		e.goroutines.Go(e.merger.run)
+		for range limits.maxStepCount - 1 {
+			e.goroutines.Go(e.merger.runAuxiliary)
+		}
 		e.goroutines.Go(e.runCleaner)
 		e.goroutines.Go(e.preloader.run)
 	}

@@ -13,45 +13,68 @@ const minRunsPerMerge = 4
 // are freed only after several steps, and a merge into the base, which frees space, needs two files at most.
 const minFreeFileCount = 3
 
+// scheduledJob has at most one running step. Only the caller of chooseJob changes it.
+type scheduledJob struct {
+	mergeJob
+	isRunning bool
+}
+
+func (j *scheduledJob) isFinished() bool { return j.span.IsEmpty() }
+
+// findWaitingJob returns the last of jobs that has no running step, or nil.
+func findWaitingJob(jobs []*scheduledJob) *scheduledJob {
+	for _, job := range slices.Backward(jobs) {
+		if !job.isRunning {
+			return job
+		}
+	}
+	return nil
+}
+
 // scheduler orders the steps of background merges. It has no effects.
 type scheduler struct {
 	limits  limits
 	getSize sizeFunc
 	// runMerges is a stack of unfinished merges within the delta. Each has newer, and so usually
 	// smaller, runs than the one that it has interrupted.
-	runMerges []mergeJob
-	// plan has the regions that remain of the last plan, and baseMerge is the job of its first.
-	plan      basePlan
-	baseMerge mergeJob
-	fileBytes int64
-	// isBaseTurn means that the last step was one of baseMerge.
+	runMerges []*scheduledJob
+	// baseMerges has the unfinished jobs of regions, and plan the regions of the last plan that have none yet.
+	baseMerges []*scheduledJob
+	plan       basePlan
+	fileBytes  int64
+	// isBaseTurn means that the last step was one of baseMerges.
 	isBaseTurn bool
 }
 
-// chooseJob returns the job to take a step of, or nil. The caller moves the start of its span.
-func (s *scheduler) chooseJob(t tree, env environment) *mergeJob {
-	s.updateBaseMerge(t, env)
-	if s.updateRunMerges(t); env.availableBytes < minFreeFileCount*s.fileBytes {
+// chooseJob returns the job to take a step of, or nil. The caller sets its isRunning, and moves the start of its span.
+func (s *scheduler) chooseJob(t tree, env environment) *scheduledJob {
+	s.updateBaseMerges(t, env)
+	s.updateRunMerges(t)
+	var runningCount int64
+	for _, job := range slices.Concat(s.baseMerges, s.runMerges) {
+		if job.isRunning {
+			runningCount++
+		}
+	}
+	if env.availableBytes < minFreeFileCount*s.fileBytes*(1+runningCount) {
+		if runningCount > 0 {
+			return nil
+		}
 		s.runMerges = nil
 	}
-	hasBaseMerge := len(s.plan.regions) > 0
+	baseMerge, runMerge := findWaitingJob(s.baseMerges), findWaitingJob(s.runMerges)
 	// The two kinds take turns. In a flood, merges within the delta alone would let its filters outgrow
 	// the memory, and merges into the base alone remove a run only when they have passed all keys.
-	s.isBaseTurn = hasBaseMerge && (len(s.runMerges) == 0 || !s.isBaseTurn)
-	switch {
-	case s.isBaseTurn:
-		return &s.baseMerge
-	case len(s.runMerges) > 0:
-		return &s.runMerges[len(s.runMerges)-1]
-	default:
-		return nil
+	if s.isBaseTurn = baseMerge != nil && (runMerge == nil || !s.isBaseTurn); s.isBaseTurn {
+		return baseMerge
 	}
+	return runMerge
 }
 
 func (s *scheduler) getRunCount() int { return s.limits.getRunCount(s.plan.debtBytes) }
 
 // reset forgets all jobs.
-func (s *scheduler) reset() { s.runMerges, s.plan.regions = nil, nil }
+func (s *scheduler) reset() { s.runMerges, s.baseMerges, s.plan.regions = nil, nil, nil }
 
 // getBacklog returns how far the merges are behind, where 1 is as far as they should ever be.
 func (s *scheduler) getBacklog(t tree) float64 {
@@ -59,27 +82,29 @@ func (s *scheduler) getBacklog(t tree) float64 {
 	return max(float64(excessRunCount)/float64(s.getRunCount()/2), float64(s.plan.debtBytes)/float64(s.plan.allowedBytes+1)-1, 0)
 }
 
-func (s *scheduler) updateBaseMerge(t tree, env environment) {
-	if len(s.plan.regions) > 0 {
-		if !s.baseMerge.span.IsEmpty() {
-			return
-		}
-		s.plan.regions = s.plan.regions[1:]
+// updateBaseMerges adds a job if one is due and all others are running.
+func (s *scheduler) updateBaseMerges(t tree, env environment) {
+	if s.baseMerges = slices.DeleteFunc(s.baseMerges, (*scheduledJob).isFinished); findWaitingJob(s.baseMerges) != nil {
+		return
 	}
 	if len(s.plan.regions) == 0 {
 		s.fileBytes = chooseFileBytes(measureSpan(t, storage.AllKeys, s.getSize), s.limits.minFileBytes)
 		regions := listRegions(t, s.limits.zones, s.fileBytes, s.getSize)
 		s.plan = planBaseMerges(regions, s.fileBytes, s.limits, env, measureFilterBudget(t, env.cacheBytes))
+		s.plan.regions = slices.DeleteFunc(s.plan.regions, func(r region) bool {
+			return slices.ContainsFunc(s.baseMerges, func(job *scheduledJob) bool { return job.span.Overlaps(r.span) })
+		})
 		// A plan costs an index search for each region and run, which the merges that follow it amortize.
 		s.plan.regions = s.plan.regions[:min(len(s.plan.regions), 1+len(regions)/64)]
 	}
 	if len(s.plan.regions) > 0 {
-		s.baseMerge = s.plan.regions[0].planMerge(s.fileBytes)
+		s.baseMerges = append(s.baseMerges, &scheduledJob{mergeJob: s.plan.regions[0].planMerge(s.fileBytes)})
+		s.plan.regions = s.plan.regions[1:]
 	}
 }
 
 func (s *scheduler) updateRunMerges(t tree) {
-	s.runMerges = slices.DeleteFunc(s.runMerges, func(job mergeJob) bool { return job.span.IsEmpty() })
+	s.runMerges = slices.DeleteFunc(s.runMerges, (*scheduledJob).isFinished)
 	candidates, futureRunCount, minCount := t.getDelta(), len(t.getDelta()), 2
 	for _, job := range s.runMerges {
 		futureRunCount -= max(len(t.selectRuns(job.runs))-1, 0)
@@ -100,7 +125,7 @@ func (s *scheduler) updateRunMerges(t tree) {
 	}
 	first, last := chooseAdjacentRuns(runBytes, s.limits.memTableBytes/8)
 	runs := runRange{oldest: candidates[last-1].id, newest: candidates[first].id}
-	s.runMerges = append(s.runMerges, mergeJob{span: storage.AllKeys, runs: runs, fileBytes: s.fileBytes})
+	s.runMerges = append(s.runMerges, &scheduledJob{mergeJob: mergeJob{span: storage.AllKeys, runs: runs, fileBytes: s.fileBytes}})
 }
 
 func isRunDamaged(r run) bool {

@@ -27,13 +27,10 @@ type treeWriter struct {
 	nextFileNumber atomic.Uint64
 
 	// mutex guards the fields below, and keeps the current tree from changing.
-	mutex     sync.Mutex
-	manifest  *manifest
-	lastRunID runID
-	// replacedSpans has what has been cut from the tree or added to its base since the running step of a
-	// merge took its inputs. The step's result is outdated there. isMerging says whether there is one.
-	replacedSpans []storage.Span
-	isMerging     bool
+	mutex        sync.Mutex
+	manifest     *manifest
+	lastRunID    runID
+	runningSteps []*mergeStep
 }
 
 func (w *treeWriter) allocateFileID() table.ID {
@@ -65,38 +62,45 @@ func (w *treeWriter) commitChange(change treeChange) error {
 	if err := w.commitTree(t.addExtents(baseID, base...).addExtents(w.lastRunID, delta...), change.flushed, change.flushed == nil); err != nil {
 		return err
 	}
-	if w.isMerging {
-		for _, span := range replacedSpans {
-			w.replacedSpans = append(w.replacedSpans, cloneSpan(span))
-		}
+	for _, step := range w.runningSteps {
+		step.addReplacedSpans(replacedSpans...)
 	}
 	return nil
 }
 
-// beginMergeStep returns the tree that the step reads. endMergeStep must follow.
-func (w *treeWriter) beginMergeStep(pin *spanPin) tree {
+// beginMergeStep pins the inputs of job. endMergeStep must follow.
+func (w *treeWriter) beginMergeStep(job mergeJob) *mergeStep {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.isMerging = true
-	return w.engine.versions.pinSpans(pin).tree
-}
-
-func (w *treeWriter) endMergeStep(pin *spanPin) {
-	w.mutex.Lock()
-	w.isMerging, w.replacedSpans = false, nil
-	w.mutex.Unlock()
-	w.engine.versions.unpinSpans(pin)
-}
-
-// commitMergeStep replaces span in runs by outputs. It returns the outputs that it has not used.
-func (w *treeWriter) commitMergeStep(span storage.Span, runs runRange, outputs []*file) (unused []*file, err error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	t := replaceMerged(w.getTree(), span, runs, outputs, w.replacedSpans)
-	if err := w.commitTree(t, nil, false); err != nil {
-		return outputs, err
+	step := &mergeStep{mergeJob: job, pin: spanPin{spans: []storage.Span{job.span}}}
+	if step.inputs = w.engine.versions.pinSpans(&step.pin).tree.selectRuns(job.runs); len(step.inputs) > 0 {
+		step.runs.newest = step.inputs[0].id // Runs that are flushed during the step are newer than its inputs.
 	}
-	return slices.DeleteFunc(slices.Clone(outputs), t.getRun(runs.oldest).hasFile), nil
+	w.runningSteps = append(w.runningSteps, step)
+	return step
+}
+
+func (w *treeWriter) endMergeStep(step *mergeStep) {
+	w.mutex.Lock()
+	w.runningSteps = slices.DeleteFunc(w.runningSteps, func(other *mergeStep) bool { return other == step })
+	w.mutex.Unlock()
+	w.engine.versions.unpinSpans(&step.pin)
+}
+
+// commitMergeStep replaces the inputs of step by its outputs. It returns the outputs that it has not used.
+func (w *treeWriter) commitMergeStep(step *mergeStep) (unused []*file, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	t := replaceMerged(w.getTree(), step.span, step.runs, step.outputs, step.replacedSpans)
+	if err := w.commitTree(t, nil, false); err != nil {
+		return step.outputs, err
+	}
+	for _, other := range w.runningSteps {
+		if other.isOutdatedBy(step.runs) {
+			other.addReplacedSpans(step.span)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(step.outputs), t.getRun(step.runs.oldest).hasFile), nil
 }
 
 // replaceMerged returns t with outputs in place of what runs have in span, except within replacedSpans.

@@ -9,7 +9,13 @@ import (
 
 func openWithZones(options storage.Options) (storage.Engine, error) {
 	options.Zones = layout.Zones
-	return Open(options)
+	l := computeLimits(options)
+	l.maxStepCount = 3 // on any machine
+	e, err := openEngine(options, l)
+	if err != nil {
+		return nil, err
+	}
+	return e, nil
 }
 
 func computeTestLimits(options storage.Options) limits {
