@@ -61,3 +61,7 @@ On three busy cores, two reports of that scatter counted a range as lacking a qu
 ## Busy buckets and long keys
 
 A later independent model-run test found that a hot range was blamed on cached readers when its load came from uncached reads, and on buckets that sent it nothing. The page derived the names from the caches' rates per bucket, which know neither the range nor the hit rate of a bucket. A leader now counts the buckets of one operation in 31, in six slots, and reports those with a tenth of its load: `TestBusyBucketsFollowTheLoad`, `TestRangeIsBlamedOnlyOnTheBucketsThatItsLeaderNames`. The old estimate remains for a cluster in which no leader reports any. Long keys were clipped at 420 pixels, and now wrap.
+
+## Critical badges during a `scatter`
+
+While 299 ranges were scattered over two cells, 16 of 158 statuses had a leaderless range and 4 an unavailable one, because the stores report a new range at different moments. With every node up and no failing request, such a badge is now a warning until one range fails in two consecutive samples: `TestLeaderlessRangeIsCriticalOnlyIfItPersistsOrANodeIsDown`.

@@ -57,7 +57,8 @@ type Page struct {
 	// history holds the samples of the last historyLength, oldest first.
 	history []sample
 	// gaps holds the unreported spans of the last sample.
-	gaps []*zephyrv1.RangeStatus
+	gaps     []*zephyrv1.RangeStatus
+	settling settlingDetector
 	// encodedReport and reportError are the result of the attempt that ended at refreshedAt.
 	encodedReport []byte
 	reportError   error
@@ -153,6 +154,7 @@ func (p *Page) buildReport(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	report.IsSettling = p.settling.addSample(status.Msg, ranges)
 	return json.Marshal(report)
 }
 

@@ -246,3 +246,21 @@ func TestGapThatNoCellConfirmsIsShownOnlyIfItPersists(t *testing.T) {
 		require.Len(t, requestReport(t, page).DegradedRanges, 1)
 	})
 }
+
+func TestLeaderlessRangeIsCriticalOnlyIfItPersistsOrANodeIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := newRange("a", "b", 0), newRange("b", "c", 0)
+		source := &fakeSource{ranges: []*zephyrv1.RangeStatus{first, second}}
+		page := New(source)
+		isSettling := func(firstState, secondState string) bool {
+			time.Sleep(sampleInterval)
+			first.State, second.State = firstState, secondState
+			return requestReport(t, page).IsSettling
+		}
+		require.True(t, isSettling("leaderless", "healthy"))
+		require.True(t, isSettling("healthy", "unavailable"))
+		require.False(t, isSettling("healthy", "leaderless"))
+		source.nodes = []*zephyrv1.NodeStatus{{Role: "store", State: "suspect"}}
+		require.False(t, isSettling("leaderless", "healthy"))
+	})
+}

@@ -7,8 +7,11 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 )
 
-// degradedStates is ordered from the worst on.
-var degradedStates = []string{"unreported", "unavailable", "leaderless", "under-replicated", "under-witnessed", "at-risk"}
+// Both are ordered from the worst on.
+var (
+	failingStates  = []string{"unreported", "unavailable", "leaderless"}
+	degradedStates = slices.Concat(failingStates, []string{"under-replicated", "under-witnessed", "at-risk"})
+)
 
 // rangeSummary is a range, or with ID 0 a span of keys that no store has reported.
 type rangeSummary struct {

@@ -20,6 +20,8 @@ const (
 type report struct {
 	// Status is a GetStatusResponse in protobuf JSON, with its zero values.
 	Status json.RawMessage `json:"status"`
+	// IsSettling means that the ranges which seem to fail, if any, have probably just split or moved.
+	IsSettling bool `json:"isSettling"`
 	// DegradedRanges holds the worst maxDegradedRangeCount of DegradedRangeCount.
 	DegradedRanges     []rangeSummary `json:"degradedRanges"`
 	DegradedRangeCount int            `json:"degradedRangeCount"`

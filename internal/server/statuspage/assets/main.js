@@ -21,7 +21,9 @@ let isShownHealthy = false;
 
 function renderHealth(report) {
   const problems = createProblemBadges(report.status.cells);
-  if (report.columns.at(-1).errorsPerSecond >= minVisibleRate) problems.push(createBadge("Requests are failing", "critical"));
+  const hasErrors = report.columns.at(-1).errorsPerSecond >= minVisibleRate;
+  document.body.classList.toggle("settling", report.isSettling && !hasErrors);
+  if (hasErrors) problems.push(createBadge("Requests are failing", "critical"));
   if (report.columns.at(-1).shedPerSecond >= minVisibleRate) problems.push(" ", createBadge("Requests are shed", "warning"));
   isShownHealthy = problems.length === 0;
   updateElement("health", ...(problems.length > 0 ? problems : [createBadge("Healthy", "good")]));
