@@ -20,7 +20,7 @@ An independent model-run test delayed each fsync of a leader by 500 ms. The medi
 | Raft timers, blocked commit gate, stalled replication | 3 | Unchanged. The last reports to the `Monitor`. |
 | Controller's heartbeats, reverse pings, witness probes, foreign voter pings | 4 | Unchanged. The first two give the matrix its `IsWorking`. |
 
-So 14 mechanisms became 13, which now cover two more kinds of fault. Caches and witnesses have no `Monitor` yet.
+So 14 mechanisms became 13, which now cover two more kinds of fault. Caches and witnesses have no `Monitor` yet. A later fix made [calls to a controller](bugs/status-and-remove-during-a-wait.md) ping a silent store, which is a fourteenth again.
 
 ## Choices
 
@@ -43,6 +43,8 @@ Real processes on three shared CPUs, with `strace` adding 500 ms to each fsync o
 | Errors | | 0 |
 
 A get of a key whose write is in flight can still wait as long as that write, once.
+
+No store handed off a range in two runs of 17 s that saturated those CPUs, one of the main job and one of an ascending flood. The stores shared one disk, so the thresholds are untested on separate disks under compaction.
 
 ## Tests
 
