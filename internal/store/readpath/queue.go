@@ -85,7 +85,12 @@ func (q *jobQueue) admit(item *Read) {
 }
 
 // shed refuses the keys of the account under which item has waited. Those of other accounts get one more turn.
+// A read that has spent its time waiting for a position shows a lagging replica and no overload, so another may answer it.
 func (q *jobQueue) shed(item *Read, wait time.Duration) {
+	if item.hasAwaitedPosition && wait < admission.MaxStandingWait && q.reader.loop.Now() >= item.Call.Deadline {
+		q.reader.fail(item, ErrLagging)
+		return
+	}
 	item.Call.QueueWait = max(wait, admission.MaxStandingWait)
 	accounts := item.Request.Accounts
 	otherIndex := slices.IndexFunc(accounts, func(account uint32) bool { return account != item.work.Account })

@@ -19,7 +19,7 @@ const maxPooledBytes = 16 << 10
 var (
 	// ErrMismatch means that no readable replica has the request's tag and keys.
 	ErrMismatch = errors.New("no replica matches the request")
-	// ErrLagging means that the replica had not applied the request's position at Read.WaitDeadline.
+	// ErrLagging means that the replica had not applied the request's position at Read.WaitDeadline, or in time to start the read.
 	ErrLagging = errors.New("the replica has not applied the position")
 	// ErrShed means that the read was refused, or expired in the queue, because of load.
 	ErrShed = errors.New("the store's read queue is full")
@@ -52,6 +52,8 @@ type readState struct {
 	rangeEnd []byte
 	// pageBuffer is memory for the items of a scan.
 	pageBuffer []byte
+	// hasAwaitedPosition is set if the read has entered the waitSet.
+	hasAwaitedPosition bool
 	// work is set if the read has entered the jobQueue.
 	work admission.Work
 }

@@ -195,6 +195,19 @@ func TestReadWaitsForItsPosition(t *testing.T) {
 	require.False(t, f.replica.HasWaitingReads())
 }
 
+func TestScanWhosePositionArrivesAtItsDeadlineIsNotShed(t *testing.T) {
+	f := newFixture(t)
+	f.startRead(false, getPosition(12)) // The expiry sweeps now fall between the scan's events.
+	f.RunFor(expiryInterval / 2)
+	result := f.startRead(true, getPosition(11))
+	f.RunFor(testTimeout + expiryInterval/10)
+	require.False(t, result.isDone)
+
+	f.replica.PublishApplied(f.buildState(11))
+	f.RunFor(expiryInterval / 10)
+	require.ErrorIs(t, result.err, ErrLagging)
+}
+
 func TestWaitingReadEndsWhenTheReplicaStops(t *testing.T) {
 	f := newFixture(t)
 	result := f.startRead(false, getPosition(11))

@@ -52,6 +52,7 @@ func (s *waitSet) add(item *Read) {
 	list, index := s.getList(item.replica), routing.Position(item.Request.MinPosition).Index()
 	isFirst := len(list.reads) == 0
 	s.readCount++
+	item.hasAwaitedPosition = true
 	list.reads = append(list.reads, item)
 	if isFirst {
 		list.replica.addWaitList(list)
