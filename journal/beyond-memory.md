@@ -82,3 +82,22 @@ shared CPUs, the p99 was 11 ms without an error, at 32.8 µs. No run had a merge
 
 Faster stores alone cannot reach 25,000 operations per second per core. At 75,000 arrivals/s each cache already uses 0.55 to 0.75 of
 its one CPU, half of it to send. A read that lands directly in a cache frame would save about 3% of the stores' CPU.
+
+## With a cache in each store's process
+These runs had 10 million keys, which is half the data, and three CPUs for all nodes and the generator together. They check the layout, and give no score.
+The previous release ran with two caches in their own processes.
+
+| Memory, arrivals/s | Build | Disk reads per operation | Server µs per operation | Get p50, ms |
+| --- | --- | --- | --- | --- |
+| 700 MiB, 15,000 | Previous release, 20 s | 0.69 | 108 | 4.1 |
+| | Colocated, 40 s | 0.67 | 126 | 3.3 |
+| 1,400 MiB, 35,000, alternately for 20 s | Previous release | 0.49, 0.57, 0.46 | 51, 50, 48 | 14, 10, 4.0 |
+| | Colocated | 0.65, 0.63 | 51, 54 | 2.5, 6.5 |
+
+The CPUs were nearly saturated, so the times per operation mostly show the CPU that was available, and every run missed the limits. No run had an error or a violation.
+
+- **Memory.** No process was killed. In a further run of 45 s, each process peaked at 304 of its 410 MiB, with 56 MB of cached pages and no major page fault.
+- **Loops do not wait for the disk.** Of 20,662 sampled context switches of one store's loops, all were preemptions, polls or two yields.
+- **Local reads cost about a quarter more disk reads here.** The likely cause is that each store now reads keys of every range, so the three stores cache the same pages,
+  where leaders cached different ranges. That was not tested. It should matter less as the data grows against the memory.
+- **The profile** of a store: 21% sending, 19% receiving, 12% for lookups on the disk (4.7% of it in `io_submit`), 5% the log, 4% scans, 4% cached lookups, 4% apply, and 3% flushes and merges.

@@ -35,3 +35,15 @@ The data has 385 MB. Reads and written bytes are deterministic. CPU is from one 
 
 So the price is three times the rewriting, and about 10 µs per write, for 0.5 to 1.5 reads per get. A store that only takes writes pays it too.
 **One read at any ratio is missed:** once the indexes exceed the cache, a get also reads an index block.
+
+## On real processes
+The test of the first paragraph, scaled down: 9 million keys on stores of 40 MiB, 9,000 overwrites and 1,500 gets per second for 140 s, one run each on three CPUs.
+The memtables and the deduplication index leave the cache about 0.25 MB, a 4,000th of the data. Reads per get are the leader's reads minus the followers'.
+
+| Last 60 s | Reads per get | Merged per flushed byte | Delta per store, MB | Stores' µs per operation, whole run | Boot, s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 3.7 to 5.2, rising | 2 to 5 | 100 to 134 | 66 | 0.32 |
+| After | 3.4 to 3.6 | 23 to 26 | 17 to 18 | 150 | 0.37 |
+
+**So this case is not solved, and costs more than twice the CPU.** The one merging goroutine cannot reach a debt of 1/128, and even that delta's filters would
+fill most of the cache. The cause is that the cache gets only what the memtables and the deduplication index leave, down to a sixteenth of the engine's memory.
