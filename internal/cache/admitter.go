@@ -6,6 +6,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	maxQueueTime = maxAge / 2
 	// One request counts for at most 1/maxCostDivisor of Config.MaxInFlightCost.
 	maxCostDivisor = 4
+	// pageSampleCount is the inverse weight of a page in admitter.meanPageBytes.
+	pageSampleCount = 16
 )
 
 type admissionStage uint8
@@ -43,6 +46,8 @@ type admitter struct {
 	// freeCost is what the iteration at iterationAt may still start, times two.
 	iterationAt time.Duration
 	freeCost    int
+	// meanPageBytes is a moving average. A page takes the loop time in proportion to its size, which its request does not tell.
+	meanPageBytes int
 }
 
 func newAdmitter(loop event.Loop, config *Config) *admitter {
@@ -95,6 +100,9 @@ func (a *admitter) tryStart(o *operation, wait time.Duration) admission.Verdict 
 	o.reservedBytes += o.deferredBytes
 	o.stage, o.queueWait = stageRunning, wait
 	a.freeCost -= 2 * o.cost
+	if o.method.Kind == method.KindPage {
+		a.freeCost -= 2 * a.meanPageBytes / admission.BytesPerCost
+	}
 	a.runningCost += a.capCost(o.cost)
 	o.worker.poller.add(o)
 	if g, isGet := o.task.(*get); isGet {
@@ -120,18 +128,20 @@ func (a *admitter) serveQueue() {
 	}
 }
 
-// tryStall moves the running o to stageStalled, unless its account has its share of that in its range.
-func (a *admitter) tryStall(o *operation) bool {
+// stallIfPossible moves the running o to stageStalled, unless its account has its share of that in its range.
+func (a *admitter) stallIfPossible(o *operation) {
 	o.stallKey = o.account
 	if o.target != nil {
 		o.stallKey ^= admission.GetRangeLane(o.target.tag.RangeID, 0)
 	}
-	if !a.stalled.TryAcquire(o.stallKey, o.cost) {
-		return false
+	if a.stalled.TryAcquire(o.stallKey, o.cost) {
+		a.release(o)
+		o.stage = stageStalled
 	}
-	a.release(o)
-	o.stage = stageStalled
-	return true
+}
+
+func (a *admitter) recordPage(page *wire.ListReply) {
+	a.meanPageBytes += (len(page.Items) - a.meanPageBytes) / pageSampleCount
 }
 
 // release returns what the admitted o holds.

@@ -50,8 +50,9 @@ type fakeStore struct {
 	// With a serviceTime, the store serves keys one at a time from an unbounded queue.
 	serviceTime, busyUntil time.Duration
 
-	reads  []*wire.ReadRequest
-	writes []*wire.WriteRequest
+	lastConn event.Conn
+	reads    []*wire.ReadRequest
+	writes   []*wire.WriteRequest
 }
 
 type fakeWitness struct {
@@ -194,6 +195,7 @@ func (w *fakeWitness) serveCheck(conn event.Conn, message *wire.Message) {
 
 func (c *fakeCluster) serveStore(store *fakeStore, conn event.Conn, message *wire.Message) {
 	var reply *wire.Message
+	store.lastConn = conn
 	if store.intercept != nil {
 		reply = store.intercept(message)
 	}

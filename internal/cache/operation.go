@@ -90,16 +90,22 @@ func (o *operation) getStoreWork() admission.Work {
 }
 
 func (o *operation) poll(now time.Duration) {
-	age := now - o.arrivedAt
+	age, lacksLeader := now-o.arrivedAt, o.isWaitingForLeader && o.isRetryDue
+	if o.stage == stageRunning && (age >= stallAge || lacksLeader) {
+		o.worker.admitter.stallIfPossible(o)
+	}
 	switch {
 	case now >= o.deadline:
 		o.failWithCause(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
+	case age >= maxAge && o.isWaitingForCredit && !o.isWaitingForLeader:
+		o.queueWait = age
+		o.shed(shedByStoreLimit)
 	case age >= maxAge && (!o.isWaitingForLeader || o.worker.isStopping):
 		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
 	case age >= minCutOffAge && o.isRetryDue && o.target != nil && !o.target.checkMajority():
 		o.fail(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff()) // Another cache may reach the leader.
-	case o.stage == stageRunning && (age >= stallAge || o.isWaitingForLeader && o.isRetryDue) && !o.worker.admitter.tryStall(o):
-		o.shedAfterStall()
+	case o.stage == stageRunning && lacksLeader: // One that is only slow keeps running, and so holds back new ones.
+		o.shed(shedByStall)
 	case o.isRetryDue:
 		o.isRetryDue = false
 		o.task.startAttempt()
@@ -132,13 +138,6 @@ func (o *operation) tryReserveValue(byteCount int) bool {
 	}
 	o.reservedBytes += missingBytes
 	return true
-}
-
-func (o *operation) shedAfterStall() {
-	if !o.isRetryDue {
-		o.recordUncertainAttempt()
-	}
-	o.shed(shedByStall)
 }
 
 // recordUncertainAttempt records that the current attempt is given up without a definite answer.

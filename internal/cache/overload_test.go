@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
@@ -208,4 +209,32 @@ func TestGetThatLeavesTheQueueIsNotPolledBeforeItsFirstAttempt(t *testing.T) {
 		w.poller.pollOperations()
 	})
 	require.Equal(t, len(calls), h.countSuccesses(calls))
+}
+
+func TestFullBudgetForStalledOperationsShedsOnlyThoseWithoutALeader(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	h.cache.workers[0].admitter.stalled = admission.NewFairBudget(0)
+	release := h.holdMessages(func(message *wire.Message) bool { return message.GetWriteRequest() != nil })
+	slow := h.startPut("b")
+	h.world.RunFor(2 * stallAge)
+	release()
+	h.requireSuccess(slow)
+	h.electLeader(0)
+	h.requireCode(h.startPut("c"), wire.Code_CODE_RESOURCE_EXHAUSTED)
+}
+
+func TestWriteThatGetsNoCreditIsRefusedWithoutEffect(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	h.holdMessages(func(message *wire.Message) bool { return message.GetWriteRequest() != nil || message.GetPing() != nil })
+	for index := range 200 {
+		h.startPut(fmt.Sprint(index))
+	}
+	last := h.startPut("last")
+	for range 25 { // These messages show that the store is running.
+		h.stores[0].Post(func() { h.stores[0].lastConn.Send(&wire.Message{}) })
+		h.world.RunFor(50 * time.Millisecond)
+	}
+	h.requireCode(last, wire.Code_CODE_RESOURCE_EXHAUSTED)
 }

@@ -116,6 +116,9 @@ func (w *worker) refuse(reason shedReason) *wire.Message {
 func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) {
 	w.stats.countReply(&r, reply.GetError().GetCode())
 	reply.CallId, reply.MayBeLost = r.callID, r.mayBeLost
+	if page := reply.GetListReply(); page != nil {
+		w.admitter.recordPage(page)
+	}
 	admission.WriteGrant(reply, w.loop.Now()-r.arrivedAt, r.queueWait, w.senders.HasManySenders(w.loop.Now()))
 	reply.AffinityRequestRate = w.load.affinityRate
 	r.client.SendWithin(reply, delay)
