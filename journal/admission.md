@@ -86,6 +86,19 @@ The old servers completed about a fifth more writes than the new ones, in larger
 
 With the whole CPU saturated, the store's queues stay empty. The excess waits for the credit of the connections, and other accounts wait in the same sockets and run queues. That is why their gets are slow.
 
+## Floods on real processes
+
+[The performance page](../docs/performance.md#four-times-the-capacity) has the figures. These runs found four faults that the simulation's default sizes had not:
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A cache panicked under overload. An independent model-run test found it. | Once light flows had a wait of 0, the first poll of a queued get could precede its first attempt. | The poll counts from the start. |
+| Pages of 256 KiB gave a quiet account a p50 of 0.8 to 1.7 s, and errors | An iteration started a hundred of them. | Their size counts: 62 ms, and no error. |
+| Sequential gRPC callers got `unavailable` for large puts | They waited for credit until the cache's limit of 1 s. | They get `resource_exhausted`. |
+| In a simulated flood of 900,000 per second by 5,000 clients, 4,746 calls of a quiet account failed | 4,704 met a full budget for stalled operations. | Slow operations keep running instead. That run was not repeated. |
+
+**Wrong guess:** that the send interval caused the delay behind large pages. Turning it off for large replies, and for up to 48 senders, changed nothing there, and failed quiet accounts in the small cell. A limit of 500 ms on a cache's wait for credit failed forwarded calls. Neither was kept.
+
 ## Cost
 
 The main workload at 350,000 per second on 12 cores, with separate caches, in three alternating runs of 10 s. They compare the commit that replaced the limiters with its parent.
