@@ -43,7 +43,11 @@ The memtables and the deduplication index leave the cache about 0.25 MB, a 4,000
 | Last 60 s | Reads per get | Merged per flushed byte | Delta per store, MB | Stores' µs per operation, whole run | Boot, s |
 | --- | --- | --- | --- | --- | --- |
 | Before | 3.7 to 5.2, rising | 2 to 5 | 100 to 134 | 66 | 0.32 |
-| After | 3.4 to 3.6 | 23 to 26 | 17 to 18 | 150 | 0.37 |
+| With the limit of the debt | 3.4 to 3.6 | 23 to 26 | 17 to 18 | 150 | 0.37 |
+| And a cache that is not lent, two runs | 1.5 | 11 to 13 | 36 to 39 | 95, 86 | 0.41, 0.37 |
 
-**So this case is not solved, and costs more than twice the CPU.** The one merging goroutine cannot reach a debt of 1/128, and even that delta's filters would
-fill most of the cache. The cause is that the cache gets only what the memtables and the deduplication index leave, down to a sixteenth of the engine's memory.
+**The limit alone did not solve this case, and more than doubled the CPU.** The one merging goroutine cannot reach a debt of 1/128, and even that delta's filters would
+fill most of the cache. The cause was that the cache got only what the memtables and the deduplication index left, down to a sixteenth of the engine's memory.
+
+Now a store does not borrow the last 5 MiB of the cache, which is about that sixteenth in a store of 256 MiB. Smaller stores do not promise to stay within `--memory`, and
+these grew from 71 to 76 MB. Here the cache kept 2.1 MB, a 500th of the data. The original test would have an 800th, and was not repeated at its full size.

@@ -16,6 +16,9 @@ const (
 	minRecordLimit = 1 << 20
 	// Memory is borrowed in steps, because each evicts cached pages whatever their use.
 	borrowingStepDivisor = 64
+	// The engine never lends the memory of unlentMemTableCount memtables and of unlentCacheBytes, or a small
+	// store would lose its filters. A store of 256 MiB has about that left when it lends the most.
+	unlentMemTableCount, unlentCacheBytes = 3, 5 << 20
 )
 
 // GetHeapBytes returns the most that a store with the given Config.MemoryBytes keeps on the Go heap,
@@ -29,9 +32,13 @@ func GetHeapBytes(memoryBytes int64) int64 {
 func (c Config) borrowMemory(engine storage.Engine, indexBytes int64) {
 	stepBytes := c.MemoryBytes/borrowingStepDivisor + 1
 	borrowedBytes := (indexBytes/stepBytes + 1) * stepBytes
-	if engine.SetLentMemory(borrowedBytes); c.OnBorrow != nil {
+	if engine.SetLentMemory(min(borrowedBytes, c.getMaxLentBytes())); c.OnBorrow != nil {
 		c.OnBorrow(borrowedBytes)
 	}
+}
+
+func (c Config) getMaxLentBytes() int64 {
+	return max(c.EngineBytes-unlentMemTableCount*c.MemTableBytes-unlentCacheBytes, 0)
 }
 
 // getMaxRecordBytes limits the deduplication records.
