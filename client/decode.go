@@ -35,6 +35,10 @@ func (o *Object) decode(encoded []byte) error {
 			o.Key = aliasString(reader.Data)
 		case keys.VersionField:
 			o.Version = reader.Integer
+		case keys.RevisionField:
+			o.Revision = reader.Integer
+		case keys.AttributesField:
+			o.Attributes = reader.Data
 		case keys.SizeField:
 			o.Size = reader.Integer
 		case keys.ChecksumField:
@@ -55,6 +59,7 @@ func (o *Object) decode(encoded []byte) error {
 	if !isValid || reader.IsMalformed {
 		return errMalformed
 	}
+	o.Revision = max(o.Revision, o.Version) // A stored value has its revision only if that differs.
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	methodtable "github.com/zephyrline/zephyr/internal/net/method"
 )
 
 // Code classifies an Error. The values are the error codes of the HTTP and gRPC interface.
@@ -13,7 +14,7 @@ type Code string
 
 // The error codes.
 const (
-	// CodeNotFound means that Get found no such key.
+	// CodeNotFound means that Get or Update found no such key.
 	CodeNotFound Code = "not_found"
 	// CodeFailedPrecondition means that a write's condition did not hold. Nothing changed.
 	CodeFailedPrecondition Code = "failed_precondition"
@@ -31,6 +32,19 @@ const (
 	CodeCanceled Code = "canceled"
 )
 
+// Reason says why a condition did not hold.
+type Reason string
+
+// The reasons of CodeFailedPrecondition.
+const (
+	// ReasonAbsent means that a condition needs an object, and the key has none.
+	ReasonAbsent Reason = "absent"
+	// ReasonExists means that IfAbsent is set, and the key has an object.
+	ReasonExists Reason = "exists"
+	// ReasonMismatch means that a field of the object differs from its condition.
+	ReasonMismatch Reason = "mismatch"
+)
+
 // Targets for errors.Is. Each matches every Error with its code. An Error with CodeCanceled matches
 // context.Canceled, and one with CodeDeadlineExceeded also matches context.DeadlineExceeded.
 var (
@@ -46,10 +60,12 @@ var (
 // ErrClosed is the cause of the Error, with CodeUnavailable, that a closed Client returns.
 var ErrClosed = errors.New("the client is closed")
 
-// Error is the type of every error from Get, Put, Delete, List and ListAll.
+// Error is the type of every error from a call of Client.
 type Error struct {
 	Code    Code
 	Message string
+	// Reason is set for CodeFailedPrecondition, unless the cluster's upgrade to version 5 is not finalized.
+	Reason Reason
 	// RetryAfter is how long the service asks the caller to wait, or 0.
 	RetryAfter time.Duration
 
@@ -89,6 +105,7 @@ func newServiceError(failure *wire.Error) *Error {
 		code = CodeUnavailable
 	}
 	err := &Error{Code: code, Message: failure.Message, RetryAfter: time.Duration(failure.RetryAfterMilliseconds) * time.Millisecond}
+	err.Reason = Reason(methodtable.GetReasonName(failure.Reason))
 	if code == CodeDeadlineExceeded {
 		err.cause = context.DeadlineExceeded
 	}

@@ -26,9 +26,13 @@ var (
 
 // GarbageEntry is an object that a write with EnqueuePrevious has replaced or deleted.
 type GarbageEntry struct {
-	Bucket     string
+	Bucket string
+	// Object.Version identifies the entry. It is the revision of the replaced object, because Update can
+	// enqueue one version several times.
 	Object     Object
 	ReplacedAt time.Time
+	// OriginalVersion is the version of the replaced object if that differs from its revision, and otherwise 0.
+	OriginalVersion uint64
 }
 
 // ListGarbageRequest selects entries of the garbage queue.
@@ -78,9 +82,9 @@ func (c *Client) ListGarbage(ctx context.Context, request ListGarbageRequest) (*
 	page := &GarbagePage{Entries: make([]GarbageEntry, len(response.Entries)), NextPageToken: strings.Clone(reply.NextPageToken)}
 	for index, entry := range response.Entries {
 		object := entry.GetObject()
-		page.Entries[index] = GarbageEntry{Bucket: entry.Bucket, ReplacedAt: entry.ReplacedAt.AsTime(), Object: Object{
-			Key: object.GetKey(), Version: object.GetVersion(), Size: object.GetSize(), Checksum: object.GetChecksum(),
-			Location: object.GetLocation(), ModifiedAt: object.GetModifiedAt().AsTime(), UserMetadata: object.GetUserMetadata(),
+		page.Entries[index] = GarbageEntry{Bucket: entry.Bucket, ReplacedAt: entry.ReplacedAt.AsTime(), OriginalVersion: entry.OriginalVersion, Object: Object{
+			Key: object.GetKey(), Version: object.GetVersion(), Revision: object.GetVersion(), Size: object.GetSize(), Checksum: object.GetChecksum(),
+			Location: object.GetLocation(), ModifiedAt: object.GetModifiedAt().AsTime(), UserMetadata: object.GetUserMetadata(), Attributes: object.GetAttributes(),
 		}}
 	}
 	return page, nil

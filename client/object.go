@@ -9,19 +9,23 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 // Object is the metadata of one version of a key.
 type Object struct {
 	Key string
-	// Version rises strictly per key and is never reused, even after a delete.
-	Version      uint64
+	// Version rises strictly with each Put of the key and is never reused, even after a delete.
+	Version uint64
+	// Revision rises strictly with each Put or Update of the key. It equals Version until the first Update.
+	Revision     uint64
 	Size         uint64
 	Checksum     []byte
 	Location     []byte
 	ModifiedAt   time.Time
 	UserMetadata map[string]string
+	Attributes   []byte
 }
 
 // GetRequest names the key to read.
@@ -45,11 +49,22 @@ type PutRequest struct {
 	Location []byte
 	// UserMetadata has up to 8 KiB, names and values together.
 	UserMetadata map[string]string
+	// Attributes has up to 256 opaque bytes, which a listing with SummaryOnly keeps.
+	Attributes []byte
+	// ModifiedAt, unless it is zero, replaces the time of the write. It is for replication.
+	ModifiedAt time.Time
 
 	// IfVersion, if not nil, is the version that the key must have. 0 is invalid.
 	IfVersion *uint64
-	// IfAbsent requires that the key does not exist. It excludes IfVersion.
+	// IfAbsent requires that the key does not exist. It excludes all other conditions.
 	IfAbsent bool
+	// IfExists requires that the key exists.
+	IfExists bool
+	// IfRevision, if not nil, is the revision that the key must have. Use it to write back fields that
+	// you have read, because an Update changes those and keeps the version.
+	IfRevision *uint64
+	// IfChecksum and IfLocation, if not nil, are the values that the object must have, which may be empty.
+	IfChecksum, IfLocation *[]byte
 	// ReturnPrevious asks for the object that the write replaces.
 	ReturnPrevious bool
 	// EnqueuePrevious adds that object to the garbage queue, atomically with the write, unless it has a
@@ -75,9 +90,12 @@ type PutResult struct {
 type DeleteRequest struct {
 	Bucket, Key, Account string
 
-	IfVersion       *uint64
-	ReturnPrevious  bool
-	EnqueuePrevious bool
+	IfVersion              *uint64
+	IfExists               bool
+	IfRevision             *uint64
+	IfChecksum, IfLocation *[]byte
+	ReturnPrevious         bool
+	EnqueuePrevious        bool
 
 	RequestID   string
 	FirstSentAt time.Time
@@ -93,59 +111,97 @@ type DeleteResult struct {
 // acknowledged before it started.
 func (c *Client) Get(ctx context.Context, request GetRequest) (*Object, error) {
 	call := getMethod.allocateCall()
-	call.request = zephyrv1.GetRequest{Bucket: request.Bucket, Key: request.Key, Account: request.Account}
+	request.encode(&call.request)
 	value, err := getMethod.execute(ctx, c, call)
 	if err != nil {
 		return nil, err
 	}
+	return request.decodeResult(value)
+}
+
+func (r *GetRequest) encode(encoded *zephyrv1.GetRequest) {
+	*encoded = zephyrv1.GetRequest{Bucket: r.Bucket, Key: r.Key, Account: r.Account}
+}
+
+// decodeResult takes ownership of value.
+func (r *GetRequest) decodeResult(value []byte) (*Object, error) {
 	if len(value) == 0 {
-		return nil, &Error{Code: CodeNotFound, Message: keys.Format(keys.Encode(request.Bucket, request.Key)) + " does not exist"}
+		return nil, &Error{Code: CodeNotFound, Message: keys.Format(keys.Encode(r.Bucket, r.Key)) + " does not exist"}
 	}
-	return decodeValue(request.Key, value)
+	return decodeValue(r.Key, value)
 }
 
 // Put creates or replaces the object of a key. It returns ErrFailedPrecondition if the request has
 // a condition that does not hold.
 func (c *Client) Put(ctx context.Context, request PutRequest) (*PutResult, error) {
 	call := putMethod.allocateCall()
-	call.request = zephyrv1.PutRequest{
-		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
-		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
-		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
-		RequestId: request.RequestID, FirstSentAt: encodeTime(request.FirstSentAt),
-	}
+	request.encode(&call.request)
 	reply, err := putMethod.execute(ctx, c, call)
 	if err != nil {
 		return nil, err
 	}
-	previous, err := decodeValue(request.Key, bytes.Clone(reply.Previous))
+	return request.decodeResult(reply)
+}
+
+func (r *PutRequest) encode(encoded *zephyrv1.PutRequest) {
+	*encoded = zephyrv1.PutRequest{
+		Bucket: r.Bucket, Key: r.Key, Account: r.Account,
+		Size: r.Size, Checksum: r.Checksum, Location: r.Location, UserMetadata: r.UserMetadata, Attributes: r.Attributes, ModifiedAt: encodeTime(r.ModifiedAt),
+		IfVersion: r.IfVersion, IfAbsent: r.IfAbsent,
+		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
+		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
+	}
+}
+
+func (r *PutRequest) decodeResult(reply *wire.WriteReply) (*PutResult, error) {
+	previous, err := decodeValue(r.Key, bytes.Clone(reply.Previous))
 	if err != nil {
 		return nil, err
 	}
 	return &PutResult{Previous: previous, Object: Object{
-		Key: request.Key, Version: reply.Version, ModifiedAt: time.Unix(0, reply.ModifiedUnixNanoseconds).UTC(),
-		Size: request.Size, Checksum: bytes.Clone(request.Checksum), Location: bytes.Clone(request.Location),
-		UserMetadata: maps.Clone(request.UserMetadata),
+		Key: r.Key, Version: reply.Version, Revision: reply.Version, ModifiedAt: time.Unix(0, reply.ModifiedUnixNanoseconds).UTC(),
+		Size: r.Size, Checksum: bytes.Clone(r.Checksum), Location: bytes.Clone(r.Location),
+		UserMetadata: maps.Clone(r.UserMetadata), Attributes: bytes.Clone(r.Attributes),
 	}}, nil
 }
 
-// Delete removes a key. A missing key is a success, unless the request has IfVersion.
+// Delete removes a key. A missing key is a success, unless the request has a condition.
 func (c *Client) Delete(ctx context.Context, request DeleteRequest) (*DeleteResult, error) {
 	call := deleteMethod.allocateCall()
-	call.request = zephyrv1.DeleteRequest{
-		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
-		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
-		RequestId: request.RequestID, FirstSentAt: encodeTime(request.FirstSentAt),
-	}
+	request.encode(&call.request)
 	reply, err := deleteMethod.execute(ctx, c, call)
 	if err != nil {
 		return nil, err
 	}
-	previous, err := decodeValue(request.Key, bytes.Clone(reply.Previous))
+	return request.decodeResult(reply)
+}
+
+func (r *DeleteRequest) encode(encoded *zephyrv1.DeleteRequest) {
+	*encoded = zephyrv1.DeleteRequest{
+		Bucket: r.Bucket, Key: r.Key, Account: r.Account, IfVersion: r.IfVersion,
+		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
+		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
+	}
+}
+
+func (r *DeleteRequest) decodeResult(reply *wire.WriteReply) (*DeleteResult, error) {
+	previous, err := decodeValue(r.Key, bytes.Clone(reply.Previous))
 	if err != nil {
 		return nil, err
 	}
 	return &DeleteResult{Previous: previous}, nil
+}
+
+// encodeOptional returns an optional field of type bytes, which is nil only if it is unset.
+func encodeOptional(value *[]byte) []byte {
+	switch {
+	case value == nil:
+		return nil
+	case *value == nil:
+		return []byte{}
+	default:
+		return *value
+	}
 }
 
 func encodeTime(t time.Time) *timestamppb.Timestamp {

@@ -81,6 +81,8 @@ type endpointFlags struct {
 	// The clients are set before the command runs.
 	metadata zephyrv1connect.MetadataServiceClient
 	admin    zephyrv1connect.AdminServiceClient
+	// metadataWriter sends JSON. In protobuf, a cache of version 4 would ignore a field that it lacks, such as a condition.
+	metadataWriter zephyrv1connect.MetadataServiceClient
 }
 
 // addEndpointFlags adds the flags to command, which needs a certificate of role under TLS.
@@ -112,6 +114,7 @@ func addEndpointFlags(command *cobra.Command, defaultTimeout time.Duration, role
 		}
 		baseURL := adminclient.GetBaseURL(f.endpoint, f.certificateDirectory)
 		f.metadata = zephyrv1connect.NewMetadataServiceClient(httpClient, baseURL, options...)
+		f.metadataWriter = zephyrv1connect.NewMetadataServiceClient(httpClient, baseURL, append(options, connect.WithProtoJSON())...)
 		f.admin = zephyrv1connect.NewAdminServiceClient(httpClient, baseURL, options...)
 		return nil
 	}

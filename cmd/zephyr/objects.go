@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -20,7 +21,7 @@ const (
 	requestTimeout = 10 * time.Second
 
 	accountHelp         = "unit of fair queueing (default: the bucket)"
-	ifVersionHelp       = "write only if the object has this `VERSION`"
+	attributesHelp      = "up to 256 bytes that a summary listing keeps"
 	returnPreviousHelp  = "also print the object as it was before"
 	enqueuePreviousHelp = "add the replaced object to the garbage queue"
 )
@@ -58,9 +59,11 @@ func newPutCommand() *cobra.Command {
 	flags.BytesHexVar(&request.Checksum, "checksum", nil, "checksum, in `HEX`")
 	location := flags.String("location", "", "where the object's data is")
 	metadata := flags.StringArray("metadata", nil, "user metadata as `NAME=VALUE`; may be repeated")
-	ifVersion := flags.Uint64("if-version", 0, ifVersionHelp)
+	attributes := flags.String("attributes", "", attributesHelp)
+	modifiedAt := flags.Time("modified-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` in place of that of the write")
+	conditions := addConditionFlags(command, &request.IfExists)
 	flags.BoolVar(&request.IfAbsent, "if-absent", false, "write only if the object does not exist")
-	rejectRepetition(command, "if-version", "if-absent")
+	rejectRepetition(command, "if-absent")
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, enqueuePreviousHelp)
 	identity := addIdentityFlags(command)
@@ -70,27 +73,20 @@ func newPutCommand() *cobra.Command {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
 			return err
 		}
-		request.Location, request.UserMetadata = []byte(*location), map[string]string{}
-		for _, pair := range *metadata {
-			name, value, hasValue := strings.Cut(pair, "=")
-			if !hasValue {
-				return newUsageError("--metadata is %q, expected NAME=VALUE", pair)
-			}
-			if _, isRepeated := request.UserMetadata[name]; isRepeated {
-				return newUsageError("--metadata has the name %q more than once", name)
-			}
-			request.UserMetadata[name] = value
+		if request.UserMetadata, err = parseMetadata("metadata", *metadata); err != nil {
+			return err
 		}
-		if flags.Changed("if-version") {
-			request.IfVersion = ifVersion
+		if request.Location, request.Attributes = []byte(*location), []byte(*attributes); flags.Changed("modified-at") {
+			request.ModifiedAt = timestamppb.New(*modifiedAt)
 		}
+		request.IfVersion, request.IfRevision, request.IfChecksum, request.IfLocation = conditions.getExpectedFields()
 		if request.RequestId, request.FirstSentAt, err = identity.getIdentity(time.Now()); err != nil {
 			return err
 		}
 		if err := keys.ValidatePut(request); err != nil {
 			return usageError{err}
 		}
-		response, err := callEndpoint(command.Context(), endpoint, endpoint.metadata.Put, request)
+		response, err := callEndpoint(command.Context(), endpoint, endpoint.metadataWriter.Put, request)
 		if err != nil {
 			return err
 		}
@@ -104,8 +100,7 @@ func newDeleteCommand() *cobra.Command {
 	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
 	request := &zephyrv1.DeleteRequest{}
 	flags := command.Flags()
-	ifVersion := flags.Uint64("if-version", 0, ifVersionHelp)
-	rejectRepetition(command, "if-version")
+	conditions := addConditionFlags(command, &request.IfExists)
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, enqueuePreviousHelp)
 	identity := addIdentityFlags(command)
@@ -115,22 +110,36 @@ func newDeleteCommand() *cobra.Command {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
 			return err
 		}
-		if flags.Changed("if-version") {
-			request.IfVersion = ifVersion
-		}
+		request.IfVersion, request.IfRevision, request.IfChecksum, request.IfLocation = conditions.getExpectedFields()
 		if request.RequestId, request.FirstSentAt, err = identity.getIdentity(time.Now()); err != nil {
 			return err
 		}
 		if err := keys.ValidateDelete(request); err != nil {
 			return usageError{err}
 		}
-		response, err := callEndpoint(command.Context(), endpoint, endpoint.metadata.Delete, request)
+		response, err := callEndpoint(command.Context(), endpoint, endpoint.metadataWriter.Delete, request)
 		if err != nil {
 			return err
 		}
 		return printObjects(command.OutOrStdout(), endpoint.isJSON, response, nil, response.Previous)
 	}
 	return command
+}
+
+// parseMetadata parses the values of the flag with flagName.
+func parseMetadata(flagName string, pairs []string) (map[string]string, error) {
+	metadata := map[string]string{}
+	for _, pair := range pairs {
+		name, value, hasValue := strings.Cut(pair, "=")
+		if !hasValue {
+			return nil, newUsageError("--%s is %q, expected NAME=VALUE", flagName, pair)
+		}
+		if _, isRepeated := metadata[name]; isRepeated {
+			return nil, newUsageError("--%s has the name %q more than once", flagName, name)
+		}
+		metadata[name] = value
+	}
+	return metadata, nil
 }
 
 // printObjects prints response as JSON, or else the objects in it, which may be nil.
@@ -150,6 +159,9 @@ func addObjectRows(rows table, prefix string, object *zephyrv1.Object) {
 	}
 	rows.addRow(prefix+"key", object.Key)
 	rows.addRow(prefix+"version", object.Version)
+	if object.Revision > object.Version {
+		rows.addRow(prefix+"revision", object.Revision)
+	}
 	rows.addRow(prefix+"size", object.Size)
 	rows.addRow(prefix+"modified_at", formatModificationTime(object))
 	if len(object.Checksum) > 0 {
@@ -157,6 +169,9 @@ func addObjectRows(rows table, prefix string, object *zephyrv1.Object) {
 	}
 	if len(object.Location) > 0 {
 		rows.addRow(prefix+"location", string(object.Location))
+	}
+	if len(object.Attributes) > 0 {
+		rows.addRow(prefix+"attributes", string(object.Attributes))
 	}
 	for _, name := range slices.Sorted(maps.Keys(object.UserMetadata)) {
 		rows.addRow(prefix+"metadata."+name, object.UserMetadata[name])

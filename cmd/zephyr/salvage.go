@@ -154,7 +154,7 @@ them as they are.`,
 			return err
 		}
 		defer file.Close()
-		options := backupclient.UnprovenOptions{Metadata: endpoint.metadata, Timeout: endpoint.timeout, Progress: command.ErrOrStderr()}
+		options := backupclient.UnprovenOptions{Metadata: endpoint.metadataWriter, Timeout: endpoint.timeout, Progress: command.ErrOrStderr()}
 		result, err := backupclient.ImportUnproven(command.Context(), file, options)
 		if err != nil {
 			return fmt.Errorf("import %s: %w", arguments[0], err)

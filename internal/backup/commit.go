@@ -34,6 +34,9 @@ func (j *Job) Commit(ctx context.Context) (*zephyrv1.BackupManifest, error) {
 			return nil, j.ExplainFailure(ctx, err)
 		}
 	}
+	if slices.ContainsFunc(j.manifest.Parts, (*zephyrv1.BackupPart).GetMayHaveRevisions) {
+		j.manifest.FormatVersion = formatVersion
+	}
 	content, err := proto.Marshal(j.manifest)
 	if err := errors.Join(err, checkManifest(j.manifest)); err != nil {
 		return nil, err

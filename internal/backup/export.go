@@ -11,6 +11,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -65,6 +66,7 @@ func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 		BackupNumber: e.Request.BackupNumber,
 		RangeId:      state.Range.RangeId, Generation: state.Range.Generation, Position: state.AppliedPosition, LastVersion: state.LastVersion,
 		SkippedVersionCount: state.LastVersion - GetIncludedVersion(state),
+		MayHaveRevisions:    clusterversion.GetRangeVersion(state.Range) >= clusterversion.V5,
 	}
 }
 

@@ -65,7 +65,7 @@ type Job struct {
 // NewJob starts the next backup in files, which stores find at location.
 func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1.BackupLocation, mode Mode, now time.Time) (*Job, error) {
 	j := &Job{files: files, location: location, dividedKeys: map[string]*dividedKey{}, manifest: &zephyrv1.BackupManifest{
-		FormatVersion: formatVersion, StartedAt: timestamppb.New(now), IsPartial: mode == Partial,
+		FormatVersion: formatVersionWithoutRevisions, StartedAt: timestamppb.New(now), IsPartial: mode == Partial,
 	}}
 	c, err := readCatalog(ctx, files)
 	if j.manifest.Number = c.lastNumber + 1; err != nil || len(c.manifests) == 0 {

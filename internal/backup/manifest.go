@@ -15,7 +15,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-const minFormatVersion, formatVersion = 1, 3
+const minFormatVersion, formatVersion = 1, 4
+
+// formatVersionWithoutRevisions is the highest that the previous release reads. A backup has it until the upgrade is finalized.
+const formatVersionWithoutRevisions = 3
 
 // FindManifest returns the manifest with the given number, or the newest one if that is 0.
 func FindManifest(ctx context.Context, files repository.Repository, number uint32) (*zephyrv1.BackupManifest, error) {

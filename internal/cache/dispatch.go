@@ -14,6 +14,7 @@ func (w *worker) registerHandlers() {
 	registerHandler(&w.handlers, method.Get, w.startGet)
 	registerHandler(&w.handlers, method.Put, w.startPut)
 	registerHandler(&w.handlers, method.Delete, w.startDelete)
+	registerHandler(&w.handlers, method.Update, w.startUpdate)
 	registerHandler(&w.handlers, method.List, w.startList)
 	registerHandler(&w.handlers, method.ListGarbage, w.startListGarbage)
 	registerHandler(&w.handlers, method.AckGarbage, w.startAckGarbage)
@@ -45,7 +46,7 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 	}
 	if m.MinVersion > clusterversion.Oldest {
 		if refusal := clusterversion.Require(w.loop.GetIdentity().ClusterVersion, m.MinVersion, "the call "+m.Name); refusal != nil {
-			w.sendReply(r, w.replies.buildError(refusal.Code, refusal.Message), 0)
+			w.sendReply(r, rpc.WrapError(refusal), 0)
 			return
 		}
 	}

@@ -84,7 +84,7 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 			return
 		}
 		switch failure := reply.GetError(); {
-		case failure.GetCode() == wire.Code_CODE_UNAVAILABLE:
+		case failure.GetCode() == wire.Code_CODE_UNAVAILABLE, failure.GetNeedsLaterVersion(): // This cache has seen the finalization.
 			o.abandonForward(failure.Message)
 		case failure.GetCode() == wire.Code_CODE_RESOURCE_EXHAUSTED && o.hasUncertainAttempt:
 			o.fail(wire.Code_CODE_UNAVAILABLE, failure.Message)

@@ -22,7 +22,7 @@ type get struct {
 	advanceTo routing.Position
 	// lookup says what the entry table had. It becomes a miss cause if a store is asked.
 	lookup          lookupOutcome
-	cachedVersion   uint64
+	cachedRevision  uint64
 	hasQueriedStore bool
 
 	storage inlineStorage // of key, accountName and valueBuffer
@@ -61,7 +61,7 @@ func (g *get) startAttempt() {
 		return
 	}
 	if !g.hasQueriedStore {
-		g.lookup, g.cachedVersion = outcome, keys.GetVersion(g.valueBuffer)
+		g.lookup, g.cachedRevision = outcome, keys.GetRevision(g.valueBuffer)
 	}
 	if !g.reserveValue(len(g.valueBuffer)) || outcome == missOtherTag && g.startInheritance(entry) {
 		return
@@ -108,7 +108,7 @@ func (g *get) serveCandidate(barrier routing.Position) {
 }
 
 func (g *get) classifyOutcome() lookupOutcome {
-	isUnchanged := keys.GetVersion(g.candidate.value) == g.cachedVersion
+	isUnchanged := keys.GetRevision(g.candidate.value) == g.cachedRevision
 	switch {
 	case !g.hasQueriedStore && !g.isFallback:
 		return cacheHit

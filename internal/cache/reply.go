@@ -59,7 +59,7 @@ func (m *replyMessages) buildWriteReply(result *wire.WriteResult) *wire.Message 
 func (m *replyMessages) buildError(code wire.Code, text string) *wire.Message {
 	failure := m.failure.GetError()
 	failure.Code, failure.Message, failure.RetryAfterMilliseconds = code, text, 0
-	failure.IsCacheSaturated = false
+	failure.IsCacheSaturated, failure.Reason = false, wire.Reason_REASON_UNSPECIFIED
 	if code == wire.Code_CODE_RESOURCE_EXHAUSTED {
 		failure.RetryAfterMilliseconds = retryAfterMilliseconds
 	}

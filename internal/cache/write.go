@@ -14,6 +14,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
@@ -31,7 +32,7 @@ type write struct {
 }
 
 func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
-	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, keys.GetBodySize(body), body.ReturnPrevious); put != nil {
+	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, keys.GetBodySize(body)+len(body.IfLocation), body.ReturnPrevious); put != nil {
 		put.identify(body.RequestId, body.FirstSentAt)
 		writeop.EncodePut(&put.encoded, body)
 		put.startEncoded()
@@ -39,10 +40,18 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 }
 
 func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
-	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, 0, body.ReturnPrevious); deletion != nil {
+	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, len(body.IfLocation), body.ReturnPrevious); deletion != nil {
 		deletion.identify(body.RequestId, body.FirstSentAt)
 		writeop.EncodeDelete(&deletion.encoded, body)
 		deletion.startEncoded()
+	}
+}
+
+func (w *worker) startUpdate(r request, body *zephyrv1.UpdateRequest) {
+	if update := w.admitWrite(r, body.Account, body.Bucket, body.Key, body.SizeVT(), true); update != nil {
+		update.identify(body.RequestId, body.FirstSentAt)
+		writeop.EncodeUpdate(&update.encoded, body)
+		update.startEncoded()
 	}
 }
 
@@ -50,7 +59,7 @@ func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 func (w *write) startEncoded() {
 	if version := writeop.GetMinVersion(&w.encoded); version > clusterversion.Oldest {
 		if refusal := clusterversion.Require(w.worker.loop.GetIdentity().ClusterVersion, version, "a field of the call "+w.method.Name); refusal != nil {
-			w.fail(refusal.Code, refusal.Message)
+			w.finish(rpc.WrapError(refusal))
 			return
 		}
 	}
@@ -167,9 +176,13 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 		}
 		w.finish(w.worker.replies.buildWriteReply(result))
 	case wire.Code_CODE_FAILED_PRECONDITION, wire.Code_CODE_NOT_FOUND:
-		w.fail(result.Code, writeop.Decode(&w.encoded).DescribeFailure(result))
+		w.failEvaluation(result)
 	case wire.Code_CODE_INVALID_ARGUMENT:
-		w.fail(result.Code, "request_id was already used on this key with another payload")
+		if result.Reason != wire.Reason_REASON_UNSPECIFIED {
+			w.failEvaluation(result)
+		} else {
+			w.fail(result.Code, "request_id was already used on this key with another payload")
+		}
 	case wire.Code_CODE_DEADLINE_EXCEEDED:
 		w.fail(result.Code, "first_sent_at is outside the 30 s retry window of the range's leader, by age or because a clock is wrong; this attempt was not applied")
 	case wire.Code_CODE_RESOURCE_EXHAUSTED:
@@ -182,6 +195,13 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 		w.recordUncertainAttempt()
 		w.retryLater("an earlier attempt is still in flight, or the range is being upgraded")
 	}
+}
+
+// failEvaluation passes on a refusal by writeop.Operation.Evaluate.
+func (w *write) failEvaluation(result *wire.WriteResult) {
+	reply := w.worker.replies.buildError(result.Code, writeop.Decode(&w.encoded).DescribeFailure(result))
+	reply.GetError().Reason = result.Reason
+	w.finish(reply)
 }
 
 // fillEntry writes through: a final result is the key's state at position.

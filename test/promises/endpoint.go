@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -70,11 +71,31 @@ func verifyObject(bucket, key string, received *client.Object) object {
 	if received == nil {
 		return object{}
 	}
+	verified := object{writeID: received.Size, version: cmp.Or(received.Revision, received.Version), modifiedAt: received.ModifiedAt.UnixNano()}
 	expected := buildPayload(bucket, key, received.Size)
-	return object{
-		writeID: received.Size, version: received.Version, modifiedAt: received.ModifiedAt.UnixNano(),
-		isCorrupt: received.Key != key || !bytes.Equal(received.Checksum, expected.Checksum) ||
-			!bytes.Equal(received.Location, expected.Location) || !maps.Equal(received.UserMetadata, expected.UserMetadata),
+	if verified.version != received.Version {
+		verified.putID, verified.putVersion = received.Size, received.Version
+		verified.writeID, _ = strconv.ParseUint(string(received.Attributes), 10, 64)
+		update := buildUpdate(bucket, key, verified.writeID)
+		expected.Location, expected.Attributes = *update.Location, *update.Attributes
+		maps.Copy(expected.UserMetadata, update.SetMetadata)
+	}
+	verified.isCorrupt = received.Key != key || !bytes.Equal(received.Checksum, expected.Checksum) || !bytes.Equal(received.Attributes, expected.Attributes) ||
+		!bytes.Equal(received.Location, expected.Location) || !maps.Equal(received.UserMetadata, expected.UserMetadata)
+	return verified
+}
+
+// verifyGarbage converts the object of a garbage entry, whose version is a revision.
+func verifyGarbage(bucket string, received client.Object, originalVersion uint64) listedObject {
+	received.Version, received.Revision = cmp.Or(originalVersion, received.Version), received.Version
+	return listedObject{received.Key, verifyObject(bucket, received.Key, &received)}
+}
+
+// buildUpdate is buildPayload for an Update, whose write ID is in the attributes.
+func buildUpdate(bucket, key string, writeID uint64) client.UpdateRequest {
+	id := strconv.FormatUint(writeID, 10)
+	return client.UpdateRequest{
+		Bucket: bucket, Key: key, Location: new(buildPayload(bucket, key, writeID).Location), Attributes: new([]byte(id)), SetMetadata: map[string]string{"update": id},
 	}
 }
 
@@ -87,7 +108,7 @@ func newNativeCall(err error) call {
 		converted.code, converted.message = "untyped error", err.Error()
 	}
 	if failure, isTyped := errors.AsType[*client.Error](err); isTyped {
-		converted.code = code(failure.Code)
+		converted.code, converted.reason = code(failure.Code), failure.Reason
 	}
 	return converted
 }
@@ -100,13 +121,24 @@ func (e nativeEndpoint) sendGet(ctx context.Context, bucket, key string) call {
 }
 
 func (e nativeEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
-	var ifVersion *uint64
-	if r.ifVersion != 0 {
+	var ifVersion, ifRevision *uint64
+	if r.ifVersion != 0 && r.usesRevision {
+		ifRevision = &r.ifVersion
+	} else if r.ifVersion != 0 {
 		ifVersion = &r.ifVersion
+	}
+	if r.isUpdate {
+		request := buildUpdate(r.bucket, r.key, r.id)
+		request.IfExists, request.IfRevision, request.EnqueuePrevious = true, ifRevision, r.enqueuesPrevious
+		request.RequestID, request.FirstSentAt = r.requestID, r.firstSentAt
+		updated, err := e.client.Update(ctx, request)
+		converted := newNativeCall(err)
+		converted.object = verifyObject(r.bucket, r.key, updated)
+		return converted
 	}
 	if r.isDelete {
 		response, err := e.client.Delete(ctx, client.DeleteRequest{
-			Bucket: r.bucket, Key: r.key, IfVersion: ifVersion, ReturnPrevious: r.returnsPrevious, EnqueuePrevious: r.enqueuesPrevious,
+			Bucket: r.bucket, Key: r.key, IfVersion: ifVersion, IfRevision: ifRevision, ReturnPrevious: r.returnsPrevious, EnqueuePrevious: r.enqueuesPrevious,
 			RequestID: r.requestID, FirstSentAt: r.firstSentAt,
 		})
 		converted := newNativeCall(err)
@@ -118,7 +150,7 @@ func (e nativeEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
 	payload := buildPayload(r.bucket, r.key, r.id)
 	response, err := e.client.Put(ctx, client.PutRequest{
 		Bucket: r.bucket, Key: r.key, Size: payload.Size, Checksum: payload.Checksum, Location: payload.Location, UserMetadata: payload.UserMetadata,
-		IfVersion: ifVersion, IfAbsent: r.ifAbsent, ReturnPrevious: r.returnsPrevious, EnqueuePrevious: r.enqueuesPrevious,
+		IfVersion: ifVersion, IfRevision: ifRevision, IfAbsent: r.ifAbsent, ReturnPrevious: r.returnsPrevious, EnqueuePrevious: r.enqueuesPrevious,
 		RequestID: r.requestID, FirstSentAt: r.firstSentAt,
 	})
 	converted := newNativeCall(err)
@@ -149,7 +181,7 @@ func (e nativeEndpoint) sendListGarbage(ctx context.Context, bucket string, maxE
 	if err == nil {
 		converted.nextPageToken = response.NextPageToken
 		for _, entry := range response.Entries {
-			converted.objects = append(converted.objects, listedObject{entry.Object.Key, verifyObject(bucket, entry.Object.Key, &entry.Object)})
+			converted.objects = append(converted.objects, verifyGarbage(bucket, entry.Object, entry.OriginalVersion))
 		}
 	}
 	return converted

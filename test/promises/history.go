@@ -3,6 +3,8 @@ package promises
 import (
 	"fmt"
 	"time"
+
+	"github.com/zephyrline/zephyr/client"
 )
 
 // code is an error code of the API, or one of codeOK and codeNoResponse.
@@ -32,18 +34,23 @@ func readClock() time.Duration { return time.Since(clockOrigin) }
 
 // object is what a response says about a key. The zero value means that the key does not exist.
 type object struct {
-	// writeID identifies the Put. It is unique within a run.
-	writeID    uint64
-	version    uint64
-	modifiedAt int64
+	// writeID identifies the last Put or Update. It is unique within a run.
+	writeID uint64
+	// version is the revision, which after a Put is also the object's version.
+	version uint64
+	// putID and putVersion are the writeID and version of the Put. They are 0 unless an Update has followed it.
+	putID, putVersion uint64
+	modifiedAt        int64
 	// isCorrupt is set if the key or the payload is not that of the Put.
 	isCorrupt bool
 }
 
 func (o object) exists() bool { return o != object{} }
 
-// result is the comparable part of a response to Get, Put or Delete.
+// result is the comparable part of a response to Get, Put, Update or Delete.
 type result struct {
+	// reason is that of codeFailedPrecondition. Version 4 gives none.
+	reason           client.Reason
 	code             code
 	object, previous object
 }
@@ -66,15 +73,17 @@ type read struct {
 	call
 }
 
-// writeRequest is a Put or Delete. All its attempts send the same fields.
+// writeRequest is a Put, Update or Delete. All its attempts send the same fields.
 type writeRequest struct {
 	id                                  uint64
 	bucket, key                         string
 	isDelete, ifAbsent, returnsPrevious bool
 	enqueuesPrevious                    bool
 	ifVersion                           uint64 // 0 for none
-	requestID                           string
-	firstSentAt                         time.Time // zero to omit the field
+	// usesRevision sends ifVersion as if_revision. isUpdate makes the write an Update with if_exists.
+	usesRevision, isUpdate bool
+	requestID              string
+	firstSentAt            time.Time // zero to omit the field
 	// requiredCode, if set, is the only answer besides a retryable error, and the write must never
 	// apply: it is older than the retry window, lacks first_sent_at, or reuses a request ID.
 	requiredCode code

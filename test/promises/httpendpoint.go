@@ -22,15 +22,18 @@ type httpEndpoint struct {
 type jsonObject struct {
 	Key          string            `json:"key"`
 	Version      uint64            `json:"version,string"`
+	Revision     uint64            `json:"revision,string"`
 	Size         uint64            `json:"size,string"`
 	Checksum     []byte            `json:"checksum"`
 	Location     []byte            `json:"location"`
 	ModifiedAt   time.Time         `json:"modifiedAt"`
 	UserMetadata map[string]string `json:"userMetadata"`
+	Attributes   []byte            `json:"attributes"`
 }
 
 type jsonGarbageEntry struct {
-	Object jsonObject `json:"object"`
+	Object          jsonObject `json:"object"`
+	OriginalVersion uint64     `json:"originalVersion,string"`
 }
 
 // jsonResponse has the fields of all responses and errors.
@@ -43,6 +46,8 @@ type jsonResponse struct {
 	Entries        []jsonGarbageEntry `json:"entries"`
 	CommonPrefixes []string           `json:"commonPrefixes"`
 	NextPageToken  string             `json:"nextPageToken"`
+	// reason is from a header.
+	reason client.Reason
 }
 
 func (e httpEndpoint) postJSON(ctx context.Context, method string, fields map[string]any) (decoded jsonResponse) {
@@ -66,6 +71,7 @@ func (e httpEndpoint) postJSON(ctx context.Context, method string, fields map[st
 	if err := json.Unmarshal(body, &decoded); err != nil || (decoded.Code == "") != (response.StatusCode == http.StatusOK) {
 		return jsonResponse{Code: "malformed response", Message: fmt.Sprintf("%s: %q", response.Status, body)}
 	}
+	decoded.reason = client.Reason(response.Header.Get("Zephyr-Reason"))
 	if decoded.Code == "" {
 		decoded.Code = codeOK
 	}
@@ -74,7 +80,7 @@ func (e httpEndpoint) postJSON(ctx context.Context, method string, fields map[st
 
 func (e httpEndpoint) convertResponse(bucket, key string, response jsonResponse) call {
 	return call{endpoint: e.name, message: response.Message, result: result{
-		code:     response.Code,
+		code: response.Code, reason: response.reason,
 		object:   verifyObject(bucket, key, (*client.Object)(response.Object)),
 		previous: verifyObject(bucket, key, (*client.Object)(response.Previous)),
 	}}
@@ -91,13 +97,20 @@ func (e httpEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
 	if r.requestID != "" {
 		fields["request_id"] = r.requestID
 	}
-	if r.ifVersion != 0 {
+	if r.ifVersion != 0 && r.usesRevision {
+		fields["if_revision"] = strconv.FormatUint(r.ifVersion, 10)
+	} else if r.ifVersion != 0 {
 		fields["if_version"] = strconv.FormatUint(r.ifVersion, 10)
 	}
 	if !r.firstSentAt.IsZero() {
 		fields["first_sent_at"] = r.firstSentAt.UTC()
 	}
-	if !r.isDelete {
+	if r.isUpdate {
+		update := buildUpdate(r.bucket, r.key, r.id)
+		delete(fields, "return_previous")
+		method, fields["if_exists"] = "Update", true
+		fields["location"], fields["attributes"], fields["set_metadata"] = update.Location, update.Attributes, update.SetMetadata
+	} else if !r.isDelete {
 		payload := buildPayload(r.bucket, r.key, r.id)
 		method, fields["if_absent"] = "Put", r.ifAbsent
 		fields["size"], fields["checksum"], fields["location"], fields["user_metadata"] = payload.Size, payload.Checksum, payload.Location, payload.UserMetadata
@@ -123,8 +136,7 @@ func (e httpEndpoint) sendListGarbage(ctx context.Context, bucket string, maxEnt
 	response := e.postJSON(ctx, "ListGarbage", map[string]any{"bucket": bucket, "max_entries": maxEntries, "page_token": pageToken})
 	converted := page{call: e.convertResponse(bucket, "", response), nextPageToken: response.NextPageToken}
 	for _, entry := range response.Entries {
-		converted.objects = append(converted.objects,
-			listedObject{entry.Object.Key, verifyObject(bucket, entry.Object.Key, (*client.Object)(&entry.Object))})
+		converted.objects = append(converted.objects, verifyGarbage(bucket, client.Object(entry.Object), entry.OriginalVersion))
 	}
 	return converted
 }

@@ -33,6 +33,8 @@ type lane struct {
 	bucket  string
 	random  *rand.Rand
 	garbage *garbageModel
+	// allowsUpdates is false in a run that starts with the previous release.
+	allowsUpdates bool
 	// prefixNumber selects the keys. It rises when the lane passes its keys to the ledger.
 	prefixNumber atomic.Int64
 }
@@ -40,6 +42,8 @@ type lane struct {
 // round is the shared state of a lane's clients during one round.
 type round struct {
 	prefix string
+	// hasUpdates is the same for all rounds with one prefix.
+	hasUpdates bool
 	// seenVersions has, by key index, a recent version for conditions.
 	seenVersions []atomic.Uint64
 	// mutex guards the slices of history.
@@ -71,6 +75,7 @@ func (l *lane) runRounds(ctx context.Context) {
 func (l *lane) recordRound(ctx context.Context, initial map[string]keyState) *round {
 	r := &round{
 		prefix: l.getPrefix(), seenVersions: make([]atomic.Uint64, len(keySuffixes)), history: history{bucket: l.bucket, initial: initial},
+		hasUpdates: l.allowsUpdates && l.prefixNumber.Load()%2 == 1,
 	}
 	for _, suffix := range keySuffixes {
 		r.keys = append(r.keys, r.prefix+suffix)

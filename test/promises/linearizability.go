@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"github.com/zephyrline/zephyr/client"
 )
 
 // searchTimeout bounds the search for one key of one round, which usually takes milliseconds.
@@ -25,12 +27,16 @@ type modelWrite struct {
 
 // applyWrite returns whether w can happen in state, and the next state.
 func applyWrite(state keyState, w modelWrite, checksVersions bool) (bool, keyState) {
-	isMet := (!w.ifAbsent || !state.current.exists()) && (w.ifVersion == 0 || w.ifVersion == state.current.version)
-	if w.answer != nil && isMet != (w.answer.code == codeOK) {
+	reason := w.findFailureReason(state.current)
+	isMet := reason == ""
+	if w.answer != nil && (isMet != (w.answer.code == codeOK) || w.answer.reason != reason && (w.answer.reason != "" || w.usesRevision)) {
 		return false, state
 	}
 	if !isMet {
 		return true, state
+	}
+	if w.isUpdate && !keepsPutFields(state.current, w.stored) {
+		return false, state
 	}
 	var expectedPrevious object
 	if w.returnsPrevious {
@@ -43,6 +49,26 @@ func applyWrite(state keyState, w modelWrite, checksVersions bool) (bool, keySta
 		return false, state
 	}
 	return true, keyState{current: w.stored, maxVersion: max(state.maxVersion, w.stored.version)}
+}
+
+// findFailureReason returns "" if the conditions of r hold for current.
+func (r *writeRequest) findFailureReason(current object) client.Reason {
+	switch {
+	case r.ifAbsent && current.exists():
+		return client.ReasonExists
+	case (r.isUpdate || r.ifVersion != 0) && !current.exists():
+		return client.ReasonAbsent
+	case r.ifVersion != 0 && r.ifVersion != current.version:
+		return client.ReasonMismatch
+	default:
+		return ""
+	}
+}
+
+// keepsPutFields reports whether an Update of current can give updated. It accepts an object that no response has shown.
+func keepsPutFields(current, updated object) bool {
+	return current.version == 0 || updated.version == 0 || updated.modifiedAt == current.modifiedAt &&
+		updated.putID == cmp.Or(current.putID, current.writeID) && updated.putVersion == cmp.Or(current.putVersion, current.version)
 }
 
 // modelRules selects the rules of a model. Each value includes those before it.
@@ -160,8 +186,8 @@ func (c *checker) describeKey(key string) string {
 	for _, w := range c.writes {
 		for _, attempt := range w.attempts {
 			if w.key == key {
-				lines = append(lines, line{attempt.start, fmt.Sprintf("write %d delete=%t if_absent=%t if_version=%d enqueue_previous=%t %v",
-					w.id, w.isDelete, w.ifAbsent, w.ifVersion, w.enqueuesPrevious, attempt)})
+				lines = append(lines, line{attempt.start, fmt.Sprintf("write %d update=%t delete=%t if_absent=%t if_version=%d enqueue_previous=%t %v",
+					w.id, w.isUpdate, w.isDelete, w.ifAbsent, w.ifVersion, w.enqueuesPrevious, attempt)})
 			}
 		}
 	}

@@ -57,7 +57,7 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 		}
 	}
 	faultInjector := &injector{environment: e, random: forkRandom(random), maxHoldTime: config.maxHoldTime}
-	stopLoad := e.startLoad(ctx, random, config.loadUnits)
+	stopLoad := e.startLoad(ctx, random, config.loadUnits, config.previousBinaryPath == "")
 	if config.previousBinaryPath == "" {
 		err = faultInjector.runFaults(config)
 	} else {
@@ -78,7 +78,7 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 }
 
 // startLoad starts the lanes, audits, splits, imports and backups. stop returns once all is checked.
-func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCount int) (stop func()) {
+func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCount int, allowsUpdates bool) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	e.replayer = &replayer{ctx: ctx, endpoints: slices.Concat(e.httpEndpoints, e.nativeEndpoints), report: e.report}
 	var workers sync.WaitGroup
@@ -88,7 +88,7 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 		if index%(1+backgroundLanesPerUnit) == 0 {
 			l.laneShape = contendedShape
 		}
-		l.garbage = newGarbageModel(l.bucket)
+		l.garbage, l.allowsUpdates = newGarbageModel(l.bucket), allowsUpdates
 		lanes = append(lanes, l)
 		workers.Go(func() { l.runRounds(ctx) })
 	}

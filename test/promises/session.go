@@ -116,6 +116,9 @@ func (s *session) buildWrite(keyIndex int) writeRequest {
 		id: id, bucket: s.round.bucket, key: s.round.keys[keyIndex], requestID: fmt.Sprint("request-", id), firstSentAt: time.Now(),
 		isDelete: s.random.IntN(4) == 0, returnsPrevious: s.random.IntN(2) == 0, enqueuesPrevious: s.random.IntN(2) == 0,
 	}
+	if request.usesRevision = s.round.hasUpdates; s.round.hasUpdates && !request.isDelete && s.random.IntN(2) == 0 {
+		request.isUpdate, request.returnsPrevious = true, false
+	}
 	if s.random.IntN(3) == 0 {
 		request.setCondition(s.round.seenVersions[keyIndex].Load())
 	}
@@ -125,7 +128,7 @@ func (s *session) buildWrite(keyIndex int) writeRequest {
 // setCondition makes the write expect version, or a missing key if version is 0.
 func (r *writeRequest) setCondition(version uint64) {
 	r.ifVersion, r.ifAbsent = version, version == 0
-	r.isDelete = r.isDelete && version != 0
+	r.isDelete, r.isUpdate = r.isDelete && version != 0, r.isUpdate && version != 0
 }
 
 // runRace sends concurrent writes that have the same condition.

@@ -121,15 +121,19 @@ func (m *barrierMonitor) inspectPacket(packet *simloop.Packet) {
 func (m *barrierMonitor) recordRead(request *wire.ReadRequest, response *wire.ReadResponse) {
 	tag := routing.Tag{RangeID: request.RangeId, WitnessEpoch: request.WitnessEpoch}
 	for i, value := range response.GetValues() {
-		m.recordVersion(request.Keys[i], tag, keys.GetVersion(value), routing.Position(response.Position))
+		m.recordVersion(request.Keys[i], tag, keys.GetRevision(value), routing.Position(response.Position))
 	}
 }
 
 func (m *barrierMonitor) recordWrites(request *wire.WriteRequest, response *wire.WriteResponse) {
 	for i, result := range response.GetResults() {
 		if result.IsFinal {
+			revision := result.Version
+			if request.Writes[i].Arguments.GetUpdate() != nil {
+				revision = keys.GetRevision(result.Previous)
+			}
 			tag := routing.Tag{RangeID: request.RangeId, WitnessEpoch: response.WitnessEpoch}
-			m.recordVersion(request.Writes[i].Key, tag, result.Version, routing.Position(response.Position))
+			m.recordVersion(request.Writes[i].Key, tag, revision, routing.Position(response.Position))
 			if view := m.keyStates[keys.Hash(request.Writes[i].Key)].findView(tag); view != nil {
 				m.markStale(view, routing.InitialPosition) // the position of an inherited entry
 			}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/listing"
@@ -56,6 +58,8 @@ func (c *Cluster) NewClient() *Client {
 			core.Put(body.Put, timeout, finishWrite)
 		case *wire.Message_Delete:
 			core.Delete(body.Delete, timeout, finishWrite)
+		case *wire.Message_Update:
+			core.Update(body.Update, timeout, finishWrite)
 		case *wire.Message_Get:
 			core.Get(body.Get, timeout, func(reply *wire.GetReply, failure *wire.Error) {
 				finish(&wire.Message{Body: &wire.Message_GetReply{GetReply: reply.CloneVT()}}, failure)
@@ -144,7 +148,7 @@ func (c *Client) listPage(remainingKeys []string, request *zephyrv1.ListRequest,
 	})
 }
 
-// Write is a Put or Delete with a fixed request ID, which any client may attempt any number of times.
+// Write is a Put, Update or Delete with a fixed request ID, which any client may attempt any number of times.
 type Write struct {
 	*Operation
 	request *wire.Message
@@ -164,15 +168,20 @@ func (c *Client) NewWrite(operation Operation) *Write {
 	if operation.IsConditional && !put.IfAbsent {
 		put.IfVersion = new(history.versions[operation.Expected])
 	}
+	if history.updates != nil {
+		put.IfVersion, put.IfRevision = nil, put.IfVersion
+	}
 	if history.garbage != nil {
 		history.garbage.preparePut(&operation, put)
 	}
 	write := &Write{Operation: &operation, request: &wire.Message{Body: &wire.Message_Put{Put: put}}}
 	if operation.Value == Absent {
 		write.request.Body = &wire.Message_Delete{Delete: &zephyrv1.DeleteRequest{
-			Bucket: Bucket, Key: put.Key, IfVersion: put.IfVersion, ReturnPrevious: put.ReturnPrevious, EnqueuePrevious: put.EnqueuePrevious,
+			Bucket: Bucket, Key: put.Key, IfVersion: put.IfVersion, IfRevision: put.IfRevision, ReturnPrevious: put.ReturnPrevious, EnqueuePrevious: put.EnqueuePrevious,
 			RequestId: put.RequestId, FirstSentAt: put.FirstSentAt,
 		}}
+	} else if operation.IsUpdate {
+		write.request.Body = &wire.Message_Update{Update: buildUpdate(put)}
 	}
 	return write
 }
@@ -183,22 +192,33 @@ func (c *Client) AttemptWrite(write *Write, done func(failure *wire.Error)) {
 	write.attemptCount++
 	c.call(write.request, func(reply *wire.Message) {
 		outcome, previous := OutcomeSuccess, c.decodeValue(reply.GetWriteReply().GetPrevious())
+		reason, updatedPut := reply.GetError().GetReason(), Absent
 		switch failure := reply.GetError(); {
 		case failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION:
-			outcome = OutcomeConditionFailed
+			if outcome = OutcomeConditionFailed; reason == wire.Reason_REASON_UNSPECIFIED && c.cluster.options.InitialVersion == clusterversion.Latest {
+				c.cluster.Failf("the failed condition of %q has no reason", c.cluster.History.formatOperation(write.Operation))
+			}
+		case failure.GetCode() == wire.Code_CODE_NOT_FOUND:
+			outcome, reason = OutcomeConditionFailed, wire.Reason_REASON_ABSENT
 		case failure != nil:
 			if failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED {
 				write.shedCount++
 			}
 			done(failure)
 			return
+		case write.IsUpdate:
+			if updatedPut = Value(c.decodeObject(reply.GetWriteReply().GetPrevious()).Size); previous != write.Value {
+				c.cluster.Failf("%q returned the value %d", c.cluster.History.formatOperation(write.Operation), previous)
+			}
+			previous = Absent
 		case write.Value != Absent:
 			c.recordObject(&zephyrv1.Object{Size: uint64(write.Value), Version: reply.GetWriteReply().GetVersion()})
 		}
 		if write.Outcome == OutcomeUnknown {
 			write.Outcome, write.Previous, write.end = outcome, previous, c.newInstant()
+			write.Reason, write.UpdatedPut = reason, updatedPut
 			c.logOperation(write.Operation)
-		} else if write.Outcome != outcome || write.Previous != previous {
+		} else if write.Outcome != outcome || write.Previous != previous || write.Reason != reason || write.UpdatedPut != updatedPut {
 			c.cluster.Failf("a retry of %q was answered with %v", c.cluster.History.formatOperation(write.Operation), reply)
 		}
 		done(nil)
@@ -206,10 +226,11 @@ func (c *Client) AttemptWrite(write *Write, done func(failure *wire.Error)) {
 }
 
 func (c *Client) call(request *wire.Message, done func(reply *wire.Message)) {
-	isWrite := request.GetPut() != nil || request.GetDelete() != nil
+	isWrite := request.GetPut() != nil || request.GetDelete() != nil || request.GetUpdate() != nil
 	c.send(request, c.Timeout, func(reply *wire.Message) {
 		switch code := reply.GetError().GetCode(); {
 		case reply.GetError() == nil, isWrite && code == wire.Code_CODE_FAILED_PRECONDITION:
+		case request.GetUpdate() != nil && code == wire.Code_CODE_NOT_FOUND:
 		case code == wire.Code_CODE_UNAVAILABLE, code == wire.Code_CODE_DEADLINE_EXCEEDED, code == wire.Code_CODE_RESOURCE_EXHAUSTED:
 			c.logger.Debug("attempt failed", "request", request, "code", code, "error", reply.GetError().Message)
 		default:
@@ -240,18 +261,23 @@ func (c *Client) decodeValue(encoded []byte) Value {
 	if len(encoded) == 0 {
 		return Absent
 	}
+	return c.recordObject(c.decodeObject(encoded))
+}
+
+func (c *Client) decodeObject(encoded []byte) *zephyrv1.Object {
 	object := &zephyrv1.Object{}
 	if err := object.UnmarshalVT(encoded); err != nil {
 		c.cluster.Failf("decode the object %x: %w", encoded, err)
 	}
-	return c.recordObject(object)
+	return object
 }
 
 func (c *Client) recordObject(object *zephyrv1.Object) Value {
-	if err := c.cluster.History.recordVersion(Value(object.Size), object.Version); err != nil {
+	history, value := c.cluster.History, getValue(object)
+	if err := cmp.Or(history.recordVersion(Value(object.Size), object.Version), history.recordVersion(value, cmp.Or(object.Revision, object.Version))); err != nil {
 		c.cluster.Failf("%w", err)
 	}
-	return Value(object.Size)
+	return value
 }
 
 // PutAndWait writes new values to key until a Put succeeds.

@@ -94,7 +94,9 @@ func (c *collector) listGarbage(request *zephyrv1.ListGarbageRequest, pass garba
 				c.cluster.Failf("%w", err)
 				return
 			}
-			value := c.recordObject(entry.Object)
+			replaced := entry.Object.CloneVT()
+			replaced.Version, replaced.Revision = cmp.Or(entry.OriginalVersion, replaced.Version), replaced.Version
+			value := c.recordObject(replaced)
 			if previous, pass.values[value] = entry.Object, true; isChosen(c.garbage.random, c.ackPercent) {
 				collected = append(collected, value)
 			}

@@ -49,7 +49,7 @@ func (g *garbageHistory) preparePut(put *Operation, request *zephyrv1.PutRequest
 
 // recordEntry returns an error unless entry has the content that some Put wrote.
 func (g *garbageHistory) recordEntry(entry *zephyrv1.GarbageEntry, pageStart, pageEnd int64) error {
-	object := g.objects[Value(entry.Object.Size)]
+	object := g.objects[getValue(entry.Object)]
 	if object == nil || entry.Bucket != Bucket || entry.Object.Key != object.put.Key || string(entry.Object.Location) != object.location {
 		return fmt.Errorf("no Put wrote the garbage entry %v", entry)
 	}

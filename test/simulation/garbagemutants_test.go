@@ -10,7 +10,7 @@ var garbageMutants = []mutant{
 			"b.applyMutation(previous, &writeop.Mutation{Keyspace: keys.Garbage, Suffix: keys.AppendGarbageSuffix(nil, keys.GetVersion(previous)), "+
 			"Body: keys.AppendGarbageValue(nil, previous, entry.evaluation.UnixNanoseconds)})\n}\nfor index := range mutations {")},
 	{"garbage-needs-another-reason-to-read", simulationPackage, replace("store/writeop", "write.IfAbsent || copiesPrevious", "write.IfAbsent || write.ReturnPrevious")},
-	{"garbage-key-has-no-version", simulationPackage, replace("base/keys", "AppendUint64(buffer, version)", "AppendUint64(buffer, 0*version)")},
+	{"garbage-key-has-no-version", simulationPackage, replace("base/keys", "AppendUint64(buffer, revision)", "AppendUint64(buffer, 0*revision)")},
 	{"garbage-is-not-in-snapshots", simulationPackage, replace("store/apply", "remainingSpans: GetSpans(state.Range)", "remainingSpans: GetSpans(state.Range)[:1]")},
 	{"garbage-page-ignores-range-end", simulationPackage, replace("store/apply", ".GetBound(rangeEnd)", ".GetBound([]byte(keys.UserEnd))")},
 	{"garbage-flag-is-not-forwarded", simulationPackage, replace("store/writeop", ", EnqueuePrevious: p.EnqueuePrevious,", ",")},

@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 // linearizabilityTimeout is real time. A history that takes longer to check counts as a failure.
 const linearizabilityTimeout = time.Minute
 
-// Value identifies the Put that wrote an object. Absent stands for a missing key.
+// Value identifies the Put or Update that wrote an object. Absent stands for a missing key.
 type Value uint64
 
 // Absent is the value of a key that does not exist.
@@ -44,6 +46,12 @@ type Operation struct {
 	ReturnsPrevious bool
 	Previous        Value
 	Outcome         Outcome
+	// IsUpdate makes the write an Update, which requires an object. UpdatedPut is the value of the Put whose
+	// size and version its result has.
+	IsUpdate   bool
+	UpdatedPut Value
+	// Reason is that of OutcomeConditionFailed, if the cluster has given one.
+	Reason wire.Reason
 
 	// source names the client and the kind of call.
 	source     string
@@ -66,10 +74,12 @@ type History struct {
 	operations   []*Operation
 	lastSequence int64
 	lastValue    Value
-	// versions holds the version of every value that a client has seen.
+	// versions holds the revision of every value that a client has seen. That of a Put is also its version.
 	versions map[Value]uint64
 	// garbage is nil unless the writes have enqueue_previous.
 	garbage *garbageHistory
+	// updates is nil unless the workload has Updates.
+	updates *updateHistory
 }
 
 // NewValue returns a value that no other Put writes.
@@ -108,24 +118,46 @@ func (h *History) recordVersion(value Value, version uint64) error {
 // register is the sequential specification of one key.
 type register struct {
 	value Value
+	// putValue is that of the last Put or Delete.
+	putValue Value
 	// maxVersion is the highest known version that the key has had, deleted ones included.
 	maxVersion uint64
 }
 
 func (h *History) applyOperation(state register, operation *Operation) (isLegal bool, next register) {
-	isConditionMet := !operation.IsConditional || state.value == operation.Expected
+	reason := operation.findFailureReason(state.value)
+	isConditionMet := reason == wire.Reason_REASON_UNSPECIFIED
 	version := h.versions[operation.Value]
 	switch {
 	case !operation.IsWrite:
 		return state.value == operation.Value, state
 	case operation.Outcome == OutcomeConditionFailed:
-		return !isConditionMet, state
+		return !isConditionMet && (operation.Reason == reason || operation.Reason == wire.Reason_REASON_UNSPECIFIED), state
 	case !isConditionMet:
 		return operation.Outcome == OutcomeUnknown, state
 	case operation.Outcome == OutcomeSuccess && operation.ReturnsPrevious && operation.Previous != state.value:
 		return false, state
+	case operation.IsUpdate:
+		keepsPut := operation.Outcome != OutcomeSuccess || operation.UpdatedPut == state.putValue
+		return keepsPut && (version == 0 || version > state.maxVersion), register{operation.Value, state.putValue, max(version, state.maxVersion)}
 	default:
-		return version == 0 || version > state.maxVersion, register{operation.Value, max(version, state.maxVersion)}
+		return version == 0 || version > state.maxVersion, register{operation.Value, operation.Value, max(version, state.maxVersion)}
+	}
+}
+
+// findFailureReason returns REASON_UNSPECIFIED if the write applies to a key with the value current.
+func (o *Operation) findFailureReason(current Value) wire.Reason {
+	switch {
+	case o.IsUpdate && current == Absent:
+		return wire.Reason_REASON_ABSENT
+	case !o.IsConditional || current == o.Expected:
+		return wire.Reason_REASON_UNSPECIFIED
+	case o.Expected == Absent:
+		return wire.Reason_REASON_EXISTS
+	case current == Absent:
+		return wire.Reason_REASON_ABSENT
+	default:
+		return wire.Reason_REASON_MISMATCH
 	}
 }
 
@@ -204,6 +236,9 @@ func (h *History) formatViolation(operations []*Operation, linearized []int) str
 func (h *History) formatOperation(o *Operation) string {
 	text := fmt.Sprintf("%.6f to %.6f %s %s value %d version %d",
 		o.start.time.Seconds(), o.end.time.Seconds(), o.source, o.Key, o.Value, h.versions[o.Value])
+	if o.IsUpdate {
+		text += fmt.Sprintf(" update of %d", o.UpdatedPut)
+	}
 	if o.IsConditional {
 		text += fmt.Sprintf(" if %d", o.Expected)
 	}

@@ -67,6 +67,9 @@ func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, e
 	if seed%garbageSeedInterval == 1 {
 		c.History.enableGarbage(rand.New(rand.NewPCG(seed, 2)))
 	}
+	if seed%updateSeedInterval == 4 && seed%upgradeSeedInterval != 3 {
+		c.History.updates = &updateHistory{rand.New(rand.NewPCG(seed, 9))}
+	}
 	defer func() {
 		result = Result{c.GetDigest(), c.History.CountSuccesses(), len(c.firstReports), c.losses.totalCount, c.Now()}
 		if cause := recover(); cause != nil {

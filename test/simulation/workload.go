@@ -105,6 +105,9 @@ func (w *workload) newWrite(client *Client, key string) *Write {
 	if expected := w.lastSeen[key]; isChosen(random, 40) && (expected != Absent || operation.Value != Absent) {
 		operation.IsConditional, operation.Expected = true, expected
 	}
+	if updates := w.cluster.History.updates; updates != nil {
+		updates.chooseUpdate(&operation)
+	}
 	return client.NewWrite(operation)
 }
 

@@ -401,9 +401,11 @@ type BackupPart struct {
 	// How far last_version is above the versions that the part's own state is known to include.
 	SkippedVersionCount uint64 `protobuf:"varint,15,opt,name=skipped_version_count,json=skippedVersionCount,proto3" json:"skipped_version_count,omitempty"`
 	// Set if an incomplete part may lack garbage records of its state, because their file was damaged.
-	LacksGarbage  bool `protobuf:"varint,16,opt,name=lacks_garbage,json=lacksGarbage,proto3" json:"lacks_garbage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksGarbage bool `protobuf:"varint,16,opt,name=lacks_garbage,json=lacksGarbage,proto3" json:"lacks_garbage,omitempty"`
+	// The range had version 5 or later, so its records may have a revision or attributes.
+	MayHaveRevisions bool `protobuf:"varint,17,opt,name=may_have_revisions,json=mayHaveRevisions,proto3" json:"may_have_revisions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -544,6 +546,13 @@ func (x *BackupPart) GetSkippedVersionCount() uint64 {
 func (x *BackupPart) GetLacksGarbage() bool {
 	if x != nil {
 		return x.LacksGarbage
+	}
+	return false
+}
+
+func (x *BackupPart) GetMayHaveRevisions() bool {
+	if x != nil {
+		return x.MayHaveRevisions
 	}
 	return false
 }
@@ -726,7 +735,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"\x84\x05\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xb2\x05\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -749,7 +758,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\vlacks_state\x18\x0e \x01(\bR\n" +
 	"lacksState\x122\n" +
 	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\x12#\n" +
-	"\rlacks_garbage\x18\x10 \x01(\bR\flacksGarbage\"z\n" +
+	"\rlacks_garbage\x18\x10 \x01(\bR\flacksGarbage\x12,\n" +
+	"\x12may_have_revisions\x18\x11 \x01(\bR\x10mayHaveRevisions\"z\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +

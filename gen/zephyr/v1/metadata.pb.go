@@ -26,13 +26,16 @@ const (
 type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Rises strictly per key and is never reused, even after a delete.
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Size          uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      []byte                 `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Location      []byte                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
-	ModifiedAt    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
-	UserMetadata  map[string]string      `protobuf:"bytes,7,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Rises strictly with each Put of the key and is never reused, even after a delete.
+	Version      uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Size         uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum     []byte                 `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Location     []byte                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
+	ModifiedAt   *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	UserMetadata map[string]string      `protobuf:"bytes,7,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Rises strictly with each Put or Update of the key. It equals version until the first Update.
+	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	Attributes    []byte `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +115,20 @@ func (x *Object) GetModifiedAt() *timestamppb.Timestamp {
 func (x *Object) GetUserMetadata() map[string]string {
 	if x != nil {
 		return x.UserMetadata
+	}
+	return nil
+}
+
+func (x *Object) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Object) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
 	}
 	return nil
 }
@@ -237,7 +254,7 @@ type PutRequest struct {
 	UserMetadata map[string]string `protobuf:"bytes,7,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Write only if the key has this version. 0 is invalid.
 	IfVersion *uint64 `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	// Write only if the key does not exist. Excludes if_version.
+	// Write only if the key does not exist. Excludes all other conditions.
 	IfAbsent       bool `protobuf:"varint,9,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	ReturnPrevious bool `protobuf:"varint,10,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
 	// Up to 64 bytes. The same write with the same ID within 30 s returns the first result.
@@ -248,8 +265,20 @@ type PutRequest struct {
 	// The replaced object enters the garbage queue atomically with the write, unless it has a
 	// location and the write keeps it.
 	EnqueuePrevious bool `protobuf:"varint,13,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Write only if the key exists.
+	IfExists bool `protobuf:"varint,14,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	// Write only if the key has this revision. 0 is invalid.
+	IfRevision *uint64 `protobuf:"varint,15,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	// Write only if the key exists and has this checksum, which may be empty.
+	IfChecksum []byte `protobuf:"bytes,16,opt,name=if_checksum,json=ifChecksum,proto3,oneof" json:"if_checksum,omitempty"`
+	// Write only if the key exists and has this location, which may be empty.
+	IfLocation []byte `protobuf:"bytes,17,opt,name=if_location,json=ifLocation,proto3,oneof" json:"if_location,omitempty"`
+	// Up to 256 opaque bytes, which a listing with summary_only keeps.
+	Attributes []byte `protobuf:"bytes,18,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// Replaces the time of the write, for replication. In the years 1678 to 2261.
+	ModifiedAt    *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -373,6 +402,48 @@ func (x *PutRequest) GetEnqueuePrevious() bool {
 	return false
 }
 
+func (x *PutRequest) GetIfExists() bool {
+	if x != nil {
+		return x.IfExists
+	}
+	return false
+}
+
+func (x *PutRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+func (x *PutRequest) GetIfChecksum() []byte {
+	if x != nil {
+		return x.IfChecksum
+	}
+	return nil
+}
+
+func (x *PutRequest) GetIfLocation() []byte {
+	if x != nil {
+		return x.IfLocation
+	}
+	return nil
+}
+
+func (x *PutRequest) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *PutRequest) GetModifiedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ModifiedAt
+	}
+	return nil
+}
+
 type PutResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -436,6 +507,10 @@ type DeleteRequest struct {
 	RequestId       string                 `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	FirstSentAt     *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	EnqueuePrevious bool                   `protobuf:"varint,8,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
+	IfExists        bool                   `protobuf:"varint,9,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	IfRevision      *uint64                `protobuf:"varint,10,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	IfChecksum      []byte                 `protobuf:"bytes,11,opt,name=if_checksum,json=ifChecksum,proto3,oneof" json:"if_checksum,omitempty"`
+	IfLocation      []byte                 `protobuf:"bytes,12,opt,name=if_location,json=ifLocation,proto3,oneof" json:"if_location,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -526,6 +601,34 @@ func (x *DeleteRequest) GetEnqueuePrevious() bool {
 	return false
 }
 
+func (x *DeleteRequest) GetIfExists() bool {
+	if x != nil {
+		return x.IfExists
+	}
+	return false
+}
+
+func (x *DeleteRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+func (x *DeleteRequest) GetIfChecksum() []byte {
+	if x != nil {
+		return x.IfChecksum
+	}
+	return nil
+}
+
+func (x *DeleteRequest) GetIfLocation() []byte {
+	if x != nil {
+		return x.IfLocation
+	}
+	return nil
+}
+
 type DeleteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Previous      *Object                `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
@@ -570,6 +673,222 @@ func (x *DeleteResponse) GetPrevious() *Object {
 	return nil
 }
 
+// UpdateRequest keeps the object's version, size, checksum and modified_at, and each field that it does not set.
+// The fields without a comment are as in PutRequest.
+type UpdateRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Bucket  string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Account string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	// The version to update. The default is the current one.
+	Version *uint64 `protobuf:"varint,4,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	// An empty value clears the field.
+	Location []byte `protobuf:"bytes,5,opt,name=location,proto3,oneof" json:"location,omitempty"`
+	// An empty value clears the field.
+	Attributes []byte `protobuf:"bytes,6,opt,name=attributes,proto3,oneof" json:"attributes,omitempty"`
+	// Entries of user_metadata to add or replace. The limit of 8 KiB applies to the result.
+	SetMetadata map[string]string `protobuf:"bytes,7,rep,name=set_metadata,json=setMetadata,proto3" json:"set_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Up to 1,000 names to remove from user_metadata, none of them in set_metadata.
+	RemoveMetadata []string `protobuf:"bytes,8,rep,name=remove_metadata,json=removeMetadata,proto3" json:"remove_metadata,omitempty"`
+	IfVersion      *uint64  `protobuf:"varint,9,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	IfExists       bool     `protobuf:"varint,10,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	IfRevision     *uint64  `protobuf:"varint,11,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	IfChecksum     []byte   `protobuf:"bytes,12,opt,name=if_checksum,json=ifChecksum,proto3,oneof" json:"if_checksum,omitempty"`
+	IfLocation     []byte   `protobuf:"bytes,13,opt,name=if_location,json=ifLocation,proto3,oneof" json:"if_location,omitempty"`
+	// If the update changes location, the object as it was before enters the garbage queue atomically.
+	EnqueuePrevious bool                   `protobuf:"varint,14,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
+	RequestId       string                 `protobuf:"bytes,15,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	FirstSentAt     *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UpdateRequest) Reset() {
+	*x = UpdateRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRequest) ProtoMessage() {}
+
+func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
+func (*UpdateRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UpdateRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
+}
+
+func (x *UpdateRequest) GetLocation() []byte {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetSetMetadata() map[string]string {
+	if x != nil {
+		return x.SetMetadata
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetRemoveMetadata() []string {
+	if x != nil {
+		return x.RemoveMetadata
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+func (x *UpdateRequest) GetIfExists() bool {
+	if x != nil {
+		return x.IfExists
+	}
+	return false
+}
+
+func (x *UpdateRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+func (x *UpdateRequest) GetIfChecksum() []byte {
+	if x != nil {
+		return x.IfChecksum
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetIfLocation() []byte {
+	if x != nil {
+		return x.IfLocation
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetEnqueuePrevious() bool {
+	if x != nil {
+		return x.EnqueuePrevious
+	}
+	return false
+}
+
+func (x *UpdateRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
+}
+
+type UpdateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateResponse) Reset() {
+	*x = UpdateResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateResponse) ProtoMessage() {}
+
+func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
+func (*UpdateResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UpdateResponse) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Bucket  string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
@@ -590,7 +909,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[7]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +921,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[7]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +934,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRequest) GetBucket() string {
@@ -686,7 +1005,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[8]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +1017,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[8]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +1030,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListResponse) GetObjects() []*Object {
@@ -751,7 +1070,7 @@ type ListGarbageRequest struct {
 
 func (x *ListGarbageRequest) Reset() {
 	*x = ListGarbageRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1082,7 @@ func (x *ListGarbageRequest) String() string {
 func (*ListGarbageRequest) ProtoMessage() {}
 
 func (x *ListGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1095,7 @@ func (x *ListGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGarbageRequest.ProtoReflect.Descriptor instead.
 func (*ListGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListGarbageRequest) GetBucket() string {
@@ -826,7 +1145,7 @@ type ListGarbageResponse struct {
 
 func (x *ListGarbageResponse) Reset() {
 	*x = ListGarbageResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +1157,7 @@ func (x *ListGarbageResponse) String() string {
 func (*ListGarbageResponse) ProtoMessage() {}
 
 func (x *ListGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +1170,7 @@ func (x *ListGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGarbageResponse.ProtoReflect.Descriptor instead.
 func (*ListGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListGarbageResponse) GetEntries() []*GarbageEntry {
@@ -869,17 +1188,21 @@ func (x *ListGarbageResponse) GetNextPageToken() string {
 }
 
 type GarbageEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Object        *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
-	ReplacedAt    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Its version identifies the entry in AckGarbage. That is the revision of the replaced object, because
+	// Update can enqueue one version several times.
+	Object     *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	ReplacedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
+	// The version of the replaced object if it differs from its revision, and otherwise 0.
+	OriginalVersion uint64 `protobuf:"varint,4,opt,name=original_version,json=originalVersion,proto3" json:"original_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GarbageEntry) Reset() {
 	*x = GarbageEntry{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1214,7 @@ func (x *GarbageEntry) String() string {
 func (*GarbageEntry) ProtoMessage() {}
 
 func (x *GarbageEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1227,7 @@ func (x *GarbageEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageEntry.ProtoReflect.Descriptor instead.
 func (*GarbageEntry) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GarbageEntry) GetBucket() string {
@@ -928,6 +1251,13 @@ func (x *GarbageEntry) GetReplacedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *GarbageEntry) GetOriginalVersion() uint64 {
+	if x != nil {
+		return x.OriginalVersion
+	}
+	return 0
+}
+
 type AckGarbageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 1,000. One that is not in the queue has no effect.
@@ -940,7 +1270,7 @@ type AckGarbageRequest struct {
 
 func (x *AckGarbageRequest) Reset() {
 	*x = AckGarbageRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1282,7 @@ func (x *AckGarbageRequest) String() string {
 func (*AckGarbageRequest) ProtoMessage() {}
 
 func (x *AckGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1295,7 @@ func (x *AckGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckGarbageRequest.ProtoReflect.Descriptor instead.
 func (*AckGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AckGarbageRequest) GetEntries() []*ObjectVersion {
@@ -993,7 +1323,7 @@ type ObjectVersion struct {
 
 func (x *ObjectVersion) Reset() {
 	*x = ObjectVersion{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1335,7 @@ func (x *ObjectVersion) String() string {
 func (*ObjectVersion) ProtoMessage() {}
 
 func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1348,7 @@ func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectVersion.ProtoReflect.Descriptor instead.
 func (*ObjectVersion) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ObjectVersion) GetBucket() string {
@@ -1050,7 +1380,7 @@ type AckGarbageResponse struct {
 
 func (x *AckGarbageResponse) Reset() {
 	*x = AckGarbageResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1392,7 @@ func (x *AckGarbageResponse) String() string {
 func (*AckGarbageResponse) ProtoMessage() {}
 
 func (x *AckGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,14 +1405,14 @@ func (x *AckGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckGarbageResponse.ProtoReflect.Descriptor instead.
 func (*AckGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 var File_zephyr_v1_metadata_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x02\n" +
+	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x03\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1091,17 +1421,21 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\blocation\x18\x05 \x01(\fR\blocation\x12;\n" +
 	"\vmodified_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"modifiedAt\x12H\n" +
-	"\ruser_metadata\x18\a \x03(\v2#.zephyr.v1.Object.UserMetadataEntryR\fuserMetadata\x1a?\n" +
+	"\ruser_metadata\x18\a \x03(\v2#.zephyr.v1.Object.UserMetadataEntryR\fuserMetadata\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x04R\brevision\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\t \x01(\fR\n" +
+	"attributes\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x0f\x10\x10\"P\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\"8\n" +
 	"\vGetResponse\x12)\n" +
-	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xae\x04\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xca\x06\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
@@ -1119,14 +1453,29 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\v \x01(\tR\trequestId\x12>\n" +
 	"\rfirst_sent_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12)\n" +
-	"\x10enqueue_previous\x18\r \x01(\bR\x0fenqueuePrevious\x1a?\n" +
+	"\x10enqueue_previous\x18\r \x01(\bR\x0fenqueuePrevious\x12\x1b\n" +
+	"\tif_exists\x18\x0e \x01(\bR\bifExists\x12$\n" +
+	"\vif_revision\x18\x0f \x01(\x04H\x01R\n" +
+	"ifRevision\x88\x01\x01\x12$\n" +
+	"\vif_checksum\x18\x10 \x01(\fH\x02R\n" +
+	"ifChecksum\x88\x01\x01\x12$\n" +
+	"\vif_location\x18\x11 \x01(\fH\x03R\n" +
+	"ifLocation\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x12 \x01(\fR\n" +
+	"attributes\x12;\n" +
+	"\vmodified_at\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"modifiedAt\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
-	"\v_if_version\"g\n" +
+	"\v_if_versionB\x0e\n" +
+	"\f_if_revisionB\x0e\n" +
+	"\f_if_checksumB\x0e\n" +
+	"\f_if_location\"g\n" +
 	"\vPutResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12-\n" +
-	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xb9\x02\n" +
+	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xf8\x03\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -1137,10 +1486,59 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestId\x12>\n" +
 	"\rfirst_sent_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12)\n" +
-	"\x10enqueue_previous\x18\b \x01(\bR\x0fenqueuePreviousB\r\n" +
-	"\v_if_version\"?\n" +
+	"\x10enqueue_previous\x18\b \x01(\bR\x0fenqueuePrevious\x12\x1b\n" +
+	"\tif_exists\x18\t \x01(\bR\bifExists\x12$\n" +
+	"\vif_revision\x18\n" +
+	" \x01(\x04H\x01R\n" +
+	"ifRevision\x88\x01\x01\x12$\n" +
+	"\vif_checksum\x18\v \x01(\fH\x02R\n" +
+	"ifChecksum\x88\x01\x01\x12$\n" +
+	"\vif_location\x18\f \x01(\fH\x03R\n" +
+	"ifLocation\x88\x01\x01B\r\n" +
+	"\v_if_versionB\x0e\n" +
+	"\f_if_revisionB\x0e\n" +
+	"\f_if_checksumB\x0e\n" +
+	"\f_if_location\"?\n" +
 	"\x0eDeleteResponse\x12-\n" +
-	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xf3\x01\n" +
+	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\x93\x06\n" +
+	"\rUpdateRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x1d\n" +
+	"\aversion\x18\x04 \x01(\x04H\x00R\aversion\x88\x01\x01\x12\x1f\n" +
+	"\blocation\x18\x05 \x01(\fH\x01R\blocation\x88\x01\x01\x12#\n" +
+	"\n" +
+	"attributes\x18\x06 \x01(\fH\x02R\n" +
+	"attributes\x88\x01\x01\x12L\n" +
+	"\fset_metadata\x18\a \x03(\v2).zephyr.v1.UpdateRequest.SetMetadataEntryR\vsetMetadata\x12'\n" +
+	"\x0fremove_metadata\x18\b \x03(\tR\x0eremoveMetadata\x12\"\n" +
+	"\n" +
+	"if_version\x18\t \x01(\x04H\x03R\tifVersion\x88\x01\x01\x12\x1b\n" +
+	"\tif_exists\x18\n" +
+	" \x01(\bR\bifExists\x12$\n" +
+	"\vif_revision\x18\v \x01(\x04H\x04R\n" +
+	"ifRevision\x88\x01\x01\x12$\n" +
+	"\vif_checksum\x18\f \x01(\fH\x05R\n" +
+	"ifChecksum\x88\x01\x01\x12$\n" +
+	"\vif_location\x18\r \x01(\fH\x06R\n" +
+	"ifLocation\x88\x01\x01\x12)\n" +
+	"\x10enqueue_previous\x18\x0e \x01(\bR\x0fenqueuePrevious\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x0f \x01(\tR\trequestId\x12>\n" +
+	"\rfirst_sent_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x1a>\n" +
+	"\x10SetMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
+	"\n" +
+	"\b_versionB\v\n" +
+	"\t_locationB\r\n" +
+	"\v_attributesB\r\n" +
+	"\v_if_versionB\x0e\n" +
+	"\f_if_revisionB\x0e\n" +
+	"\f_if_checksumB\x0e\n" +
+	"\f_if_location\";\n" +
+	"\x0eUpdateResponse\x12)\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xf3\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
@@ -1166,12 +1564,13 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\"p\n" +
 	"\x13ListGarbageResponse\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.zephyr.v1.GarbageEntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8e\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb9\x01\n" +
 	"\fGarbageEntry\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12)\n" +
 	"\x06object\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12;\n" +
 	"\vreplaced_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"replacedAt\"a\n" +
+	"replacedAt\x12)\n" +
+	"\x10original_version\x18\x04 \x01(\x04R\x0foriginalVersion\"a\n" +
 	"\x11AckGarbageRequest\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.zephyr.v1.ObjectVersionR\aentries\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\"S\n" +
@@ -1179,11 +1578,12 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"\x14\n" +
-	"\x12AckGarbageResponse2\x8e\x03\n" +
+	"\x12AckGarbageResponse2\xcd\x03\n" +
 	"\x0fMetadataService\x124\n" +
 	"\x03Get\x12\x15.zephyr.v1.GetRequest\x1a\x16.zephyr.v1.GetResponse\x124\n" +
 	"\x03Put\x12\x15.zephyr.v1.PutRequest\x1a\x16.zephyr.v1.PutResponse\x12=\n" +
-	"\x06Delete\x12\x18.zephyr.v1.DeleteRequest\x1a\x19.zephyr.v1.DeleteResponse\x127\n" +
+	"\x06Delete\x12\x18.zephyr.v1.DeleteRequest\x1a\x19.zephyr.v1.DeleteResponse\x12=\n" +
+	"\x06Update\x12\x18.zephyr.v1.UpdateRequest\x1a\x19.zephyr.v1.UpdateResponse\x127\n" +
 	"\x04List\x12\x16.zephyr.v1.ListRequest\x1a\x17.zephyr.v1.ListResponse\x12L\n" +
 	"\vListGarbage\x12\x1d.zephyr.v1.ListGarbageRequest\x1a\x1e.zephyr.v1.ListGarbageResponse\x12I\n" +
 	"\n" +
@@ -1201,7 +1601,7 @@ func file_zephyr_v1_metadata_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_metadata_proto_rawDescData
 }
 
-var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_zephyr_v1_metadata_proto_goTypes = []any{
 	(*Object)(nil),                // 0: zephyr.v1.Object
 	(*GetRequest)(nil),            // 1: zephyr.v1.GetRequest
@@ -1210,52 +1610,61 @@ var file_zephyr_v1_metadata_proto_goTypes = []any{
 	(*PutResponse)(nil),           // 4: zephyr.v1.PutResponse
 	(*DeleteRequest)(nil),         // 5: zephyr.v1.DeleteRequest
 	(*DeleteResponse)(nil),        // 6: zephyr.v1.DeleteResponse
-	(*ListRequest)(nil),           // 7: zephyr.v1.ListRequest
-	(*ListResponse)(nil),          // 8: zephyr.v1.ListResponse
-	(*ListGarbageRequest)(nil),    // 9: zephyr.v1.ListGarbageRequest
-	(*ListGarbageResponse)(nil),   // 10: zephyr.v1.ListGarbageResponse
-	(*GarbageEntry)(nil),          // 11: zephyr.v1.GarbageEntry
-	(*AckGarbageRequest)(nil),     // 12: zephyr.v1.AckGarbageRequest
-	(*ObjectVersion)(nil),         // 13: zephyr.v1.ObjectVersion
-	(*AckGarbageResponse)(nil),    // 14: zephyr.v1.AckGarbageResponse
-	nil,                           // 15: zephyr.v1.Object.UserMetadataEntry
-	nil,                           // 16: zephyr.v1.PutRequest.UserMetadataEntry
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*UpdateRequest)(nil),         // 7: zephyr.v1.UpdateRequest
+	(*UpdateResponse)(nil),        // 8: zephyr.v1.UpdateResponse
+	(*ListRequest)(nil),           // 9: zephyr.v1.ListRequest
+	(*ListResponse)(nil),          // 10: zephyr.v1.ListResponse
+	(*ListGarbageRequest)(nil),    // 11: zephyr.v1.ListGarbageRequest
+	(*ListGarbageResponse)(nil),   // 12: zephyr.v1.ListGarbageResponse
+	(*GarbageEntry)(nil),          // 13: zephyr.v1.GarbageEntry
+	(*AckGarbageRequest)(nil),     // 14: zephyr.v1.AckGarbageRequest
+	(*ObjectVersion)(nil),         // 15: zephyr.v1.ObjectVersion
+	(*AckGarbageResponse)(nil),    // 16: zephyr.v1.AckGarbageResponse
+	nil,                           // 17: zephyr.v1.Object.UserMetadataEntry
+	nil,                           // 18: zephyr.v1.PutRequest.UserMetadataEntry
+	nil,                           // 19: zephyr.v1.UpdateRequest.SetMetadataEntry
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
 }
 var file_zephyr_v1_metadata_proto_depIdxs = []int32{
-	17, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
-	15, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
+	20, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
+	17, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
 	0,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
-	16, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
-	17, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	0,  // 5: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
-	0,  // 6: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
-	17, // 7: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	0,  // 8: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
-	0,  // 9: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
-	18, // 10: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
-	11, // 11: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
-	0,  // 12: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
-	17, // 13: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
-	13, // 14: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
-	1,  // 15: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
-	3,  // 16: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
-	5,  // 17: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
-	7,  // 18: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
-	9,  // 19: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
-	12, // 20: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
-	2,  // 21: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
-	4,  // 22: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
-	6,  // 23: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
-	8,  // 24: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
-	10, // 25: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
-	14, // 26: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
-	21, // [21:27] is the sub-list for method output_type
-	15, // [15:21] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
+	20, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	20, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
+	0,  // 6: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
+	0,  // 7: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
+	20, // 8: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	0,  // 9: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
+	19, // 10: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
+	20, // 11: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	0,  // 12: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
+	0,  // 13: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
+	21, // 14: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
+	13, // 15: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
+	0,  // 16: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
+	20, // 17: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
+	15, // 18: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
+	1,  // 19: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
+	3,  // 20: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
+	5,  // 21: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
+	7,  // 22: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
+	9,  // 23: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
+	11, // 24: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
+	14, // 25: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
+	2,  // 26: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
+	4,  // 27: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
+	6,  // 28: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
+	8,  // 29: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
+	10, // 30: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
+	12, // 31: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
+	16, // 32: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_metadata_proto_init() }
@@ -1265,13 +1674,14 @@ func file_zephyr_v1_metadata_proto_init() {
 	}
 	file_zephyr_v1_metadata_proto_msgTypes[3].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[5].OneofWrappers = []any{}
+	file_zephyr_v1_metadata_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_metadata_proto_rawDesc), len(file_zephyr_v1_metadata_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -110,6 +110,35 @@ func (m *DeleteResponse) CheckKnownFields() error {
 }
 
 // CheckKnownFields implements knownfields.Checker.
+func (m *UpdateRequest) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *UpdateResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetObject().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
 func (m *ListRequest) CheckKnownFields() error {
 	if m == nil {
 		return nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -23,6 +24,8 @@ type Line struct {
 	Key    string `json:"key"`
 	// BackupVersion is that of the key's object in the backup, or 0 if it has none.
 	BackupVersion uint64 `json:"backup_version,string"`
+	// BackupRevision is that object's revision, or 0 if it equals BackupVersion.
+	BackupRevision uint64 `json:"backup_revision,omitzero,string"`
 	// Writes are in the order of each range's log, and otherwise of the leaders' clocks.
 	Writes []Write `json:"writes"`
 }
@@ -34,6 +37,7 @@ type Operation string
 const (
 	Put    Operation = "put"
 	Delete Operation = "delete"
+	Update Operation = "update"
 	Other  Operation = "other"
 )
 
@@ -46,14 +50,26 @@ type Write struct {
 	Time      time.Time `json:"time,omitzero"`
 	IfAbsent  bool      `json:"if_absent,omitzero"`
 	IfVersion uint64    `json:"if_version,omitzero,string"`
+	// The conditions of version 5.
+	IfExists   bool   `json:"if_exists,omitzero"`
+	IfRevision uint64 `json:"if_revision,omitzero,string"`
+	IfChecksum Bytes  `json:"if_checksum,omitzero"`
+	IfLocation Bytes  `json:"if_location,omitzero"`
 	// IsUnordered marks a deletion in a table file, which has neither a version nor a time.
 	IsUnordered bool `json:"is_unordered,omitzero"`
-	// Version is that of a stored object. The version of a logged put is unknown.
-	Version      uint64            `json:"version,omitzero,string"`
-	Size         uint64            `json:"size,omitzero,string"`
-	Checksum     Bytes             `json:"checksum,omitzero"`
-	Location     Bytes             `json:"location,omitzero"`
-	UserMetadata map[string]string `json:"user_metadata,omitempty"`
+	// Version is that of a stored object, or the one that an update names. The version of a logged put is unknown.
+	Version uint64 `json:"version,omitzero,string"`
+	// Revision is that of a stored object, or 0 if it equals Version.
+	Revision   uint64 `json:"revision,omitzero,string"`
+	Size       uint64 `json:"size,omitzero,string"`
+	Checksum   Bytes  `json:"checksum,omitzero"`
+	Location   Bytes  `json:"location,omitzero"`
+	Attributes Bytes  `json:"attributes,omitzero"`
+	// UserMetadata of an update is its set_metadata.
+	UserMetadata   map[string]string `json:"user_metadata,omitempty"`
+	RemoveMetadata []string          `json:"remove_metadata,omitempty"`
+	// ModifiedAt is set if a logged put has that field.
+	ModifiedAt time.Time `json:"modified_at,omitzero"`
 	// RawKey and RawValue are the stored record of the operation Other. For a logged one, RawValue is the wire.Write.
 	RawKey   Bytes `json:"raw_key,omitzero"`
 	RawValue Bytes `json:"raw_value,omitzero"`
@@ -64,7 +80,7 @@ type Bytes []byte
 
 // UnmarshalText refuses base64 that is not canonical.
 func (b *Bytes) UnmarshalText(text []byte) (err error) {
-	*b, err = strictbase64.AppendDecode(nil, text, "the value")
+	*b, err = strictbase64.AppendDecode([]byte{}, text, "the value")
 	return err
 }
 
@@ -73,6 +89,7 @@ func NewPut(value []byte) (Write, error) {
 	object := &zephyrv1.Object{}
 	err := object.UnmarshalVT(value)
 	write := Write{Operation: Put, Version: object.Version, Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata}
+	write.Revision, write.Attributes = object.Revision, object.Attributes
 	if object.ModifiedAt != nil {
 		write.Time = object.ModifiedAt.AsTime()
 	}
@@ -81,25 +98,47 @@ func NewPut(value []byte) (Write, error) {
 
 // NewPutRequest returns write as a request without a condition.
 func (l *Line) NewPutRequest(write *Write) *zephyrv1.PutRequest {
-	return &zephyrv1.PutRequest{Bucket: l.Bucket, Key: l.Key, Size: write.Size, Checksum: write.Checksum, Location: write.Location, UserMetadata: write.UserMetadata}
+	request := &zephyrv1.PutRequest{
+		Bucket: l.Bucket, Key: l.Key, Size: write.Size, Checksum: write.Checksum, Location: write.Location, UserMetadata: write.UserMetadata, Attributes: write.Attributes,
+	}
+	if !write.ModifiedAt.IsZero() {
+		request.ModifiedAt = timestamppb.New(write.ModifiedAt)
+	}
+	return request
+}
+
+// GetBackupRevision returns the revision of the key's object in the backup, or 0 if it has none.
+func (l *Line) GetBackupRevision() uint64 { return max(l.BackupRevision, l.BackupVersion) }
+
+// GetRevision returns the revision of a stored object, or 0 for a logged write.
+func (w *Write) GetRevision() uint64 {
+	if w.Operation != Put {
+		return 0
+	}
+	return max(w.Revision, w.Version)
 }
 
 // FindLastEffective returns the last write whose condition holds if all of l.Writes follow the backup, or nil.
-// isDecided is false if that depends on an unknown version or order.
+// isDecided is false if that depends on an unknown version or order, or on fields of the object, which l lacks.
 func (l *Line) FindLastEffective() (last *Write, isDecided bool) {
-	// version is 0 after a logged put, whose version is above highestVersion.
-	exists, version, highestVersion := l.BackupVersion != 0, l.BackupVersion, l.BackupVersion
+	// version and revision are 0 after a logged put, which gets a number above highestRevision.
+	exists, version, revision, highestRevision := l.BackupVersion != 0, l.BackupVersion, l.GetBackupRevision(), l.GetBackupRevision()
 	isDecided = true
 	for index := range l.Writes {
 		switch write := &l.Writes[index]; {
-		case write.Operation == Other, write.Version != 0 && write.Version < highestVersion, write.IfAbsent && exists:
+		case write.Operation == Other, write.GetRevision() != 0 && write.GetRevision() < highestRevision, write.IfAbsent && exists, write.IfExists && !exists:
 		case write.IsUnordered:
 			isDecided = isDecided && !exists
 		case write.IfVersion != 0 && write.IfVersion != version:
-			isDecided = isDecided && write.IfVersion <= highestVersion
+			isDecided = isDecided && write.IfVersion <= highestRevision
+		case write.IfRevision != 0 && write.IfRevision != revision:
+			isDecided = isDecided && write.IfRevision <= highestRevision
+		case write.Operation == Update, write.IfChecksum != nil, write.IfLocation != nil:
+			isDecided = isDecided && !exists
 		default:
-			last, exists, version, highestVersion = write, write.Operation == Put, write.Version, max(highestVersion, write.Version)
-			isDecided = isDecided || !write.IfAbsent && write.IfVersion == 0
+			last, exists, version, revision = write, write.Operation == Put, write.Version, write.GetRevision()
+			highestRevision = max(highestRevision, revision)
+			isDecided = isDecided || !write.IfAbsent && !write.IfExists && write.IfVersion == 0 && write.IfRevision == 0
 		}
 	}
 	return last, isDecided
@@ -111,9 +150,9 @@ func (l *Line) validate() error {
 		switch write := &l.Writes[index]; write.Operation {
 		case Put:
 			err = keys.ValidatePut(l.NewPutRequest(write))
-		case Delete, Other:
+		case Delete, Update, Other:
 		default:
-			err = fmt.Errorf("operation is %q, expected put, delete or other", write.Operation)
+			err = fmt.Errorf("operation is %q, expected put, delete, update or other", write.Operation)
 		}
 	}
 	return err

@@ -57,7 +57,7 @@ func Require(current, required Version, feature string) *wire.Error {
 		return &wire.Error{Code: wire.Code_CODE_UNAVAILABLE, Message: fmt.Sprintf(
 			"%s needs cluster version %d, and the node has not learned the cluster version yet", feature, required)}
 	}
-	return &wire.Error{Code: wire.Code_CODE_INVALID_ARGUMENT, Message: fmt.Sprintf(
+	return &wire.Error{Code: wire.Code_CODE_INVALID_ARGUMENT, NeedsLaterVersion: true, Message: fmt.Sprintf(
 		`%s needs cluster version %d, and the cluster has version %d; upgrade all nodes and run "zephyr upgrade finalize"`, feature, required, current)}
 }
 

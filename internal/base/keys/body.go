@@ -10,8 +10,13 @@ import (
 
 // GetBodySize estimates the length of the body of put.
 func GetBodySize(put *zephyrv1.PutRequest) int {
-	size := len(put.Checksum) + len(put.Location)
-	for name, value := range put.UserMetadata {
+	size := len(put.Checksum) + len(put.Location) + len(put.Attributes)
+	return size + GetMetadataSize(put.UserMetadata)
+}
+
+// GetMetadataSize estimates the length of the encoding of metadata.
+func GetMetadataSize(metadata map[string]string) (size int) {
+	for name, value := range metadata {
 		size += getMapEntrySize(name, value)
 	}
 	return size
@@ -40,6 +45,9 @@ func AppendBody(buffer []byte, put *zephyrv1.PutRequest) []byte {
 		buffer = protowire.AppendVarint(buffer, uint64(getMapEntrySize(name, value)))
 		buffer = protowire.AppendString(protowire.AppendTag(buffer, mapKeyField, protowire.BytesType), name)
 		buffer = protowire.AppendString(protowire.AppendTag(buffer, mapValueField, protowire.BytesType), value)
+	}
+	if len(put.Attributes) > 0 {
+		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, AttributesField, protowire.BytesType), put.Attributes)
 	}
 	return buffer
 }

@@ -15,6 +15,8 @@ const (
 	LocationField     = 5
 	ModifiedAtField   = 6
 	UserMetadataField = 7
+	RevisionField     = 8
+	AttributesField   = 9
 )
 
 // Field numbers of zephyr.v1.ListResponse.

@@ -9,7 +9,7 @@ import (
 
 // A record of [Garbage] holds a replaced object until a collector acknowledges it:
 //
-//	suffix of the key: version(8)
+//	suffix of the key: the object's revision(8), which no other state of its key has
 //	value:             the object's stored value, and then the time of its replacement
 const (
 	// replacedAtField is a fixed64 of Unix nanoseconds. With its tag it has replacedAtBytes.
@@ -17,14 +17,14 @@ const (
 	replacedAtBytes = 1 + 8
 )
 
-// AppendGarbageKey appends the key of the record for the given version of objectKey to buffer.
-func AppendGarbageKey(buffer, objectKey []byte, version uint64) []byte {
-	return AppendGarbageSuffix(Garbage.AppendKeyPrefix(buffer, objectKey), version)
+// AppendGarbageKey appends the key of the record for the given revision of objectKey to buffer.
+func AppendGarbageKey(buffer, objectKey []byte, revision uint64) []byte {
+	return AppendGarbageSuffix(Garbage.AppendKeyPrefix(buffer, objectKey), revision)
 }
 
 // AppendGarbageSuffix appends the end of that key to buffer.
-func AppendGarbageSuffix(buffer []byte, version uint64) []byte {
-	return binary.BigEndian.AppendUint64(buffer, version)
+func AppendGarbageSuffix(buffer []byte, revision uint64) []byte {
+	return binary.BigEndian.AppendUint64(buffer, revision)
 }
 
 // AppendGarbageValue appends the value of the record for the stored value of an object to buffer.
@@ -37,14 +37,4 @@ func AppendGarbageValue(buffer, value []byte, replacedUnixNanoseconds int64) []b
 func DecodeGarbageValue(garbageValue []byte) (value []byte, replacedAt time.Time) {
 	valueBytes := len(garbageValue) - replacedAtBytes
 	return garbageValue[:valueBytes], time.Unix(0, int64(binary.LittleEndian.Uint64(garbageValue[valueBytes+1:])))
-}
-
-// GetLocation returns the location of a stored value or of a body.
-func GetLocation(value []byte) []byte {
-	for fields := (FieldReader{Rest: value}); fields.ReadNext(); {
-		if fields.Number == LocationField {
-			return fields.Data
-		}
-	}
-	return nil
 }

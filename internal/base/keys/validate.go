@@ -19,6 +19,8 @@ const (
 	MaxChecksumBytes     = 64
 	MaxLocationBytes     = 1 << 10
 	MaxUserMetadataBytes = 8 << 10 // names and values together
+	MaxAttributesBytes   = 256
+	MaxRemovedNames      = 1000 // of remove_metadata
 	MaxRequestIDBytes    = 64
 	MaxPageTokenBytes    = 2 << 10
 	// MaxListKeys is the default and the cap of max_keys.
@@ -28,7 +30,9 @@ const (
 	MaxPageBytes = 256 << 10
 	// MaxObjectBytes is the size of an encoded object with every field at its limit, if its metadata has
 	// few entries.
-	MaxObjectBytes = MaxKeyBytes + MaxChecksumBytes + MaxLocationBytes + MaxUserMetadataBytes + 256
+	MaxObjectBytes = MaxKeyBytes + MaxChecksumBytes + MaxLocationBytes + MaxUserMetadataBytes + MaxAttributesBytes + 256
+	// A stored time is a 64-bit count of nanoseconds.
+	MinModifiedYear, MaxModifiedYear = 1678, 2261
 )
 
 // EstimatePageBytes returns the memory to reserve for the reply to request.
@@ -49,10 +53,16 @@ func ValidatePut(request *zephyrv1.PutRequest) error {
 	if request.IfVersion != nil && request.IfAbsent {
 		return errors.New("if_version and if_absent are mutually exclusive")
 	}
+	if request.IfAbsent && HasVersion5Condition(request) {
+		return errors.New("if_absent excludes if_exists, if_revision, if_checksum and if_location")
+	}
 	return cmp.Or(
 		validateLength("checksum", len(request.Checksum), MaxChecksumBytes),
 		validateLength("location", len(request.Location), MaxLocationBytes),
-		validateUserMetadata(request.UserMetadata),
+		validateLength("attributes", len(request.Attributes), MaxAttributesBytes),
+		ValidateMetadata("user_metadata", request.UserMetadata),
+		validateModifiedAt(request.ModifiedAt),
+		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
 		validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt),
 	)
 }
@@ -62,7 +72,76 @@ func ValidateDelete(request *zephyrv1.DeleteRequest) error {
 	if err := validateObjectName(request.GetBucket(), request.GetKey(), request.GetAccount()); err != nil {
 		return err
 	}
-	return validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt)
+	return cmp.Or(
+		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
+		validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt),
+	)
+}
+
+// ValidateUpdate returns an error that names the first invalid field of request. Only the range's state
+// tells whether the merged user_metadata is within its limit.
+func ValidateUpdate(request *zephyrv1.UpdateRequest) error {
+	if err := validateObjectName(request.GetBucket(), request.GetKey(), request.GetAccount()); err != nil {
+		return err
+	}
+	if request.Version != nil && *request.Version == 0 {
+		return errors.New("version is 0; versions start at 1")
+	}
+	return cmp.Or(
+		validateLength("location", len(request.Location), MaxLocationBytes),
+		validateLength("attributes", len(request.Attributes), MaxAttributesBytes),
+		ValidateMetadata("set_metadata", request.SetMetadata),
+		validateRemovedNames(request),
+		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
+		validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt),
+	)
+}
+
+func validateRemovedNames(request *zephyrv1.UpdateRequest) error {
+	if count := len(request.RemoveMetadata); count > MaxRemovedNames {
+		return fmt.Errorf("remove_metadata has %d names; the limit is %d", count, MaxRemovedNames)
+	}
+	byteCount := 0
+	for _, name := range request.RemoveMetadata {
+		if !utf8.ValidString(name) {
+			return errors.New("remove_metadata has a name that is not valid UTF-8")
+		}
+		if _, isSet := request.SetMetadata[name]; isSet {
+			return fmt.Errorf("set_metadata and remove_metadata both have the name %.64q", name)
+		}
+		byteCount += len(name)
+	}
+	return validateLength("remove_metadata", byteCount, MaxUserMetadataBytes)
+}
+
+// ConditionalRequest is the request of a write to an object.
+type ConditionalRequest interface {
+	GetIfExists() bool
+	GetIfRevision() uint64
+	GetIfChecksum() []byte
+	GetIfLocation() []byte
+}
+
+// HasVersion5Condition reports whether request has a condition other than if_version and if_absent.
+func HasVersion5Condition(request ConditionalRequest) bool {
+	return request.GetIfExists() || request.GetIfRevision() != 0 || request.GetIfChecksum() != nil || request.GetIfLocation() != nil
+}
+
+func validateConditions(ifRevision *uint64, ifChecksum, ifLocation []byte) error {
+	if ifRevision != nil && *ifRevision == 0 {
+		return errors.New("if_revision is 0; revisions start at 1")
+	}
+	return cmp.Or(validateLength("if_checksum", len(ifChecksum), MaxChecksumBytes), validateLength("if_location", len(ifLocation), MaxLocationBytes))
+}
+
+func validateModifiedAt(modifiedAt *timestamppb.Timestamp) error {
+	if modifiedAt == nil {
+		return nil
+	}
+	if year := modifiedAt.AsTime().Year(); !modifiedAt.IsValid() || year < MinModifiedYear || year > MaxModifiedYear {
+		return fmt.Errorf("modified_at is not a valid timestamp in the years %d to %d", MinModifiedYear, MaxModifiedYear)
+	}
+	return nil
 }
 
 // ValidateList returns an error that names the first invalid field of request. It checks only the
@@ -129,15 +208,16 @@ func validateWriteOptions(ifVersion *uint64, requestID string, firstSentAt *time
 	return validateLength("request_id", len(requestID), MaxRequestIDBytes)
 }
 
-func validateUserMetadata(metadata map[string]string) error {
+// ValidateMetadata returns an error that names field unless metadata is valid as the user_metadata of an object.
+func ValidateMetadata(field string, metadata map[string]string) error {
 	byteCount := 0
 	for name, value := range metadata {
 		if !utf8.ValidString(name) || !utf8.ValidString(value) {
-			return errors.New("user_metadata has a name or value that is not valid UTF-8")
+			return fmt.Errorf("%s has a name or value that is not valid UTF-8", field)
 		}
 		byteCount += len(name) + len(value)
 	}
-	return validateLength("user_metadata", byteCount, MaxUserMetadataBytes)
+	return validateLength(field, byteCount, MaxUserMetadataBytes)
 }
 
 func validateText(field, text string, maxBytes int) error {

@@ -34,7 +34,7 @@ type UnprovenResult struct {
 	WrittenCount int64 `json:"written_count"`
 	// UnaffectedCount keys have no write whose condition holds.
 	UnaffectedCount int64 `json:"unaffected_count"`
-	// ChangedCount keys no longer have the backup's version, because of a client or an earlier run.
+	// ChangedCount keys no longer have the backup's revision, because of a client or an earlier run.
 	ChangedCount int64 `json:"changed_count"`
 	// UndecidedCount keys are left as they are. See unproven.Line.FindLastEffective.
 	UndecidedCount int64 `json:"undecided_count"`
@@ -99,14 +99,14 @@ func findNeededWrite(line *unproven.Line) (_ *unproven.Write, isDecided bool) {
 
 func sendWrite(ctx context.Context, metadata zephyrv1connect.MetadataServiceClient, line *unproven.Line, write *unproven.Write) (err error) {
 	if write.Operation == unproven.Delete {
-		_, err = metadata.Delete(ctx, connect.NewRequest(&zephyrv1.DeleteRequest{Bucket: line.Bucket, Key: line.Key, IfVersion: &line.BackupVersion}))
+		_, err = metadata.Delete(ctx, connect.NewRequest(&zephyrv1.DeleteRequest{Bucket: line.Bucket, Key: line.Key, IfRevision: new(line.GetBackupRevision())}))
 		return err
 	}
 	request := line.NewPutRequest(write)
 	if line.BackupVersion == 0 {
 		request.IfAbsent = true
 	} else {
-		request.IfVersion = &line.BackupVersion
+		request.IfRevision = new(line.GetBackupRevision())
 	}
 	_, err = metadata.Put(ctx, connect.NewRequest(request))
 	return err

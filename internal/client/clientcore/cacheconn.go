@@ -170,7 +170,7 @@ func (c *cacheConn) startAttempt(o *Operation, ticket admission.Ticket, mayBeLos
 	if o.hasLongAttempts {
 		timeout = longAttemptTimeout
 	}
-	c.peer.Call(&o.message, min(max(o.deadline-now, time.Millisecond), timeout), a.handleReply)
+	c.callWithVersionCheck(a, min(max(o.deadline-now, time.Millisecond), timeout))
 	return a
 }
 

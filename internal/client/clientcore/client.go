@@ -214,6 +214,8 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	case failure.Code == wire.Code_CODE_FAILED_PRECONDITION: // It has passed the log like any other write.
 		c.recordSuccess(ended)
 		c.finishOperation(o, nil, failure)
+	case failure.NeedsLaterVersion && o.isOutcomeUnknown: // The cache of an earlier attempt may have seen the finalization.
+		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE, "an earlier attempt may have been applied, and the last was refused: %s", failure.Message))
 	case !isRetryable(failure.Code):
 		c.finishOperation(o, nil, failure)
 	case c.isClosed:

@@ -10,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
@@ -25,6 +26,8 @@ type Operation struct {
 	message  wire.Message
 	receiver receiver
 	deadline time.Duration
+	// minVersion is the lowest version of a cache that may get message.
+	minVersion clusterversion.Version
 	// account is the hash of the account of the request.
 	account uint32
 	// sentAt is the start of the latest attempt.
@@ -156,6 +159,8 @@ func (c *Client) Put(
 	a := &allocation[wire.Message_Put, zephyrv1.PutRequest]{request: zephyrv1.PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
+		Attributes: request.Attributes, ModifiedAt: request.ModifiedAt,
+		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
 		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
 	}}
@@ -176,6 +181,7 @@ func (c *Client) Delete(
 	}
 	a := &allocation[wire.Message_Delete, zephyrv1.DeleteRequest]{request: zephyrv1.DeleteRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
+		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
 		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
 	}}
@@ -209,6 +215,7 @@ func startCall[Request any](c *Client, m method.Typed[Request], request *Request
 func (c *Client) routeOperation(o *Operation, m *method.Method) {
 	target := m.GetTarget(&o.message)
 	o.method, o.account = m, keys.HashAccount(0, target.Account, target.Bucket)
+	o.minVersion = m.GetMinVersion(&o.message)
 	c.router.locateKey(o, target.Bucket, target.Key)
 	switch m.Kind {
 	case method.KindLookup:

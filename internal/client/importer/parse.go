@@ -18,9 +18,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/strictbase64"
 )
 
-// A stored time is a 64-bit count of nanoseconds.
-const minModifiedYear, maxModifiedYear = 1678, 2261
-
 // lineParser accepts what the JSON API would, in a fraction of its time (journal/import.md).
 type lineParser struct {
 	line    bytes.Buffer
@@ -41,6 +38,7 @@ func newLineParser() *lineParser {
 func (p *lineParser) parseLine(line []byte) (*record, error) {
 	put := &p.put
 	put.Bucket, put.Key, put.Size, put.Checksum, put.Location = "", "", 0, put.Checksum[:0], put.Location[:0]
+	put.Attributes = put.Attributes[:0]
 	clear(put.UserMetadata)
 	p.modifiedAtCount, p.userMetadataCount = 0, 0
 	p.parsed.modifiedAt, p.line = noModifiedAt, *bytes.NewBuffer(line)
@@ -94,6 +92,8 @@ func (p *lineParser) readField(name []byte) (err error) {
 		p.put.Checksum, err = p.readBase64("checksum", p.put.Checksum)
 	case "location":
 		p.put.Location, err = p.readBase64("location", p.put.Location)
+	case "attributes":
+		p.put.Attributes, err = p.readBase64("attributes", p.put.Attributes)
 	case "modified_at", "modifiedAt":
 		if p.modifiedAtCount++; p.modifiedAtCount > 1 {
 			return errors.New("the line has both modified_at and modifiedAt")
@@ -108,7 +108,7 @@ func (p *lineParser) readField(name []byte) (err error) {
 		}
 		return p.readObject("user_metadata", p.readMetadataEntry)
 	default:
-		return fmt.Errorf("unknown field %q; expected bucket, key, size, checksum, location, user_metadata or modified_at", name)
+		return fmt.Errorf("unknown field %q; expected bucket, key, size, checksum, location, attributes, user_metadata or modified_at", name)
 	}
 	return err
 }
@@ -174,8 +174,8 @@ func (p *lineParser) readModifiedAt() (int64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("modified_at is %.40q, expected an RFC 3339 time such as 2024-05-06T07:08:09Z", text)
 	}
-	if year := modifiedAt.Year(); year < minModifiedYear || year > maxModifiedYear {
-		return 0, fmt.Errorf("modified_at is %s, expected a year from %d to %d", text, minModifiedYear, maxModifiedYear)
+	if year := modifiedAt.Year(); year < keys.MinModifiedYear || year > keys.MaxModifiedYear {
+		return 0, fmt.Errorf("modified_at is %s, expected a year from %d to %d", text, keys.MinModifiedYear, keys.MaxModifiedYear)
 	}
 	return modifiedAt.UnixNano(), nil
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -107,6 +108,9 @@ func (s *streamLoader) addRecord(ctx context.Context, key, value []byte) error {
 		if err := s.startPart(ctx, key); err != nil || s.target == nil {
 			return err
 		}
+	}
+	if version := clusterversion.GetRangeVersion(s.target.Range); version < clusterversion.V5 && keys.HasVersion5Fields(value) {
+		return errors.New(clusterversion.Require(version, clusterversion.V5, "the revision or attributes of "+keys.Format(key)).Message)
 	}
 	if s.upload != nil {
 		if s.upload.recordCount%progressRecordCount == 0 {

@@ -57,7 +57,7 @@ func newUpload(loader *Loader, target *wire.ImportTarget, keepsVersions bool) *u
 
 func (u *upload) addRecord(key, value []byte) error {
 	version := u.baseVersion + keys.GetVersion(value)
-	u.load.Files.MinVersion, u.load.MaxVersion = min(u.load.Files.MinVersion, version), max(u.load.MaxVersion, version)
+	u.load.Files.MinVersion, u.load.MaxVersion = min(u.load.Files.MinVersion, version), max(u.load.MaxVersion, version, keys.GetRevision(value))
 	u.lastKey, u.valueBuffer = append(u.lastKey[:0], key...), keys.AppendWithVersion(u.valueBuffer[:0], value, version)
 	u.recordCount++
 	if chunk := u.encoder.Add(key, u.valueBuffer); chunk != nil {

@@ -31,13 +31,21 @@ func AppendResponse(buffer, items []byte) ([]byte, error) {
 		}
 		field := items[:length]
 		items = items[length:]
-		if number != PagesField || wireType != protowire.BytesType {
+		if number != PagesField && number != objectsField || wireType != protowire.BytesType {
 			buffer = append(buffer, field...)
 			continue
 		}
-		encodedPage, _ := protowire.ConsumeBytes(field[protowire.SizeTag(PagesField):])
-		err := VisitObjects(encodedPage, func(key, value []byte) error {
-			buffer = appendObjectField(buffer, key, value)
+		content, _ := protowire.ConsumeBytes(field[protowire.SizeTag(number):])
+		if number == objectsField {
+			object := keys.FieldReader{Rest: content}
+			if !object.ReadNext() || object.Number != keyField {
+				return buffer, errors.New("decode the page: an object does not start with its key")
+			}
+			buffer = keys.AppendObject(buffer, objectsField, object.Data, object.Rest)
+			continue
+		}
+		err := VisitObjects(content, func(key, value []byte) error {
+			buffer = keys.AppendObject(buffer, objectsField, key, value)
 			return nil
 		})
 		if err != nil {

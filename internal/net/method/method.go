@@ -58,6 +58,8 @@ type Method struct {
 	// Validate returns an error that names the first invalid or unknown field of the request.
 	Validate  func(*wire.Message) error
 	GetTarget func(*wire.Message) Target
+	// GetMinVersion returns the lowest cluster version that has the call and all fields that the request sets.
+	GetMinVersion func(*wire.Message) clusterversion.Version
 	// EstimateReplyBytes returns the memory that a cache may use to answer the request.
 	EstimateReplyBytes func(*wire.Message) int
 	// Reset empties the request for reuse. If it is not nil, the cache must not retain the request.
@@ -88,13 +90,14 @@ func Find(message *wire.Message) *Method {
 	return nil
 }
 
-// definition is the typed form of a Method. Only reset may be nil.
+// definition is the typed form of a Method. Only reset and hasVersion5Field may be nil.
 type definition[Request any] struct {
 	Properties
 	wrap               func(*Request) *wire.Message
 	unwrap             func(*wire.Message) *Request
 	validate           func(*Request) error
 	getTarget          func(*Request) Target
+	hasVersion5Field   func(*Request) bool
 	estimateReplyBytes func(*Request) int
 	reset              func(*Request)
 }
@@ -117,6 +120,12 @@ func define[Request any, Pointer requestPointer[Request]](d definition[Request])
 				return err
 			}
 			return d.validate(request)
+		},
+		GetMinVersion: func(message *wire.Message) clusterversion.Version {
+			if d.hasVersion5Field != nil && d.hasVersion5Field(d.unwrap(message)) {
+				return clusterversion.V5
+			}
+			return d.MinVersion
 		},
 		GetTarget:          func(message *wire.Message) Target { return d.getTarget(d.unwrap(message)) },
 		EstimateReplyBytes: func(message *wire.Message) int { return d.estimateReplyBytes(d.unwrap(message)) },

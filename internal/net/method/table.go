@@ -31,6 +31,7 @@ var (
 		wrap:               func(r *zephyrv1.PutRequest) *wire.Message { return &wire.Message{Body: &wire.Message_Put{Put: r}} },
 		unwrap:             (*wire.Message).GetPut,
 		validate:           keys.ValidatePut,
+		hasVersion5Field:   HasVersion5PutField,
 		getTarget:          func(r *zephyrv1.PutRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
 		estimateReplyBytes: estimateObjectBytes[zephyrv1.PutRequest],
 		reset:              resetPut,
@@ -42,6 +43,7 @@ var (
 		},
 		unwrap:             (*wire.Message).GetDelete,
 		validate:           keys.ValidateDelete,
+		hasVersion5Field:   func(r *zephyrv1.DeleteRequest) bool { return keys.HasVersion5Condition(r) },
 		getTarget:          func(r *zephyrv1.DeleteRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
 		estimateReplyBytes: estimateObjectBytes[zephyrv1.DeleteRequest],
 		reset:              (*zephyrv1.DeleteRequest).Reset,
@@ -55,6 +57,16 @@ var (
 			return Target{r.GetAccount(), r.GetBucket(), max(r.GetPrefix(), r.GetStartAfter())}
 		},
 		estimateReplyBytes: keys.EstimatePageBytes,
+	})
+	Update = define(definition[zephyrv1.UpdateRequest]{
+		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: clusterversion.V5},
+		wrap: func(r *zephyrv1.UpdateRequest) *wire.Message {
+			return &wire.Message{Body: &wire.Message_Update{Update: r}}
+		},
+		unwrap:             (*wire.Message).GetUpdate,
+		validate:           keys.ValidateUpdate,
+		getTarget:          func(r *zephyrv1.UpdateRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
+		estimateReplyBytes: estimateObjectBytes[zephyrv1.UpdateRequest],
 	})
 	ListGarbage = define(definition[zephyrv1.ListGarbageRequest]{
 		Properties: Properties{Kind: KindPage, Class: admission.ClassBackground, MinVersion: clusterversion.V4, IsQueueCall: true},
@@ -84,6 +96,11 @@ var (
 )
 
 func estimateObjectBytes[Request any](*Request) int { return keys.MaxObjectBytes }
+
+// HasVersion5PutField reports whether request sets a field that version 4 lacks.
+func HasVersion5PutField(request *zephyrv1.PutRequest) bool {
+	return keys.HasVersion5Condition(request) || len(request.Attributes) > 0 || request.ModifiedAt != nil
+}
 
 // resetPut keeps a small map of user_metadata for the next request.
 func resetPut(request *zephyrv1.PutRequest) {

@@ -10,10 +10,14 @@ import (
 	"connectrpc.com/connect"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 // retryDelayHeader carries the retry delay in milliseconds. gRPC clients with a retry policy obey it.
 const retryDelayHeader = "Grpc-Retry-Pushback-Ms"
+
+// ReasonHeader carries the reason of failed_precondition: absent, exists or mismatch.
+const ReasonHeader = "Zephyr-Reason"
 
 var connectCodes = map[wire.Code]connect.Code{
 	wire.Code_CODE_NOT_FOUND:           connect.CodeNotFound,
@@ -29,7 +33,11 @@ func convertError(failure *wire.Error) *connect.Error {
 	code := cmp.Or(connectCodes[failure.Code], connect.CodeUnavailable)
 	delay := failure.RetryAfterMilliseconds
 	if delay == 0 {
-		return connect.NewError(code, errors.New(failure.Message))
+		err := connect.NewError(code, errors.New(failure.Message))
+		if reason := method.GetReasonName(failure.Reason); reason != "" {
+			err.Meta().Set(ReasonHeader, reason)
+		}
+		return err
 	}
 	err := connect.NewError(code, fmt.Errorf("%s; retry after %d ms", failure.Message, delay))
 	err.Meta().Set(retryDelayHeader, strconv.Itoa(int(delay)))

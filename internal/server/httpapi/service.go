@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -104,42 +103,6 @@ func (c *backendCall) submitAndWait(ctx context.Context, backend Backend, reques
 		c.replies, c.deliverReply = nil, nil // The late reply must not answer the next call.
 		return nil
 	}
-}
-
-func (s service) Get(ctx context.Context, request *connect.Request[zephyrv1.GetRequest]) (*connect.Response[zephyrv1.GetResponse], error) {
-	reply, err := s.callBackend(ctx, method.Get.Wrap(request.Msg))
-	if err != nil {
-		return nil, err
-	}
-	value := reply.GetGetReply().GetValue()
-	if len(value) == 0 {
-		return nil, connect.NewError(connect.CodeNotFound,
-			fmt.Errorf("key %q does not exist in bucket %q", request.Msg.Key, request.Msg.Bucket))
-	}
-	return connect.NewResponse(setEncodedFields(&zephyrv1.GetResponse{}, appendObjectField(nil, objectField, request.Msg.Key, value))), nil
-}
-
-func (s service) Put(ctx context.Context, request *connect.Request[zephyrv1.PutRequest]) (*connect.Response[zephyrv1.PutResponse], error) {
-	put := request.Msg
-	reply, err := s.callBackend(ctx, method.Put.Wrap(put))
-	if err != nil {
-		return nil, err
-	}
-	result := reply.GetWriteReply()
-	value := keys.AppendValue(nil, result.GetVersion(), result.GetModifiedUnixNanoseconds(), keys.AppendBody(nil, put))
-	fields := appendObjectField(appendObjectField(nil, objectField, put.Key, value), putPreviousField, put.Key, result.GetPrevious())
-	return connect.NewResponse(setEncodedFields(&zephyrv1.PutResponse{}, fields)), nil
-}
-
-func (s service) Delete(
-	ctx context.Context, request *connect.Request[zephyrv1.DeleteRequest],
-) (*connect.Response[zephyrv1.DeleteResponse], error) {
-	reply, err := s.callBackend(ctx, method.Delete.Wrap(request.Msg))
-	if err != nil {
-		return nil, err
-	}
-	fields := appendObjectField(nil, deletePreviousField, request.Msg.Key, reply.GetWriteReply().GetPrevious())
-	return connect.NewResponse(setEncodedFields(&zephyrv1.DeleteResponse{}, fields)), nil
 }
 
 func (s service) List(

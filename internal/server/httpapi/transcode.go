@@ -19,7 +19,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
-// Field numbers of the responses to Get, Put and Delete.
+// Field numbers of the responses to Get, Put, Delete and Update.
 const (
 	objectField         = 1
 	putPreviousField    = 2
@@ -28,10 +28,11 @@ const (
 
 // Field numbers of ListGarbageResponse and GarbageEntry.
 const (
-	garbageEntriesField    = 1
-	garbageBucketField     = 1
-	garbageObjectField     = 2
-	garbageReplacedAtField = 3
+	garbageEntriesField         = 1
+	garbageBucketField          = 1
+	garbageObjectField          = 2
+	garbageReplacedAtField      = 3
+	garbageOriginalVersionField = 4
 )
 
 // setEncodedFields gives response fields that stay encoded, as its unknown fields. The binary codec
@@ -47,11 +48,7 @@ func appendObjectField(buffer []byte, number protowire.Number, key string, value
 	if len(value) == 0 {
 		return buffer
 	}
-	size := protowire.SizeTag(keys.KeyField) + protowire.SizeBytes(len(key)) + len(value)
-	buffer = slices.Grow(buffer, protowire.SizeTag(number)+protowire.SizeBytes(size))
-	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, number, protowire.BytesType), uint64(size))
-	buffer = protowire.AppendString(protowire.AppendTag(buffer, keys.KeyField, protowire.BytesType), key)
-	return append(buffer, value...)
+	return keys.AppendObject(buffer, number, key, value)
 }
 
 // appendResponseJSON appends the protobuf JSON mapping of response. One of MetadataService must be a
@@ -61,7 +58,7 @@ func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
 	// Field names and base64 make JSON up to about twice as long. Growing step by step would copy it often.
 	w := jsonWriter{buffer: append(slices.Grow(buffer, 2*len(fields)), '{')}
 	switch response := response.(type) {
-	case *zephyrv1.GetResponse:
+	case *zephyrv1.GetResponse, *zephyrv1.UpdateResponse:
 		w.writeField(fields, objectField, `"object":`, "", w.writeObject)
 	case *zephyrv1.PutResponse:
 		w.writeField(fields, objectField, `"object":`, "", w.writeObject)
@@ -128,6 +125,11 @@ func (w *jsonWriter) writeGarbageEntry(entry []byte) {
 	w.writeField(entry, garbageBucketField, `"bucket":`, "", w.writeString)
 	w.writeField(entry, garbageObjectField, `"object":`, "", w.writeObject)
 	w.writeField(entry, garbageReplacedAtField, `"replacedAt":`, "", w.writeTimestamp)
+	for reader := (keys.FieldReader{Rest: entry}); reader.ReadNext(); {
+		if reader.Number == garbageOriginalVersionField {
+			w.writeInteger(`"originalVersion":"`, reader.Integer)
+		}
+	}
 	w.buffer = append(w.buffer, '}')
 }
 
@@ -140,6 +142,10 @@ func (w *jsonWriter) writeObject(object []byte) {
 			w.writeString(reader.Data)
 		case keys.VersionField:
 			w.writeInteger(`"version":"`, reader.Integer)
+		case keys.RevisionField:
+			w.writeInteger(`"revision":"`, reader.Integer)
+		case keys.AttributesField:
+			w.writeBytes(`"attributes":"`, reader.Data)
 		case keys.SizeField:
 			w.writeInteger(`"size":"`, reader.Integer)
 		case keys.ChecksumField:

@@ -12,6 +12,7 @@ import (
 const (
 	entriesField                              = 1
 	bucketField, objectField, replacedAtField = 1, 2, 3
+	originalVersionField                      = 4
 )
 
 func describeGarbageScan(scan *wire.GarbageScan) *recordScan {
@@ -22,9 +23,14 @@ func describeGarbageScan(scan *wire.GarbageScan) *recordScan {
 			return items, 0
 		}
 		bucket, key := keys.Decode(keys.GetOwnerKey(garbageKey))
-		object = append(appendBytesField(object[:0], keys.KeyField, key), value...)
-		entry = appendBytesField(appendBytesField(entry[:0], bucketField, bucket), objectField, object)
+		// A collector acknowledges the version of the listed object, so that must be the revision in garbageKey.
+		version, revision := keys.GetVersion(value), keys.GetRevision(value)
+		object = keys.AppendWithVersion(object[:0], value, revision)
+		entry = keys.AppendObject(appendBytesField(entry[:0], bucketField, bucket), objectField, key, object)
 		entry = keys.AppendTimestamp(entry, replacedAtField, replacedAt)
+		if version != revision {
+			entry = protowire.AppendVarint(protowire.AppendTag(entry, originalVersionField, protowire.VarintType), version)
+		}
 		return appendBytesField(items, entriesField, entry), keys.GetAckBytes(len(bucket) + len(key))
 	}
 	return &recordScan{span: storage.Span{Start: scan.StartKey, End: scan.EndKey}, maxDecodedBytes: int(scan.MaxAckBytes), appendItem: appendEntry}

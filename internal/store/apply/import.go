@@ -108,7 +108,7 @@ func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) er
 		}
 		if !bytes.Equal(existingKey, key) && !loaded.Contains(key) {
 			version := baseVersion + keys.GetVersion(value)
-			state.LastVersion = max(state.LastVersion, version)
+			state.LastVersion = max(state.LastVersion, version, keys.GetRevision(value))
 			next.Body = keys.AppendWithVersion(next.Body[:0], value, version)
 			b.writes.addWrite(key, &next)
 		}

@@ -81,7 +81,7 @@ func (b *writeBuffer) addWrite(key []byte, next *writeop.Mutation) *bufferedWrit
 	case next.Version == 0:
 		b.arena = append(b.arena, next.Body...)
 	default:
-		b.arena = keys.AppendValue(b.arena, next.Version, next.ModifiedUnixNanoseconds, next.Body)
+		b.arena = keys.AppendRevisedValue(b.arena, next.Version, next.Revision, next.ModifiedUnixNanoseconds, next.Body)
 	}
 	buffered.Value, buffered.IsDelete = b.arena[valueStart:], next.IsDelete
 	return buffered

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
@@ -34,6 +35,7 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 	}
 	entry.number++
 	entry.evaluation.UnixNanoseconds, entry.evaluation.LastVersion = command.UnixNanoseconds, state.LastVersion
+	entry.evaluation.RangeVersion = clusterversion.GetRangeVersion(state.Range)
 	entry.result, entry.deletedKeys, entry.recordsDeletes, entry.deleteCount, entry.deletedKeyBytes = nil, nil, state.ImportHistory != nil, 0, 0
 	var results []wire.WriteResult
 	if returnsResults {
@@ -92,7 +94,7 @@ func (b *Batch) applyMutation(previous []byte, next *writeop.Mutation) {
 		return
 	}
 	if next.EnqueuesPrevious && becomesGarbage(previous, next) {
-		entry.key = keys.AppendGarbageKey(entry.key[:0], entry.anchor, keys.GetVersion(previous))
+		entry.key = keys.AppendGarbageKey(entry.key[:0], entry.anchor, keys.GetRevision(previous))
 		entry.value = keys.AppendGarbageValue(entry.value[:0], previous, entry.evaluation.UnixNanoseconds)
 		b.storeRecord(entry.key, &writeop.Mutation{Body: entry.value})
 	}

@@ -24,6 +24,8 @@ const (
 	boundBytesPerRecord = 8
 	// sha256Flag is set in the code of each record that is not a legacy one.
 	sha256Flag = 1 << 6
+	// reasonShift is the lowest bit of the reason in the code of a record.
+	reasonShift = 7
 	// maxSectionSpread bounds, in milliseconds, how much the first-sent times in a section differ. The
 	// highest one is the section's time.
 	maxSectionSpread = 2 * windowMilliseconds
@@ -56,6 +58,7 @@ type record struct {
 	version                 uint64
 	modifiedUnixNanoseconds int64
 	code                    wire.Code
+	reason                  wire.Reason
 }
 
 // SectionBuilder collects the records of one range. The zero value is empty.
@@ -91,7 +94,7 @@ func (b *SectionBuilder) Add(write *wire.Write, result *wire.WriteResult) {
 	b.minFirstSent, b.maxFirstSent = min(b.minFirstSent, firstSent), max(b.maxFirstSent, firstSent)
 	b.addRecord(record{
 		hash: getRequestHash(write), payloadHash: getPayloadHash(write),
-		code: result.Code, version: result.Version, modifiedUnixNanoseconds: result.ModifiedUnixNanoseconds,
+		code: result.Code, reason: result.Reason, version: result.Version, modifiedUnixNanoseconds: result.ModifiedUnixNanoseconds,
 	}, result.Previous)
 }
 
@@ -103,7 +106,8 @@ func (b *SectionBuilder) addRecord(r record, previous []byte) {
 	if r.hash.isLegacy {
 		b.records = protowire.AppendVarint(b.records, uint64(r.code))
 	} else {
-		b.records = binary.LittleEndian.AppendUint64(protowire.AppendVarint(b.records, uint64(r.code)|sha256Flag), r.payloadHash.high)
+		b.records = protowire.AppendVarint(b.records, uint64(r.code)|sha256Flag|uint64(r.reason)<<reasonShift)
+		b.records = binary.LittleEndian.AppendUint64(b.records, r.payloadHash.high)
 	}
 	b.records = protowire.AppendVarint(b.records, r.version)
 	if r.version != 0 {
@@ -213,7 +217,7 @@ func (s section) visitRecords(visit func(r record, previous []byte)) error {
 			code:        wire.Code(d.ReadVarint()),
 		}
 		if r.hash.isLegacy = r.code&sha256Flag == 0; !r.hash.isLegacy {
-			r.code, r.payloadHash.high = r.code&^sha256Flag, d.ReadFixed64()
+			r.code, r.reason, r.payloadHash.high = r.code&(sha256Flag-1), wire.Reason(r.code>>reasonShift), d.ReadFixed64()
 		}
 		if r.version = d.ReadVarint(); r.version != 0 {
 			lastModified += protowire.DecodeZigZag(d.ReadVarint())

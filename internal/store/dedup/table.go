@@ -123,7 +123,7 @@ func (t *Table) findResult(hash requestHash, payload payloadHash, firstSent int6
 		return &wire.WriteResult{Code: wire.Code_CODE_INVALID_ARGUMENT}
 	default:
 		return &wire.WriteResult{
-			Code: r.code, Version: r.version, ModifiedUnixNanoseconds: r.modifiedUnixNanoseconds, Previous: append([]byte(nil), previous...),
+			Code: r.code, Reason: r.reason, Version: r.version, ModifiedUnixNanoseconds: r.modifiedUnixNanoseconds, Previous: append([]byte(nil), previous...),
 		}
 	}
 	// The history is read last, so it covers a record that was evicted concurrently.

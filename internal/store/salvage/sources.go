@@ -67,23 +67,37 @@ func visitWrites(command *wire.Command, visit func(key []byte, write unproven.Wr
 		switch {
 		case keys.IsSystem(logged.Key):
 			continue
-		case logged.AcknowledgesGarbage || logged.Arguments != nil:
+		case logged.AcknowledgesGarbage:
 			write.Operation = unproven.Other
 			write.RawValue, err = logged.MarshalVT()
 		case !logged.IsDelete:
 			write, err = unproven.NewPut(logged.Body)
 		}
 		write.IfAbsent, write.IfVersion = logged.IfAbsent, logged.IfVersion
+		if logged.Arguments != nil {
+			addArguments(&write, logged.Arguments)
+		}
 		if err := cmp.Or(err, visit(logged.Key, write)); err != nil {
 			return err
 		}
 	}
 	recordsErr := apply.VisitImportedRecords(command.GetImport().GetRecords(), func(key, value []byte) {
 		ownerKey, write, decodeErr := describeRecord(key, value, false)
-		write.IfAbsent, write.Version = true, 0
+		write.IfAbsent, write.Version, write.Revision = true, 0, 0
 		err = cmp.Or(err, decodeErr, visit(ownerKey, write))
 	})
 	return cmp.Or(err, recordsErr)
+}
+
+func addArguments(write *unproven.Write, arguments *wire.WriteArguments) {
+	write.IfExists, write.IfRevision, write.IfChecksum, write.IfLocation = arguments.IfExists, arguments.IfRevision, arguments.IfChecksum, arguments.IfLocation
+	if arguments.ModifiedUnixNanoseconds != nil {
+		write.ModifiedAt = time.Unix(0, *arguments.ModifiedUnixNanoseconds).UTC()
+	}
+	if update := arguments.Update; update != nil {
+		write.Operation, write.Version = unproven.Update, update.Version
+		write.Location, write.Attributes, write.RemoveMetadata = update.Location, update.Attributes, update.RemoveMetadata
+	}
 }
 
 // describeRecord returns a stored record of any keyspace as a write, with the key of its object.
@@ -107,8 +121,8 @@ func (u *unprovenWrites) addDisk(ctx context.Context, fs vfs.FS, d *disk) error 
 		}
 		ownerKey, write, err := describeRecord(key, value, isDelete)
 		isIncluded := func(part *zephyrv1.BackupPart) bool {
-			// Each later write of the key gets a version above the counter.
-			return write.Version != 0 && write.Version <= part.LastVersion-part.SkippedVersionCount ||
+			// Each later write of the key gets a revision above the counter.
+			return write.Version != 0 && write.GetRevision() <= part.LastVersion-part.SkippedVersionCount ||
 				state != nil && compareState(state, part.Generation, part.Position) <= 0 && (write.Operation != unproven.Other || !part.LacksGarbage)
 		}
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil || u.isSettled(ownerKey, isIncluded) {
@@ -119,7 +133,7 @@ func (u *unprovenWrites) addDisk(ctx context.Context, fs vfs.FS, d *disk) error 
 		if !write.Time.IsZero() {
 			sortTime = write.Time.UnixNano()
 		}
-		return u.addWrite(ownerKey, write, sortTime, [2]uint64{1 + write.Version, xxh3.HashSeed(value, xxh3.Hash(key))})
+		return u.addWrite(ownerKey, write, sortTime, [2]uint64{1 + write.GetRevision(), xxh3.HashSeed(value, xxh3.Hash(key))})
 	}
 	for _, span := range u.listUnexportedSpans(d) {
 		if _, err := d.visitRecords(span.Span, span.state, func(key, value []byte) error { return addRecord(key, value, false, span.state) }); err != nil {

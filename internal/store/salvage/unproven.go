@@ -98,20 +98,24 @@ func (u *unprovenWrites) writeLines(ctx context.Context, files repository.Reposi
 		lineCount++
 		return cmp.Or(unproven.WriteLine(output, line), context.Cause(ctx))
 	}
-	// versions has those of the objects of loadedPart.
+	// versions has the versions and revisions of the objects of loadedPart.
 	var loadedPart *zephyrv1.BackupPart
-	versions := map[string]uint64{}
+	type objectNumbers struct{ version, revision uint64 }
+	versions := map[string]objectNumbers{}
 	startLine := func(key []byte) (err error) {
 		if part := u.findPart(key); part != nil && part != loadedPart {
 			clear(versions)
 			loadedPart = part
 			err = backup.VisitParts(ctx, files, []*zephyrv1.BackupPart{part}, key, func(key, value []byte) error {
-				versions[string(key)] = keys.GetVersion(value)
+				versions[string(key)] = objectNumbers{keys.GetVersion(value), keys.GetRevision(value)}
 				return nil
 			})
 		}
 		bucket, name := keys.Decode(key)
-		line, lineKey = &unproven.Line{Bucket: string(bucket), Key: string(name), BackupVersion: versions[string(key)]}, key
+		line, lineKey = &unproven.Line{Bucket: string(bucket), Key: string(name), BackupVersion: versions[string(key)].version}, key
+		if revision := versions[string(key)].revision; revision != line.BackupVersion {
+			line.BackupRevision = revision
+		}
 		return err
 	}
 	view, err := u.sorted.NewView(storage.AllKeys)

@@ -1,6 +1,9 @@
 package writeop
 
-import "github.com/zephyrline/zephyr/internal/base/keys"
+import (
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
 
 // Evaluation is the state that an operation sees. It includes the effects of all earlier operations.
 type Evaluation struct {
@@ -11,6 +14,8 @@ type Evaluation struct {
 	UnixNanoseconds int64
 	// LastVersion is the range's counter, which Evaluate may advance.
 	LastVersion uint64
+	// RangeVersion is the version of the range's state machine.
+	RangeVersion clusterversion.Version
 
 	// mutations and suffix are memory for the result of Evaluate.
 	mutations [1]Mutation
@@ -22,8 +27,8 @@ type Mutation struct {
 	Keyspace *keys.Keyspace
 	// Suffix ends the key of a dependent record.
 	Suffix []byte
-	// The value is the result of keys.AppendValue for these, or Body itself if Version is 0.
-	Version                 uint64
+	// The value is the result of keys.AppendRevisedValue for these, or Body itself if Version is 0.
+	Version, Revision       uint64
 	ModifiedUnixNanoseconds int64
 	Body                    []byte
 	IsDelete                bool
@@ -32,7 +37,7 @@ type Mutation struct {
 	EnqueuesPrevious bool
 }
 
-// takeVersion returns a number above all that the range has assigned.
+// takeVersion returns a version or revision above all that the range has assigned.
 func (e *Evaluation) takeVersion() uint64 {
 	e.LastVersion++
 	return e.LastVersion

@@ -7,8 +7,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
-// garbageAck deletes the garbage record of its anchor and IfVersion. It needs no request hash, because
-// no version is enqueued twice.
+// garbageAck deletes the garbage record of its anchor and the revision in IfVersion. It needs no request hash,
+// because no revision is enqueued twice.
 type garbageAck wire.Write
 
 // EncodeGarbageAck sets the operation of write, which has none.

@@ -21,19 +21,32 @@ func EncodePut(write *wire.Write, request *zephyrv1.PutRequest) {
 	write.Body = keys.AppendBody(write.Body, request)
 	write.IfVersion, write.IfAbsent = request.GetIfVersion(), request.IfAbsent
 	write.ReturnPrevious, write.EnqueuePrevious = request.ReturnPrevious, request.EnqueuePrevious
+	if !method.HasVersion5PutField(request) {
+		return
+	}
+	write.Arguments = encodeConditions(request)
+	if request.ModifiedAt != nil {
+		write.Arguments.ModifiedUnixNanoseconds = new(request.ModifiedAt.AsTime().UnixNano())
+	}
 }
 
 func (p *put) BuildRequest(accountName, requestID string) *wire.Message {
-	var object zephyrv1.Object
-	if err := object.UnmarshalVT(p.Body); err != nil {
-		panic(fmt.Sprintf("the body that keys.AppendBody encoded for key %s is malformed: %v", keys.Format(p.Key), err))
+	object, arguments := decodeBody(p.Key, p.Body), p.Arguments
+	var modifiedAt *timestamppb.Timestamp
+	if p.hasModifiedAt() {
+		modifiedAt = timestamppb.New(time.Unix(0, arguments.GetModifiedUnixNanoseconds()))
 	}
 	bucket, key := keys.Decode(p.Key)
 	return method.Put.Wrap(&zephyrv1.PutRequest{
 		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(p)),
-		Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata,
-		IfVersion: getIfVersion((*wire.Write)(p)), IfAbsent: p.IfAbsent, ReturnPrevious: p.ReturnPrevious, EnqueuePrevious: p.EnqueuePrevious,
+		Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata, Attributes: object.Attributes, ModifiedAt: modifiedAt,
+		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
+		IfVersion: encodeOptional(p.IfVersion), IfAbsent: p.IfAbsent, ReturnPrevious: p.ReturnPrevious, EnqueuePrevious: p.EnqueuePrevious,
 	})
+}
+
+func (p *put) hasModifiedAt() bool {
+	return p.Arguments != nil && p.Arguments.ModifiedUnixNanoseconds != nil
 }
 
 func (p *put) GetCost() Cost { return getObjectCost((*wire.Write)(p)) }
@@ -41,12 +54,14 @@ func (p *put) GetCost() Cost { return getObjectCost((*wire.Write)(p)) }
 func (p *put) AppendKeyHashes(hashes []uint64) []uint64 { return append(hashes, keys.Hash(p.Key)) }
 
 func (p *put) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
-	result.Code, result.Previous = evaluateConditions((*wire.Write)(p), e.Previous)
-	if result.Code != wire.Code_CODE_UNSPECIFIED {
+	if !evaluateReplacement((*wire.Write)(p), e, result) {
 		return nil
 	}
 	if !keys.IsSystem(p.Key) { // A system range stores the body verbatim.
 		result.Version, result.ModifiedUnixNanoseconds = e.takeVersion(), e.UnixNanoseconds
+	}
+	if p.hasModifiedAt() {
+		result.ModifiedUnixNanoseconds = *p.Arguments.ModifiedUnixNanoseconds
 	}
 	return e.listMutation(Mutation{
 		Keyspace: keys.Objects, Version: result.Version, ModifiedUnixNanoseconds: result.ModifiedUnixNanoseconds, Body: p.Body,
@@ -58,8 +73,8 @@ func (p *put) AppendFinalValue(buffer []byte, result *wire.WriteResult) ([]byte,
 	return keys.AppendValue(buffer, result.Version, result.ModifiedUnixNanoseconds, p.Body), true
 }
 
-func (p *put) DescribeFailure(*wire.WriteResult) string {
-	return describeFailedCondition((*wire.Write)(p))
+func (p *put) DescribeFailure(result *wire.WriteResult) string {
+	return describeFailedCondition((*wire.Write)(p), result.Reason)
 }
 
 // deletion removes the object at its anchor.
@@ -69,13 +84,18 @@ type deletion wire.Write
 func EncodeDelete(write *wire.Write, request *zephyrv1.DeleteRequest) {
 	write.IsDelete, write.IfVersion = true, request.GetIfVersion()
 	write.ReturnPrevious, write.EnqueuePrevious = request.ReturnPrevious, request.EnqueuePrevious
+	if keys.HasVersion5Condition(request) {
+		write.Arguments = encodeConditions(request)
+	}
 }
 
 func (d *deletion) BuildRequest(accountName, requestID string) *wire.Message {
 	bucket, key := keys.Decode(d.Key)
+	arguments := d.Arguments
 	return method.Delete.Wrap(&zephyrv1.DeleteRequest{
 		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(d)),
-		IfVersion: getIfVersion((*wire.Write)(d)), ReturnPrevious: d.ReturnPrevious, EnqueuePrevious: d.EnqueuePrevious,
+		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
+		IfVersion: encodeOptional(d.IfVersion), ReturnPrevious: d.ReturnPrevious, EnqueuePrevious: d.EnqueuePrevious,
 	})
 }
 
@@ -88,8 +108,7 @@ func (d *deletion) GetCost() Cost {
 func (d *deletion) AppendKeyHashes(hashes []uint64) []uint64 { return append(hashes, keys.Hash(d.Key)) }
 
 func (d *deletion) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
-	result.Code, result.Previous = evaluateConditions((*wire.Write)(d), e.Previous)
-	if result.Code != wire.Code_CODE_UNSPECIFIED {
+	if !evaluateReplacement((*wire.Write)(d), e, result) {
 		return nil
 	}
 	return e.listMutation(Mutation{Keyspace: keys.Objects, IsDelete: true, EnqueuesPrevious: d.EnqueuePrevious})
@@ -99,8 +118,8 @@ func (d *deletion) AppendFinalValue(buffer []byte, _ *wire.WriteResult) ([]byte,
 	return buffer, true
 }
 
-func (d *deletion) DescribeFailure(*wire.WriteResult) string {
-	return describeFailedCondition((*wire.Write)(d))
+func (d *deletion) DescribeFailure(result *wire.WriteResult) string {
+	return describeFailedCondition((*wire.Write)(d), result.Reason)
 }
 
 // The functions below serve all operations on an object.
@@ -108,35 +127,37 @@ func (d *deletion) DescribeFailure(*wire.WriteResult) string {
 func getObjectCost(write *wire.Write) Cost {
 	copiesPrevious := write.ReturnPrevious || write.EnqueuePrevious
 	return Cost{
-		ReadsPrevious:  write.IfVersion != 0 || write.IfAbsent || copiesPrevious,
+		ReadsPrevious:  requiresObject(write) || write.IfAbsent || copiesPrevious,
 		CopiesPrevious: copiesPrevious, ReturnsPrevious: write.ReturnPrevious,
 	}
 }
 
-// evaluateConditions returns the code of write on the stored value previous, and a copy of that if write returns it.
-func evaluateConditions(write *wire.Write, previous []byte) (code wire.Code, returned []byte) {
-	switch {
-	case write.IfAbsent && len(previous) > 0, write.IfVersion != 0 && write.IfVersion != keys.GetVersion(previous):
-		return wire.Code_CODE_FAILED_PRECONDITION, nil
-	case write.ReturnPrevious && len(previous) > 0:
-		return wire.Code_CODE_UNSPECIFIED, bytes.Clone(previous)
-	default:
-		return wire.Code_CODE_UNSPECIFIED, nil
+// evaluateReplacement sets result for a write that replaces or deletes e.Previous, and reports whether its conditions hold.
+func evaluateReplacement(write *wire.Write, e *Evaluation, result *wire.WriteResult) bool {
+	if !evaluateConditions(write, e, result) {
+		return false
 	}
+	if write.ReturnPrevious && len(e.Previous) > 0 {
+		result.Previous = bytes.Clone(e.Previous)
+	}
+	return true
 }
 
-func describeFailedCondition(write *wire.Write) string {
-	if write.IfAbsent {
-		return "if_absent is set and the key exists"
+// decodeBody decodes a body or a stored value, which keys.AppendBody has encoded for key.
+func decodeBody(key, body []byte) *zephyrv1.Object {
+	object := &zephyrv1.Object{}
+	if err := object.UnmarshalVT(body); err != nil {
+		panic(fmt.Sprintf("the body that keys.AppendBody encoded for key %s is malformed: %v", keys.Format(key), err))
 	}
-	return "if_version does not match the key's version, or the key does not exist"
+	return object
 }
 
-func getIfVersion(write *wire.Write) *uint64 {
-	if write.IfVersion == 0 {
+// encodeOptional returns the optional field of a request for a number that is 0 if unset.
+func encodeOptional(number uint64) *uint64 {
+	if number == 0 {
 		return nil
 	}
-	return new(write.IfVersion)
+	return &number
 }
 
 func getFirstSentAt(write *wire.Write) *timestamppb.Timestamp {

@@ -29,13 +29,16 @@ type Operation interface {
 	// AppendFinalValue appends the stored value of the anchor after a result with IsFinal, which is empty for no object.
 	// It returns false if the operation and its result do not determine that value.
 	AppendFinalValue(buffer []byte, result *wire.WriteResult) (value []byte, isKnown bool)
-	// DescribeFailure returns the message for a code that Evaluate has set: FAILED_PRECONDITION or NOT_FOUND.
+	// DescribeFailure returns the message for a code that Evaluate has set: FAILED_PRECONDITION, NOT_FOUND,
+	// or INVALID_ARGUMENT with a reason.
 	DescribeFailure(result *wire.WriteResult) string
 }
 
 // Decode returns the operation that write encodes. It does not allocate.
 func Decode(write *wire.Write) Operation {
 	switch {
+	case write.Arguments.GetUpdate() != nil:
+		return (*update)(write)
 	case write.AcknowledgesGarbage:
 		return (*garbageAck)(write)
 	case write.IsDelete:
@@ -51,7 +54,7 @@ type Cost struct {
 	ReadsPrevious bool
 	// CopiesPrevious means that the operation stores a copy of that object. See admission.MaxCopyingWrites.
 	CopiesPrevious bool
-	// ReturnsPrevious means that the result, and so the deduplication record, has that object.
+	// ReturnsPrevious means that the result, and so the deduplication record, has that object or a changed copy.
 	ReturnsPrevious bool
 	// FreesSpace lets the operation pass while a disk is too full for new records.
 	FreesSpace bool

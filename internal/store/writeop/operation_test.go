@@ -20,6 +20,8 @@ func setField(request protoreflect.Message, field protoreflect.FieldDescriptor) 
 	switch {
 	case field.IsMap():
 		request.Mutable(field).Map().Set(protoreflect.ValueOf("name").MapKey(), protoreflect.ValueOf("value"))
+	case field.IsList():
+		request.Mutable(field).List().Append(protoreflect.ValueOf("text"))
 	case field.Kind() == protoreflect.MessageKind:
 		request.Set(field, protoreflect.ValueOfMessage(timestamppb.New(time.UnixMilli(1500)).ProtoReflect()))
 	default:
@@ -49,6 +51,7 @@ func requireFieldsEncoded[Request any, Pointer identifiedRequest[Request]](t *te
 		write := &wire.Write{Key: keys.Encode(target.Bucket, target.Key), FirstSentUnixMilliseconds: request.GetFirstSentAt().AsTime().UnixMilli()}
 		encode(write, request)
 		HashPayload(write)
+		require.Equal(t, m.GetMinVersion(m.Wrap(request)), GetMinVersion(write))
 		forwarded := Decode(write).BuildRequest(target.Account, request.GetRequestId())
 		require.True(t, proto.Equal(m.Wrap(request), forwarded), "%v was forwarded as %v", request, forwarded)
 		return write.PayloadHash
@@ -70,6 +73,7 @@ func requireFieldsEncoded[Request any, Pointer identifiedRequest[Request]](t *te
 func TestEveryFieldIsEncodedHashedAndForwarded(t *testing.T) {
 	requireFieldsEncoded(t, method.Put, EncodePut)
 	requireFieldsEncoded(t, method.Delete, EncodeDelete)
+	requireFieldsEncoded(t, method.Update, EncodeUpdate)
 
 	entry := &zephyrv1.ObjectVersion{Bucket: "b", Key: "k", Version: 7}
 	ack := &wire.Write{Key: keys.Encode(entry.Bucket, entry.Key)}

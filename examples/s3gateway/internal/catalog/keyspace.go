@@ -52,7 +52,7 @@ func (k keyspace) readRecord(ctx context.Context, key string) (*client.Object, e
 
 // open returns the current record of key with its bytes.
 func (k keyspace) open(ctx context.Context, key string) (*client.Object, *os.File, error) {
-	var staleVersion uint64
+	var staleRevision uint64
 	for deadline := time.Now().Add(metadataTimeout); time.Now().Before(deadline); {
 		record, err := k.get(ctx, key)
 		if err != nil {
@@ -60,10 +60,10 @@ func (k keyspace) open(ctx context.Context, key string) (*client.Object, *os.Fil
 		}
 		file, err := k.catalog.openBlob(record)
 		// Reads are linearizable, so the same version twice means that the blob is lost.
-		if !errors.Is(err, fs.ErrNotExist) || record.Version == staleVersion {
+		if !errors.Is(err, fs.ErrNotExist) || record.Revision == staleRevision {
 			return record, file, err
 		}
-		staleVersion = record.Version
+		staleRevision = record.Revision
 	}
 	return nil, nil, fmt.Errorf("every version of %q was replaced before it was opened: %w", key, client.ErrDeadlineExceeded)
 }

@@ -64,9 +64,10 @@ func (b *Bucket) UpdateAttributes(
 		if err != nil {
 			return nil, err
 		}
+		// An Update can move the bytes and keep the version, so IfVersion could restore a freed location.
 		result, err := b.catalog.metadata.Put(ctx, client.PutRequest{
-			Bucket: objects.namespace, Key: key, Account: objects.account, IfVersion: &current.Version, FirstSentAt: firstSentAt,
-			Size: current.Size, Location: current.Location, Checksum: current.Checksum, UserMetadata: attributes,
+			Bucket: objects.namespace, Key: key, Account: objects.account, IfRevision: &current.Revision, FirstSentAt: firstSentAt,
+			Size: current.Size, Location: current.Location, Checksum: current.Checksum, UserMetadata: attributes, Attributes: current.Attributes,
 		})
 		if err == nil {
 			return &result.Object, b.confirmObject(ctx, key)

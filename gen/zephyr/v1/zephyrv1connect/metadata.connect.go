@@ -39,6 +39,8 @@ const (
 	MetadataServicePutProcedure = "/zephyr.v1.MetadataService/Put"
 	// MetadataServiceDeleteProcedure is the fully-qualified name of the MetadataService's Delete RPC.
 	MetadataServiceDeleteProcedure = "/zephyr.v1.MetadataService/Delete"
+	// MetadataServiceUpdateProcedure is the fully-qualified name of the MetadataService's Update RPC.
+	MetadataServiceUpdateProcedure = "/zephyr.v1.MetadataService/Update"
 	// MetadataServiceListProcedure is the fully-qualified name of the MetadataService's List RPC.
 	MetadataServiceListProcedure = "/zephyr.v1.MetadataService/List"
 	// MetadataServiceListGarbageProcedure is the fully-qualified name of the MetadataService's
@@ -55,8 +57,10 @@ type MetadataServiceClient interface {
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
 	// Put creates or replaces the object.
 	Put(context.Context, *connect.Request[v1.PutRequest]) (*connect.Response[v1.PutResponse], error)
-	// Delete removes the object. Without if_version, a missing key is a success.
+	// Delete removes the object. Without a condition, a missing key is a success.
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
+	// Update changes some fields of the object and keeps its version, or returns not_found.
+	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// List returns one page of keys in UTF-8 byte order.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 	// ListGarbage returns one page of the objects that writes with enqueue_previous have replaced,
@@ -95,6 +99,12 @@ func NewMetadataServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(metadataServiceMethods.ByName("Delete")),
 			connect.WithClientOptions(opts...),
 		),
+		update: connect.NewClient[v1.UpdateRequest, v1.UpdateResponse](
+			httpClient,
+			baseURL+MetadataServiceUpdateProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("Update")),
+			connect.WithClientOptions(opts...),
+		),
 		list: connect.NewClient[v1.ListRequest, v1.ListResponse](
 			httpClient,
 			baseURL+MetadataServiceListProcedure,
@@ -121,6 +131,7 @@ type metadataServiceClient struct {
 	get         *connect.Client[v1.GetRequest, v1.GetResponse]
 	put         *connect.Client[v1.PutRequest, v1.PutResponse]
 	delete      *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
+	update      *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
 	list        *connect.Client[v1.ListRequest, v1.ListResponse]
 	listGarbage *connect.Client[v1.ListGarbageRequest, v1.ListGarbageResponse]
 	ackGarbage  *connect.Client[v1.AckGarbageRequest, v1.AckGarbageResponse]
@@ -139,6 +150,11 @@ func (c *metadataServiceClient) Put(ctx context.Context, req *connect.Request[v1
 // Delete calls zephyr.v1.MetadataService.Delete.
 func (c *metadataServiceClient) Delete(ctx context.Context, req *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error) {
 	return c.delete.CallUnary(ctx, req)
+}
+
+// Update calls zephyr.v1.MetadataService.Update.
+func (c *metadataServiceClient) Update(ctx context.Context, req *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
+	return c.update.CallUnary(ctx, req)
 }
 
 // List calls zephyr.v1.MetadataService.List.
@@ -162,8 +178,10 @@ type MetadataServiceHandler interface {
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
 	// Put creates or replaces the object.
 	Put(context.Context, *connect.Request[v1.PutRequest]) (*connect.Response[v1.PutResponse], error)
-	// Delete removes the object. Without if_version, a missing key is a success.
+	// Delete removes the object. Without a condition, a missing key is a success.
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
+	// Update changes some fields of the object and keeps its version, or returns not_found.
+	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// List returns one page of keys in UTF-8 byte order.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 	// ListGarbage returns one page of the objects that writes with enqueue_previous have replaced,
@@ -198,6 +216,12 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 		connect.WithSchema(metadataServiceMethods.ByName("Delete")),
 		connect.WithHandlerOptions(opts...),
 	)
+	metadataServiceUpdateHandler := connect.NewUnaryHandler(
+		MetadataServiceUpdateProcedure,
+		svc.Update,
+		connect.WithSchema(metadataServiceMethods.ByName("Update")),
+		connect.WithHandlerOptions(opts...),
+	)
 	metadataServiceListHandler := connect.NewUnaryHandler(
 		MetadataServiceListProcedure,
 		svc.List,
@@ -224,6 +248,8 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 			metadataServicePutHandler.ServeHTTP(w, r)
 		case MetadataServiceDeleteProcedure:
 			metadataServiceDeleteHandler.ServeHTTP(w, r)
+		case MetadataServiceUpdateProcedure:
+			metadataServiceUpdateHandler.ServeHTTP(w, r)
 		case MetadataServiceListProcedure:
 			metadataServiceListHandler.ServeHTTP(w, r)
 		case MetadataServiceListGarbageProcedure:
@@ -249,6 +275,10 @@ func (UnimplementedMetadataServiceHandler) Put(context.Context, *connect.Request
 
 func (UnimplementedMetadataServiceHandler) Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.Delete is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.Update is not implemented"))
 }
 
 func (UnimplementedMetadataServiceHandler) List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {

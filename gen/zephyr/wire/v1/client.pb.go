@@ -75,14 +75,15 @@ func (x *GetReply) GetIsCacheHit() bool {
 	return false
 }
 
-// WriteReply answers a successful Put, Delete or AckGarbage.
+// WriteReply answers a successful Put, Delete, Update or AckGarbage.
 type WriteReply struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	Version                 uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	ModifiedUnixNanoseconds int64                  `protobuf:"varint,2,opt,name=modified_unix_nanoseconds,json=modifiedUnixNanoseconds,proto3" json:"modified_unix_nanoseconds,omitempty"`
-	Previous                []byte                 `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// As in WriteResult.
+	Previous      []byte `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteReply) Reset() {

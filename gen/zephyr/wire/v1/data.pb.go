@@ -502,8 +502,8 @@ type Write struct {
 	IfAbsent        bool   `protobuf:"varint,5,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	ReturnPrevious  bool   `protobuf:"varint,6,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
 	EnqueuePrevious bool   `protobuf:"varint,12,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
-	// The write deletes the garbage record of key and if_version, and leaves the key alone. It has
-	// is_delete, and needs no request hash, because no version is enqueued twice.
+	// The write deletes the garbage record of key and the revision in if_version, and leaves the key alone. It has
+	// is_delete, and needs no request hash, because no revision is enqueued twice.
 	AcknowledgesGarbage bool `protobuf:"varint,13,opt,name=acknowledges_garbage,json=acknowledgesGarbage,proto3" json:"acknowledges_garbage,omitempty"`
 	// Set only if the operation cannot be expressed without it. It needs a range of version 5.
 	Arguments *WriteArguments `protobuf:"bytes,19,opt,name=arguments,proto3" json:"arguments,omitempty"`
@@ -657,8 +657,18 @@ func (x *Write) GetAccount() uint32 {
 
 // WriteArguments is for the operations, conditions and options that version 4 lacks. Its encoding is part of
 // the payload hash, so it must have no map and no field that the cache chooses.
+// It is also set, possibly empty, if the body has a field that version 4 lacks.
 type WriteArguments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IfExists bool                   `protobuf:"varint,1,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	// 0 if unconditional.
+	IfRevision uint64 `protobuf:"varint,2,opt,name=if_revision,json=ifRevision,proto3" json:"if_revision,omitempty"`
+	IfChecksum []byte `protobuf:"bytes,3,opt,name=if_checksum,json=ifChecksum,proto3,oneof" json:"if_checksum,omitempty"`
+	IfLocation []byte `protobuf:"bytes,4,opt,name=if_location,json=ifLocation,proto3,oneof" json:"if_location,omitempty"`
+	// Of a put: the object's modified_at, in place of the time of the log entry.
+	ModifiedUnixNanoseconds *int64 `protobuf:"zigzag64,5,opt,name=modified_unix_nanoseconds,json=modifiedUnixNanoseconds,proto3,oneof" json:"modified_unix_nanoseconds,omitempty"`
+	// If set, the write is an Update, and its body has only the entries of set_metadata.
+	Update        *UpdateArguments `protobuf:"bytes,6,opt,name=update,proto3" json:"update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +703,118 @@ func (*WriteArguments) Descriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
 }
 
+func (x *WriteArguments) GetIfExists() bool {
+	if x != nil {
+		return x.IfExists
+	}
+	return false
+}
+
+func (x *WriteArguments) GetIfRevision() uint64 {
+	if x != nil {
+		return x.IfRevision
+	}
+	return 0
+}
+
+func (x *WriteArguments) GetIfChecksum() []byte {
+	if x != nil {
+		return x.IfChecksum
+	}
+	return nil
+}
+
+func (x *WriteArguments) GetIfLocation() []byte {
+	if x != nil {
+		return x.IfLocation
+	}
+	return nil
+}
+
+func (x *WriteArguments) GetModifiedUnixNanoseconds() int64 {
+	if x != nil && x.ModifiedUnixNanoseconds != nil {
+		return *x.ModifiedUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *WriteArguments) GetUpdate() *UpdateArguments {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+type UpdateArguments struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for the current version.
+	Version    uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Location   []byte `protobuf:"bytes,2,opt,name=location,proto3,oneof" json:"location,omitempty"`
+	Attributes []byte `protobuf:"bytes,3,opt,name=attributes,proto3,oneof" json:"attributes,omitempty"`
+	// Sorted, without repetitions.
+	RemoveMetadata []string `protobuf:"bytes,4,rep,name=remove_metadata,json=removeMetadata,proto3" json:"remove_metadata,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UpdateArguments) Reset() {
+	*x = UpdateArguments{}
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateArguments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateArguments) ProtoMessage() {}
+
+func (x *UpdateArguments) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateArguments.ProtoReflect.Descriptor instead.
+func (*UpdateArguments) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UpdateArguments) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UpdateArguments) GetLocation() []byte {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *UpdateArguments) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *UpdateArguments) GetRemoveMetadata() []string {
+	if x != nil {
+		return x.RemoveMetadata
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The tag and position of the entry that applied the writes marked is_final.
@@ -706,7 +828,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +840,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +853,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteResponse) GetWitnessEpoch() uint32 {
@@ -757,26 +879,29 @@ func (x *WriteResponse) GetResults() []*WriteResult {
 
 type WriteResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Success, FAILED_PRECONDITION, INVALID_ARGUMENT (request ID reused with another payload),
+	// Success, FAILED_PRECONDITION, NOT_FOUND, INVALID_ARGUMENT (without a reason: request ID reused with another payload),
 	// DEADLINE_EXCEEDED (first_sent_at outside the deduplication window), RESOURCE_EXHAUSTED
 	// (shed) or UNAVAILABLE (an earlier attempt is still in flight, or the range's version is still too low).
 	Code Code `protobuf:"varint,1,opt,name=code,proto3,enum=zephyr.wire.v1.Code" json:"code,omitempty"`
 	// Set for a successful put.
 	Version                 uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	ModifiedUnixNanoseconds int64  `protobuf:"varint,3,opt,name=modified_unix_nanoseconds,json=modifiedUnixNanoseconds,proto3" json:"modified_unix_nanoseconds,omitempty"`
-	Previous                []byte `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The stored value that the write returns: the replaced one, or the new one of an Update.
+	Previous []byte `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The write succeeded in this entry and no later write of the entry changed its key, so its
 	// effect is the key's state at the response's position.
 	IsFinal bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// The reason for RESOURCE_EXHAUSTED is that the leader lacks disk space.
-	IsDiskFull    bool `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	IsDiskFull bool `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// Set only by a range of version 5.
+	Reason        Reason `protobuf:"varint,7,opt,name=reason,proto3,enum=zephyr.wire.v1.Reason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +913,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +926,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteResult) GetCode() Code {
@@ -844,6 +969,13 @@ func (x *WriteResult) GetIsDiskFull() bool {
 		return x.IsDiskFull
 	}
 	return false
+}
+
+func (x *WriteResult) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
 }
 
 var File_zephyr_wire_v1_data_proto protoreflect.FileDescriptor
@@ -905,12 +1037,33 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x11payload_hash_high\x18\x0e \x01(\x06R\x0fpayloadHashHigh\x12?\n" +
 	"\x1cfirst_sent_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x19firstSentUnixMilliseconds\x12\x18\n" +
-	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\x10\n" +
-	"\x0eWriteArguments\"\x87\x01\n" +
+	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xd2\x02\n" +
+	"\x0eWriteArguments\x12\x1b\n" +
+	"\tif_exists\x18\x01 \x01(\bR\bifExists\x12\x1f\n" +
+	"\vif_revision\x18\x02 \x01(\x04R\n" +
+	"ifRevision\x12$\n" +
+	"\vif_checksum\x18\x03 \x01(\fH\x00R\n" +
+	"ifChecksum\x88\x01\x01\x12$\n" +
+	"\vif_location\x18\x04 \x01(\fH\x01R\n" +
+	"ifLocation\x88\x01\x01\x12?\n" +
+	"\x19modified_unix_nanoseconds\x18\x05 \x01(\x12H\x02R\x17modifiedUnixNanoseconds\x88\x01\x01\x127\n" +
+	"\x06update\x18\x06 \x01(\v2\x1f.zephyr.wire.v1.UpdateArgumentsR\x06updateB\x0e\n" +
+	"\f_if_checksumB\x0e\n" +
+	"\f_if_locationB\x1c\n" +
+	"\x1a_modified_unix_nanoseconds\"\xb6\x01\n" +
+	"\x0fUpdateArguments\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\blocation\x18\x02 \x01(\fH\x00R\blocation\x88\x01\x01\x12#\n" +
+	"\n" +
+	"attributes\x18\x03 \x01(\fH\x01R\n" +
+	"attributes\x88\x01\x01\x12'\n" +
+	"\x0fremove_metadata\x18\x04 \x03(\tR\x0eremoveMetadataB\v\n" +
+	"\t_locationB\r\n" +
+	"\v_attributes\"\x87\x01\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +
-	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\"\xe6\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\"\x96\x02\n" +
 	"\vWriteResult\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.zephyr.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +
@@ -918,7 +1071,8 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\fR\bprevious\x12\x19\n" +
 	"\bis_final\x18\x05 \x01(\bR\aisFinal\x12 \n" +
 	"\fis_disk_full\x18\x06 \x01(\bR\n" +
-	"isDiskFullB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"isDiskFull\x12.\n" +
+	"\x06reason\x18\a \x01(\x0e2\x16.zephyr.wire.v1.ReasonR\x06reasonB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_data_proto_rawDescOnce sync.Once
@@ -932,19 +1086,21 @@ func file_zephyr_wire_v1_data_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_data_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_zephyr_wire_v1_data_proto_goTypes = []any{
-	(*ReadRequest)(nil),    // 0: zephyr.wire.v1.ReadRequest
-	(*ReadResponse)(nil),   // 1: zephyr.wire.v1.ReadResponse
-	(*Scan)(nil),           // 2: zephyr.wire.v1.Scan
-	(*GarbageScan)(nil),    // 3: zephyr.wire.v1.GarbageScan
-	(*ScanPage)(nil),       // 4: zephyr.wire.v1.ScanPage
-	(*WriteRequest)(nil),   // 5: zephyr.wire.v1.WriteRequest
-	(*Write)(nil),          // 6: zephyr.wire.v1.Write
-	(*WriteArguments)(nil), // 7: zephyr.wire.v1.WriteArguments
-	(*WriteResponse)(nil),  // 8: zephyr.wire.v1.WriteResponse
-	(*WriteResult)(nil),    // 9: zephyr.wire.v1.WriteResult
-	(Code)(0),              // 10: zephyr.wire.v1.Code
+	(*ReadRequest)(nil),     // 0: zephyr.wire.v1.ReadRequest
+	(*ReadResponse)(nil),    // 1: zephyr.wire.v1.ReadResponse
+	(*Scan)(nil),            // 2: zephyr.wire.v1.Scan
+	(*GarbageScan)(nil),     // 3: zephyr.wire.v1.GarbageScan
+	(*ScanPage)(nil),        // 4: zephyr.wire.v1.ScanPage
+	(*WriteRequest)(nil),    // 5: zephyr.wire.v1.WriteRequest
+	(*Write)(nil),           // 6: zephyr.wire.v1.Write
+	(*WriteArguments)(nil),  // 7: zephyr.wire.v1.WriteArguments
+	(*UpdateArguments)(nil), // 8: zephyr.wire.v1.UpdateArguments
+	(*WriteResponse)(nil),   // 9: zephyr.wire.v1.WriteResponse
+	(*WriteResult)(nil),     // 10: zephyr.wire.v1.WriteResult
+	(Code)(0),               // 11: zephyr.wire.v1.Code
+	(Reason)(0),             // 12: zephyr.wire.v1.Reason
 }
 var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.ReadRequest.scan:type_name -> zephyr.wire.v1.Scan
@@ -952,13 +1108,15 @@ var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
 	3,  // 2: zephyr.wire.v1.Scan.garbage:type_name -> zephyr.wire.v1.GarbageScan
 	6,  // 3: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
 	7,  // 4: zephyr.wire.v1.Write.arguments:type_name -> zephyr.wire.v1.WriteArguments
-	9,  // 5: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
-	10, // 6: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 5: zephyr.wire.v1.WriteArguments.update:type_name -> zephyr.wire.v1.UpdateArguments
+	10, // 6: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
+	11, // 7: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
+	12, // 8: zephyr.wire.v1.WriteResult.reason:type_name -> zephyr.wire.v1.Reason
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_data_proto_init() }
@@ -967,13 +1125,15 @@ func file_zephyr_wire_v1_data_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_error_proto_init()
+	file_zephyr_wire_v1_data_proto_msgTypes[7].OneofWrappers = []any{}
+	file_zephyr_wire_v1_data_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_data_proto_rawDesc), len(file_zephyr_wire_v1_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

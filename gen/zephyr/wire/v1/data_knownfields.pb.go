@@ -124,6 +124,22 @@ func (m *WriteArguments) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetUpdate().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *UpdateArguments) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -159,6 +175,11 @@ func (m *WriteResult) CheckKnownFields() error {
 	case 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.code", int32(value))
+	}
+	switch value := m.GetReason(); value {
+	case 0, 1, 2, 3, 4:
+	default:
+		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.reason", int32(value))
 	}
 	return nil
 }

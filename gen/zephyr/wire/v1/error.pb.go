@@ -102,6 +102,66 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_error_proto_rawDescGZIP(), []int{0}
 }
 
+// Reason says why the evaluation of a write has refused it. Deduplication records store the number.
+type Reason int32
+
+const (
+	Reason_REASON_UNSPECIFIED Reason = 0
+	// FAILED_PRECONDITION: a condition needs an object, and the key has none.
+	Reason_REASON_ABSENT Reason = 1
+	// FAILED_PRECONDITION: if_absent is set, and the key has an object.
+	Reason_REASON_EXISTS Reason = 2
+	// FAILED_PRECONDITION: a field of the object differs from its condition.
+	Reason_REASON_MISMATCH Reason = 3
+	// INVALID_ARGUMENT: the merged user_metadata of an Update exceeds its limit.
+	Reason_REASON_METADATA_LIMIT Reason = 4
+)
+
+// Enum value maps for Reason.
+var (
+	Reason_name = map[int32]string{
+		0: "REASON_UNSPECIFIED",
+		1: "REASON_ABSENT",
+		2: "REASON_EXISTS",
+		3: "REASON_MISMATCH",
+		4: "REASON_METADATA_LIMIT",
+	}
+	Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED":    0,
+		"REASON_ABSENT":         1,
+		"REASON_EXISTS":         2,
+		"REASON_MISMATCH":       3,
+		"REASON_METADATA_LIMIT": 4,
+	}
+)
+
+func (x Reason) Enum() *Reason {
+	p := new(Reason)
+	*p = x
+	return p
+}
+
+func (x Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_wire_v1_error_proto_enumTypes[1].Descriptor()
+}
+
+func (Reason) Type() protoreflect.EnumType {
+	return &file_zephyr_wire_v1_error_proto_enumTypes[1]
+}
+
+func (x Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reason.Descriptor instead.
+func (Reason) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_error_proto_rawDescGZIP(), []int{1}
+}
+
 type Error struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Code                   Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=zephyr.wire.v1.Code" json:"code,omitempty"`
@@ -113,7 +173,10 @@ type Error struct {
 	// Stores to try instead for a Control message, most likely first.
 	RedirectAddresses []string `protobuf:"bytes,5,rep,name=redirect_addresses,json=redirectAddresses,proto3" json:"redirect_addresses,omitempty"`
 	// The cache's own queue has shed the request. Only the client of version 4 reads it, and then sends fewer requests.
-	IsCacheSaturated bool `protobuf:"varint,6,opt,name=is_cache_saturated,json=isCacheSaturated,proto3" json:"is_cache_saturated,omitempty"`
+	IsCacheSaturated bool   `protobuf:"varint,6,opt,name=is_cache_saturated,json=isCacheSaturated,proto3" json:"is_cache_saturated,omitempty"`
+	Reason           Reason `protobuf:"varint,8,opt,name=reason,proto3,enum=zephyr.wire.v1.Reason" json:"reason,omitempty"`
+	// The receiver refuses the request because of its cluster version. Other nodes may already have a later one.
+	NeedsLaterVersion bool `protobuf:"varint,9,opt,name=needs_later_version,json=needsLaterVersion,proto3" json:"needs_later_version,omitempty"`
 	// In a witness's redirect: the controller has answered the witness's last heartbeat.
 	ReachesController bool `protobuf:"varint,20,opt,name=reaches_controller,json=reachesController,proto3" json:"reaches_controller,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -192,6 +255,20 @@ func (x *Error) GetIsCacheSaturated() bool {
 	return false
 }
 
+func (x *Error) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *Error) GetNeedsLaterVersion() bool {
+	if x != nil {
+		return x.NeedsLaterVersion
+	}
+	return false
+}
+
 func (x *Error) GetReachesController() bool {
 	if x != nil {
 		return x.ReachesController
@@ -203,14 +280,16 @@ var File_zephyr_wire_v1_error_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/error.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"\xc6\x02\n" +
+	"\x1azephyr/wire/v1/error.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"\xa6\x03\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.zephyr.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x128\n" +
 	"\x18retry_after_milliseconds\x18\x03 \x01(\rR\x16retryAfterMilliseconds\x12-\n" +
 	"\x06routes\x18\x04 \x03(\v2\x15.zephyr.wire.v1.RouteR\x06routes\x12-\n" +
 	"\x12redirect_addresses\x18\x05 \x03(\tR\x11redirectAddresses\x12,\n" +
-	"\x12is_cache_saturated\x18\x06 \x01(\bR\x10isCacheSaturated\x12-\n" +
+	"\x12is_cache_saturated\x18\x06 \x01(\bR\x10isCacheSaturated\x12.\n" +
+	"\x06reason\x18\b \x01(\x0e2\x16.zephyr.wire.v1.ReasonR\x06reason\x12.\n" +
+	"\x13needs_later_version\x18\t \x01(\bR\x11needsLaterVersion\x12-\n" +
 	"\x12reaches_controller\x18\x14 \x01(\bR\x11reachesControllerJ\x04\b\a\x10\b*\x9e\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
@@ -224,7 +303,13 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x0fCODE_NOT_LEADER\x10\b\x12\x17\n" +
 	"\x13CODE_RANGE_MISMATCH\x10\t\x12\x1a\n" +
 	"\x16CODE_REPOSITORY_FAILED\x10\n" +
-	"B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"*v\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rREASON_ABSENT\x10\x01\x12\x11\n" +
+	"\rREASON_EXISTS\x10\x02\x12\x13\n" +
+	"\x0fREASON_MISMATCH\x10\x03\x12\x19\n" +
+	"\x15REASON_METADATA_LIMIT\x10\x04B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_error_proto_rawDescOnce sync.Once
@@ -238,21 +323,23 @@ func file_zephyr_wire_v1_error_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_error_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_error_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_zephyr_wire_v1_error_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_zephyr_wire_v1_error_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_zephyr_wire_v1_error_proto_goTypes = []any{
 	(Code)(0),     // 0: zephyr.wire.v1.Code
-	(*Error)(nil), // 1: zephyr.wire.v1.Error
-	(*Route)(nil), // 2: zephyr.wire.v1.Route
+	(Reason)(0),   // 1: zephyr.wire.v1.Reason
+	(*Error)(nil), // 2: zephyr.wire.v1.Error
+	(*Route)(nil), // 3: zephyr.wire.v1.Route
 }
 var file_zephyr_wire_v1_error_proto_depIdxs = []int32{
 	0, // 0: zephyr.wire.v1.Error.code:type_name -> zephyr.wire.v1.Code
-	2, // 1: zephyr.wire.v1.Error.routes:type_name -> zephyr.wire.v1.Route
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: zephyr.wire.v1.Error.routes:type_name -> zephyr.wire.v1.Route
+	1, // 2: zephyr.wire.v1.Error.reason:type_name -> zephyr.wire.v1.Reason
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_error_proto_init() }
@@ -266,7 +353,7 @@ func file_zephyr_wire_v1_error_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_error_proto_rawDesc), len(file_zephyr_wire_v1_error_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,

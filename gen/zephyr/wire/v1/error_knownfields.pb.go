@@ -26,5 +26,10 @@ func (m *Error) CheckKnownFields() error {
 			return err
 		}
 	}
+	switch value := m.GetReason(); value {
+	case 0, 1, 2, 3, 4:
+	default:
+		return knownfields.NewEnumError("zephyr.wire.v1.Error.reason", int32(value))
+	}
 	return nil
 }

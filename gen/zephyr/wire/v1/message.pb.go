@@ -72,6 +72,7 @@ type Message struct {
 	//	*Message_StoreDescription
 	//	*Message_ListGarbage
 	//	*Message_AckGarbage
+	//	*Message_Update
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// On a client request: another cache forwarded it, this many times.
 	HopCount uint32 `protobuf:"varint,31,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
@@ -488,6 +489,15 @@ func (x *Message) GetAckGarbage() *v1.AckGarbageRequest {
 	return nil
 }
 
+func (x *Message) GetUpdate() *v1.UpdateRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Update); ok {
+			return x.Update
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
@@ -693,6 +703,10 @@ type Message_AckGarbage struct {
 	AckGarbage *v1.AckGarbageRequest `protobuf:"bytes,42,opt,name=ack_garbage,json=ackGarbage,proto3,oneof"`
 }
 
+type Message_Update struct {
+	Update *v1.UpdateRequest `protobuf:"bytes,43,opt,name=update,proto3,oneof"`
+}
+
 func (*Message_Error) isMessage_Body() {}
 
 func (*Message_Get) isMessage_Body() {}
@@ -768,6 +782,8 @@ func (*Message_StoreDescription) isMessage_Body() {}
 func (*Message_ListGarbage) isMessage_Body() {}
 
 func (*Message_AckGarbage) isMessage_Body() {}
+
+func (*Message_Update) isMessage_Body() {}
 
 // Ping is a call that any node acknowledges at once.
 type Ping struct {
@@ -855,7 +871,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xce\x16\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x82\x17\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -902,7 +918,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\x11store_description\x18( \x01(\v2 .zephyr.wire.v1.StoreDescriptionH\x00R\x10storeDescription\x12B\n" +
 	"\flist_garbage\x18) \x01(\v2\x1d.zephyr.v1.ListGarbageRequestH\x00R\vlistGarbage\x12?\n" +
 	"\vack_garbage\x18* \x01(\v2\x1c.zephyr.v1.AckGarbageRequestH\x00R\n" +
-	"ackGarbage\x12\x1b\n" +
+	"ackGarbage\x122\n" +
+	"\x06update\x18+ \x01(\v2\x18.zephyr.v1.UpdateRequestH\x00R\x06update\x12\x1b\n" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
 	"\vmay_be_lost\x18  \x01(\bR\tmayBeLost\x12\x1f\n" +
 	"\vis_indirect\x18! \x01(\bR\n" +
@@ -969,6 +986,7 @@ var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*StoreDescription)(nil),      // 36: zephyr.wire.v1.StoreDescription
 	(*v1.ListGarbageRequest)(nil), // 37: zephyr.v1.ListGarbageRequest
 	(*v1.AckGarbageRequest)(nil),  // 38: zephyr.v1.AckGarbageRequest
+	(*v1.UpdateRequest)(nil),      // 39: zephyr.v1.UpdateRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	3,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -1009,11 +1027,12 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	36, // 35: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
 	37, // 36: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
 	38, // 37: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	39, // 38: zephyr.wire.v1.Message.update:type_name -> zephyr.v1.UpdateRequest
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -1071,6 +1090,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_StoreDescription)(nil),
 		(*Message_ListGarbage)(nil),
 		(*Message_AckGarbage)(nil),
+		(*Message_Update)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

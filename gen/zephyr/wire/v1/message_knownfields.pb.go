@@ -206,6 +206,11 @@ func (m *Message) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Message_Update); isSet {
+		if err := choice.Update.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -1,0 +1,76 @@
+package writeop
+
+import (
+	"bytes"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/method"
+)
+
+// encodeConditions returns new arguments with copies of the conditions of request that the flat fields lack.
+func encodeConditions(request keys.ConditionalRequest) *wire.WriteArguments {
+	return &wire.WriteArguments{
+		IfExists: request.GetIfExists(), IfRevision: request.GetIfRevision(),
+		IfChecksum: bytes.Clone(request.GetIfChecksum()), IfLocation: bytes.Clone(request.GetIfLocation()),
+	}
+}
+
+// requiresObject reports whether write has a condition that fails for a missing key.
+func requiresObject(write *wire.Write) bool {
+	return write.IfVersion != 0 || write.Arguments != nil && keys.HasVersion5Condition(write.Arguments)
+}
+
+// evaluateConditions reports whether the conditions of write hold for e.Previous. If not, it sets result.
+func evaluateConditions(write *wire.Write, e *Evaluation, result *wire.WriteResult) bool {
+	reason := findFailureReason(write, e.Previous)
+	if reason == wire.Reason_REASON_UNSPECIFIED {
+		return true
+	}
+	result.Code = wire.Code_CODE_FAILED_PRECONDITION
+	if e.RangeVersion >= clusterversion.V5 { // A deduplication record of version 4 has no reason.
+		result.Reason = reason
+	}
+	return false
+}
+
+// findFailureReason returns REASON_UNSPECIFIED if the conditions of write hold for the stored value previous.
+func findFailureReason(write *wire.Write, previous []byte) wire.Reason {
+	switch arguments := write.Arguments; {
+	case write.IfAbsent && len(previous) > 0:
+		return wire.Reason_REASON_EXISTS
+	case !requiresObject(write):
+		return wire.Reason_REASON_UNSPECIFIED
+	case len(previous) == 0:
+		return wire.Reason_REASON_ABSENT
+	case write.IfVersion != 0 && write.IfVersion != keys.GetVersion(previous),
+		arguments.GetIfRevision() != 0 && arguments.IfRevision != keys.GetRevision(previous),
+		arguments.GetIfChecksum() != nil && !bytes.Equal(arguments.IfChecksum, keys.GetChecksum(previous)),
+		arguments.GetIfLocation() != nil && !bytes.Equal(arguments.IfLocation, keys.GetLocation(previous)):
+		return wire.Reason_REASON_MISMATCH
+	default:
+		return wire.Reason_REASON_UNSPECIFIED
+	}
+}
+
+// describeFailedCondition starts with the name of reason, unless a range of version 4 has left that unspecified.
+func describeFailedCondition(write *wire.Write, reason wire.Reason) string {
+	var text string
+	switch {
+	case write.IfAbsent:
+		text = "if_absent is set and the key exists"
+	case reason == wire.Reason_REASON_ABSENT:
+		text = "the write has a condition on the object, and the key does not exist"
+	case reason == wire.Reason_REASON_MISMATCH && write.Arguments != nil:
+		text = "if_version, if_revision, if_checksum or if_location does not match the object"
+	case reason == wire.Reason_REASON_MISMATCH:
+		text = "if_version does not match the key's version"
+	default:
+		text = "if_version does not match the key's version, or the key does not exist"
+	}
+	if name := method.GetReasonName(reason); name != "" {
+		return name + ": " + text
+	}
+	return text
+}

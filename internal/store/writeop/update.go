@@ -1,0 +1,112 @@
+package writeop
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/method"
+)
+
+// update changes some fields of the object at its anchor, and gives it a new revision. Only a replica can
+// merge those with the others, so its result has the whole new value, in WriteResult.Previous.
+type update wire.Write
+
+// EncodeUpdate sets the operation of write, which has none. It appends set_metadata to write.Body.
+func EncodeUpdate(write *wire.Write, request *zephyrv1.UpdateRequest) {
+	var removedNames []string
+	for _, name := range request.RemoveMetadata {
+		removedNames = append(removedNames, strings.Clone(name))
+	}
+	slices.Sort(removedNames)
+	write.Body = keys.AppendBody(write.Body, &zephyrv1.PutRequest{UserMetadata: request.SetMetadata})
+	write.IfVersion, write.EnqueuePrevious, write.Arguments = request.GetIfVersion(), request.EnqueuePrevious, encodeConditions(request)
+	write.Arguments.Update = &wire.UpdateArguments{
+		Version: request.GetVersion(), Location: bytes.Clone(request.Location), Attributes: bytes.Clone(request.Attributes),
+		RemoveMetadata: slices.Compact(removedNames),
+	}
+}
+
+func (u *update) BuildRequest(accountName, requestID string) *wire.Message {
+	bucket, key := keys.Decode(u.Key)
+	arguments, change := u.Arguments, u.Arguments.Update
+	return method.Update.Wrap(&zephyrv1.UpdateRequest{
+		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(u)),
+		Version: encodeOptional(change.Version), Location: change.Location, Attributes: change.Attributes,
+		SetMetadata: decodeBody(u.Key, u.Body).UserMetadata, RemoveMetadata: change.RemoveMetadata,
+		IfExists: arguments.IfExists, IfRevision: encodeOptional(arguments.IfRevision), IfChecksum: arguments.IfChecksum, IfLocation: arguments.IfLocation,
+		IfVersion: encodeOptional(u.IfVersion), EnqueuePrevious: u.EnqueuePrevious,
+	})
+}
+
+func (u *update) GetCost() Cost {
+	return Cost{ReadsPrevious: true, CopiesPrevious: true, ReturnsPrevious: true}
+}
+
+func (u *update) AppendKeyHashes(hashes []uint64) []uint64 { return append(hashes, keys.Hash(u.Key)) }
+
+func (u *update) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
+	if !evaluateConditions((*wire.Write)(u), e, result) {
+		return nil
+	}
+	if version := u.Arguments.Update.Version; len(e.Previous) == 0 || version != 0 && version != keys.GetVersion(e.Previous) {
+		result.Code = wire.Code_CODE_NOT_FOUND
+		return nil
+	}
+	current := decodeBody(u.Key, e.Previous)
+	merged := u.mergeFields(current)
+	if keys.ValidateMetadata("user_metadata", merged.UserMetadata) != nil {
+		result.Code, result.Reason = wire.Code_CODE_INVALID_ARGUMENT, wire.Reason_REASON_METADATA_LIMIT
+		return nil
+	}
+	next := Mutation{
+		Keyspace: keys.Objects, Version: current.Version, Revision: e.takeVersion(),
+		ModifiedUnixNanoseconds: current.ModifiedAt.AsTime().UnixNano(), Body: keys.AppendBody(nil, merged),
+		// Unlike a Put, an Update of an object without a location replaces no bytes.
+		EnqueuesPrevious: u.EnqueuePrevious && len(current.Location) > 0,
+	}
+	result.Previous = keys.AppendRevisedValue(nil, next.Version, next.Revision, next.ModifiedUnixNanoseconds, next.Body)
+	return e.listMutation(next)
+}
+
+// mergeFields returns the fields of the updated body.
+func (u *update) mergeFields(current *zephyrv1.Object) *zephyrv1.PutRequest {
+	change := u.Arguments.Update
+	merged := &zephyrv1.PutRequest{
+		Size: current.Size, Checksum: current.Checksum, Location: current.Location, Attributes: current.Attributes, UserMetadata: map[string]string{},
+	}
+	if change.Location != nil {
+		merged.Location = change.Location
+	}
+	if change.Attributes != nil {
+		merged.Attributes = change.Attributes
+	}
+	maps.Copy(merged.UserMetadata, current.UserMetadata)
+	maps.Copy(merged.UserMetadata, decodeBody(u.Key, u.Body).UserMetadata)
+	for _, name := range change.RemoveMetadata {
+		delete(merged.UserMetadata, name)
+	}
+	return merged
+}
+
+func (u *update) AppendFinalValue(buffer []byte, result *wire.WriteResult) ([]byte, bool) {
+	return append(buffer, result.Previous...), true
+}
+
+func (u *update) DescribeFailure(result *wire.WriteResult) string {
+	switch version := u.Arguments.Update.Version; {
+	case result.Reason == wire.Reason_REASON_METADATA_LIMIT:
+		return fmt.Sprintf("user_metadata would exceed its limit of %d bytes with the entries of set_metadata", keys.MaxUserMetadataBytes)
+	case result.Code == wire.Code_CODE_FAILED_PRECONDITION:
+		return describeFailedCondition((*wire.Write)(u), result.Reason)
+	case version != 0:
+		return fmt.Sprintf("version %d of %s does not exist", version, keys.Format(u.Key))
+	default:
+		return keys.Format(u.Key) + " does not exist"
+	}
+}
