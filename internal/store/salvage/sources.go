@@ -23,6 +23,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/store/upgrade"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 // This file finds the unproven writes in the logs and on the disks.
@@ -96,7 +97,7 @@ func addArguments(write *unproven.Write, arguments *wire.WriteArguments) {
 	}
 	if update := arguments.Update; update != nil {
 		write.Operation, write.Version = unproven.Update, update.Version
-		write.Location, write.Attributes, write.RemoveMetadata = update.Location, update.Attributes, update.RemoveMetadata
+		write.Location, write.Attributes, write.RemoveMetadata = update.Location, update.Attributes, writeop.ListRemovedNames(update)
 	}
 }
 

@@ -92,3 +92,17 @@ func TestPlainWritesReadNothingAndAllocateNothing(t *testing.T) {
 		}))
 	}
 }
+
+// A store copies the arguments with CloneVT, which shares strings with a buffer that the store then reuses.
+// The encoding of a map has no fixed order, and so no fixed hash.
+func TestArgumentsHaveNoStringAndNoMap(t *testing.T) {
+	for messages := []protoreflect.MessageDescriptor{(&wire.WriteArguments{}).ProtoReflect().Descriptor()}; len(messages) > 0; messages = messages[1:] {
+		for index := range messages[0].Fields().Len() {
+			field := messages[0].Fields().Get(index)
+			require.False(t, field.IsMap() || field.Kind() == protoreflect.StringKind, field.FullName())
+			if field.Message() != nil {
+				messages = append(messages, field.Message())
+			}
+		}
+	}
+}

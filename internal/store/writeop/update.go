@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -19,17 +18,24 @@ type update wire.Write
 
 // EncodeUpdate sets the operation of write, which has none. It appends set_metadata to write.Body.
 func EncodeUpdate(write *wire.Write, request *zephyrv1.UpdateRequest) {
-	var removedNames []string
-	for _, name := range request.RemoveMetadata {
-		removedNames = append(removedNames, strings.Clone(name))
+	var removedNames [][]byte
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.RemoveMetadata))) {
+		removedNames = append(removedNames, []byte(name))
 	}
-	slices.Sort(removedNames)
 	write.Body = keys.AppendBody(write.Body, &zephyrv1.PutRequest{UserMetadata: request.SetMetadata})
 	write.IfVersion, write.EnqueuePrevious, write.Arguments = request.GetIfVersion(), request.EnqueuePrevious, encodeConditions(request)
 	write.Arguments.Update = &wire.UpdateArguments{
 		Version: request.GetVersion(), Location: bytes.Clone(request.Location), Attributes: bytes.Clone(request.Attributes),
-		RemoveMetadata: slices.Compact(removedNames),
+		RemoveMetadata: removedNames,
 	}
+}
+
+// ListRemovedNames returns the remove_metadata of the request that change encodes.
+func ListRemovedNames(change *wire.UpdateArguments) (names []string) {
+	for _, name := range change.RemoveMetadata {
+		names = append(names, string(name))
+	}
+	return names
 }
 
 func (u *update) BuildRequest(accountName, requestID string) *wire.Message {
@@ -38,7 +44,7 @@ func (u *update) BuildRequest(accountName, requestID string) *wire.Message {
 	return method.Update.Wrap(&zephyrv1.UpdateRequest{
 		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(u)),
 		Version: encodeOptional(change.Version), Location: change.Location, Attributes: change.Attributes,
-		SetMetadata: decodeBody(u.Key, u.Body).UserMetadata, RemoveMetadata: change.RemoveMetadata,
+		SetMetadata: decodeBody(u.Key, u.Body).UserMetadata, RemoveMetadata: ListRemovedNames(change),
 		IfExists: arguments.IfExists, IfRevision: encodeOptional(arguments.IfRevision), IfChecksum: arguments.IfChecksum, IfLocation: arguments.IfLocation,
 		IfVersion: encodeOptional(u.IfVersion), EnqueuePrevious: u.EnqueuePrevious,
 	})
@@ -89,7 +95,7 @@ func (u *update) mergeFields(current *zephyrv1.Object) *zephyrv1.PutRequest {
 	maps.Copy(merged.UserMetadata, current.UserMetadata)
 	maps.Copy(merged.UserMetadata, decodeBody(u.Key, u.Body).UserMetadata)
 	for _, name := range change.RemoveMetadata {
-		delete(merged.UserMetadata, name)
+		delete(merged.UserMetadata, string(name))
 	}
 	return merged
 }

@@ -656,7 +656,8 @@ func (x *Write) GetAccount() uint32 {
 }
 
 // WriteArguments is for the operations, conditions and options that version 4 lacks. Its encoding is part of
-// the payload hash, so it must have no map and no field that the cache chooses.
+// the payload hash, so it must have no map and no field that the cache chooses. It must have no string either,
+// because CloneVT does not copy one, and a store reuses the buffer that it aliases.
 // It is also set, possibly empty, if the body has a field that version 4 lacks.
 type WriteArguments struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +753,7 @@ type UpdateArguments struct {
 	Location   []byte `protobuf:"bytes,2,opt,name=location,proto3,oneof" json:"location,omitempty"`
 	Attributes []byte `protobuf:"bytes,3,opt,name=attributes,proto3,oneof" json:"attributes,omitempty"`
 	// Sorted, without repetitions.
-	RemoveMetadata []string `protobuf:"bytes,4,rep,name=remove_metadata,json=removeMetadata,proto3" json:"remove_metadata,omitempty"`
+	RemoveMetadata [][]byte `protobuf:"bytes,4,rep,name=remove_metadata,json=removeMetadata,proto3" json:"remove_metadata,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -808,7 +809,7 @@ func (x *UpdateArguments) GetAttributes() []byte {
 	return nil
 }
 
-func (x *UpdateArguments) GetRemoveMetadata() []string {
+func (x *UpdateArguments) GetRemoveMetadata() [][]byte {
 	if x != nil {
 		return x.RemoveMetadata
 	}
@@ -1057,7 +1058,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x03 \x01(\fH\x01R\n" +
 	"attributes\x88\x01\x01\x12'\n" +
-	"\x0fremove_metadata\x18\x04 \x03(\tR\x0eremoveMetadataB\v\n" +
+	"\x0fremove_metadata\x18\x04 \x03(\fR\x0eremoveMetadataB\v\n" +
 	"\t_locationB\r\n" +
 	"\v_attributes\"\x87\x01\n" +
 	"\rWriteResponse\x12#\n" +

@@ -12,7 +12,6 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -294,8 +293,12 @@ func (m *UpdateArguments) CloneVT() *UpdateArguments {
 		r.Attributes = tmpBytes
 	}
 	if rhs := m.RemoveMetadata; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
 		r.RemoveMetadata = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
@@ -697,7 +700,7 @@ func (this *UpdateArguments) EqualVT(that *UpdateArguments) bool {
 	}
 	for i, vx := range this.RemoveMetadata {
 		vy := that.RemoveMetadata[i]
-		if vx != vy {
+		if string(vx) != string(vy) {
 			return false
 		}
 	}
@@ -2032,8 +2035,8 @@ func (m *UpdateArguments) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.RemoveMetadata) > 0 {
-		for _, s := range m.RemoveMetadata {
-			l = len(s)
+		for _, b := range m.RemoveMetadata {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3909,7 +3912,7 @@ func (m *UpdateArguments) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemoveMetadata", wireType)
 			}
-			var stringLen uint64
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3919,23 +3922,23 @@ func (m *UpdateArguments) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RemoveMetadata = append(m.RemoveMetadata, string(dAtA[iNdEx:postIndex]))
+			m.RemoveMetadata = append(m.RemoveMetadata, make([]byte, postIndex-iNdEx))
+			copy(m.RemoveMetadata[len(m.RemoveMetadata)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6063,7 +6066,7 @@ func (m *UpdateArguments) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemoveMetadata", wireType)
 			}
-			var stringLen uint64
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6073,27 +6076,22 @@ func (m *UpdateArguments) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.RemoveMetadata = append(m.RemoveMetadata, stringValue)
+			m.RemoveMetadata = append(m.RemoveMetadata, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
