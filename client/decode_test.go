@@ -22,7 +22,9 @@ func TestDecodedObjectEqualsTheEncodedOne(t *testing.T) {
 			ModifiedAt:   time.Unix(0, rapid.Int64().Draw(t, "modified_at")).UTC(),
 			UserMetadata: rapid.MapOfN(rapid.String(), rapid.String(), 1, 10).Draw(t, "user_metadata"),
 		}
+		expected.Revision, expected.Attributes = rapid.Uint64Min(expected.Version).Draw(t, "revision"), rapid.SliceOfN(rapid.Byte(), 1, 256).Draw(t, "attributes")
 		encoded, err := (&zephyrv1.Object{
+			Revision: expected.Revision, Attributes: expected.Attributes,
 			Key: expected.Key, Version: expected.Version, Size: expected.Size, Checksum: expected.Checksum, Location: expected.Location,
 			ModifiedAt: timestamppb.New(expected.ModifiedAt), UserMetadata: expected.UserMetadata,
 		}).MarshalVT()
@@ -48,6 +50,7 @@ func encodeItems(objectCount, metadataBytes int) (items []byte, expected []Objec
 		}
 		body := keys.AppendBody(nil, &zephyrv1.PutRequest{Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata})
 		writer.AddObject(keys.Encode("bucket", object.Key), keys.AppendValue(nil, object.Version, object.ModifiedAt.UnixNano(), body))
+		object.Revision = object.Version
 		expected = append(expected, object)
 	}
 	return writer.Finish(), expected

@@ -43,7 +43,7 @@ func TestConcatenatedItemsDecodeToTheirObjectsAndPrefixes(t *testing.T) {
 		writer.Reset(nil)
 		for index := range rapid.IntRange(0, 100).Draw(t, "item_count") {
 			key := fmt.Sprintf("%03d\x00%s", index, rapid.String().Draw(t, "suffix"))
-			object := &zephyrv1.Object{Version: rapid.Uint64().Draw(t, "version"), Location: make([]byte, rapid.IntRange(0, 2*targetPageBytes).Draw(t, "bytes"))}
+			object := &zephyrv1.Object{Version: rapid.Uint64Min(1).Draw(t, "version"), Location: make([]byte, rapid.IntRange(0, 2*targetPageBytes).Draw(t, "bytes"))}
 			value, err := object.MarshalVT()
 			require.NoError(t, err)
 			switch rapid.IntRange(0, 9).Draw(t, "operation") {
@@ -60,7 +60,7 @@ func TestConcatenatedItemsDecodeToTheirObjectsAndPrefixes(t *testing.T) {
 			default:
 				writer.AddObject(keys.Encode("bucket", key), value)
 			}
-			object.Key = key
+			object.Key, object.Revision = key, object.Version
 			expected.Objects = append(expected.Objects, object)
 		}
 		actual := &zephyrv1.ListResponse{}

@@ -152,7 +152,7 @@ func TestDirectHandlerRefusesInvalidBodies(t *testing.T) {
 		return answerRequest(request)
 	}))
 	for _, c := range []struct{ contentType, body, expected string }{
-		{"application/json", `{"if_revision":3}`, "invalid_argument"},
+		{"application/json", `{"if_generation":3}`, "invalid_argument"},
 		{"application/json; charset=UTF-8", `{"if_version":null}`, "invalid_argument"},
 		{"application/json", "", "invalid_argument"},
 		{"application/json", "{}" + strings.Repeat(" ", maxRequestBytes), "invalid_argument"},

@@ -113,9 +113,9 @@ func TestBadJSONNeverReachesBackend(t *testing.T) {
 	})
 	for _, contentType := range []string{"application/json", "application/json; charset=UTF-8"} {
 		for expected, body := range map[string]string{
-			"if_revision":  `{"bucket":"b","key":"k","if_revision":3}`,
-			"unexpected":   `{"bucket":`,
-			"the limit is": `{"key":"` + strings.Repeat("a", maxRequestBytes) + `"}`,
+			"if_generation": `{"bucket":"b","key":"k","if_generation":3}`,
+			"unexpected":    `{"bucket":`,
+			"the limit is":  `{"key":"` + strings.Repeat("a", maxRequestBytes) + `"}`,
 		} {
 			text := sendRequest(t, server, http.MethodPost, zephyrv1connect.MetadataServicePutProcedure, contentType, body)
 			require.Contains(t, text, "invalid_argument")

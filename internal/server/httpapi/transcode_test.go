@@ -19,6 +19,7 @@ import (
 func drawObject(t *rapid.T) *zephyrv1.Object {
 	precision := rapid.SampledFrom([]time.Duration{1, time.Microsecond, time.Millisecond, time.Second}).Draw(t, "precision")
 	return &zephyrv1.Object{
+		Revision: rapid.Uint64().Draw(t, "revision"), Attributes: rapid.SliceOf(rapid.Byte()).Draw(t, "attributes"),
 		Key:          rapid.String().Draw(t, "key"),
 		Version:      rapid.Uint64().Draw(t, "version"),
 		Size:         rapid.Uint64().Draw(t, "size"),
@@ -30,7 +31,7 @@ func drawObject(t *rapid.T) *zephyrv1.Object {
 }
 
 func TestPageJSONEqualsTheProtobufMapping(t *testing.T) {
-	require.Equal(t, keys.UserMetadataField, new(zephyrv1.Object).ProtoReflect().Descriptor().Fields().Len(), "writeObject must write every field")
+	require.Equal(t, keys.AttributesField, new(zephyrv1.Object).ProtoReflect().Descriptor().Fields().Len(), "writeObject must write every field")
 	rapid.Check(t, func(t *rapid.T) {
 		// The items of a real page are interleaved, as are those of concatenated parts.
 		var items []byte
@@ -59,7 +60,8 @@ func TestObjectResponsesEqualTheProtobufMapping(t *testing.T) {
 			previous = nil
 		}
 		for _, response := range []proto.Message{
-			&zephyrv1.GetResponse{Object: object}, &zephyrv1.PutResponse{Object: object, Previous: previous}, &zephyrv1.DeleteResponse{Previous: previous},
+			&zephyrv1.GetResponse{Object: object}, &zephyrv1.UpdateResponse{Object: object},
+			&zephyrv1.PutResponse{Object: object, Previous: previous}, &zephyrv1.DeleteResponse{Previous: previous},
 		} {
 			fields, err := proto.Marshal(response)
 			require.NoError(t, err)
