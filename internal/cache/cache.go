@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
 	"github.com/zephyrline/zephyr/internal/control/member"
@@ -107,6 +108,11 @@ func (c *Cache) Address() string { return c.membership.node.Address }
 
 // GetClusterID returns the ID of the cache's cluster, or 0 until it has found one.
 func (c *Cache) GetClusterID() uint64 { return c.membership.clusterID.Load() }
+
+// GetClusterVersion returns 0 until the cache has registered. It is safe for concurrent use.
+func (c *Cache) GetClusterVersion() clusterversion.Version {
+	return clusterversion.Version(c.workers[0].clusterVersion.Load())
+}
 
 // Link returns the link to the cell's controller. It belongs to the first loop.
 func (c *Cache) Link() *member.Link { return c.membership.link }

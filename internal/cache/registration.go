@@ -71,6 +71,7 @@ func (r *registration) distributeGrant(granted grant, done func()) {
 		if identity.ClusterVersion > w.loop.GetIdentity().ClusterVersion {
 			w.loop.SetIdentity(identity)
 		}
+		w.clusterVersion.Store(uint32(w.loop.GetIdentity().ClusterVersion))
 		w.checker.grants.set(r.cell, granted)
 		finish()
 	}, done)

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -15,6 +16,9 @@ import (
 // worker is the part of a cache that belongs to one loop. It handles inbound connections, and
 // holds the components that the loop's operations share.
 type worker struct {
+	// clusterVersion copies that of the loop's identity, for other goroutines.
+	clusterVersion atomic.Uint32
+
 	loop     event.Loop
 	handlers handlerTable
 

@@ -889,6 +889,404 @@ func (x *UpdateResponse) GetObject() *Object {
 	return nil
 }
 
+type BatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 1,000, with at most one write per key.
+	Operations    []*BatchOperation `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchRequest) Reset() {
+	*x = BatchRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchRequest) ProtoMessage() {}
+
+func (x *BatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
+func (*BatchRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BatchRequest) GetOperations() []*BatchOperation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+type BatchOperation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*BatchOperation_Get
+	//	*BatchOperation_Put
+	//	*BatchOperation_Delete
+	//	*BatchOperation_Update
+	Request       isBatchOperation_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchOperation) Reset() {
+	*x = BatchOperation{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchOperation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchOperation) ProtoMessage() {}
+
+func (x *BatchOperation) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchOperation.ProtoReflect.Descriptor instead.
+func (*BatchOperation) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BatchOperation) GetRequest() isBatchOperation_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *BatchOperation) GetGet() *GetRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BatchOperation_Get); ok {
+			return x.Get
+		}
+	}
+	return nil
+}
+
+func (x *BatchOperation) GetPut() *PutRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BatchOperation_Put); ok {
+			return x.Put
+		}
+	}
+	return nil
+}
+
+func (x *BatchOperation) GetDelete() *DeleteRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BatchOperation_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+func (x *BatchOperation) GetUpdate() *UpdateRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BatchOperation_Update); ok {
+			return x.Update
+		}
+	}
+	return nil
+}
+
+type isBatchOperation_Request interface {
+	isBatchOperation_Request()
+}
+
+type BatchOperation_Get struct {
+	Get *GetRequest `protobuf:"bytes,1,opt,name=get,proto3,oneof"`
+}
+
+type BatchOperation_Put struct {
+	Put *PutRequest `protobuf:"bytes,2,opt,name=put,proto3,oneof"`
+}
+
+type BatchOperation_Delete struct {
+	Delete *DeleteRequest `protobuf:"bytes,3,opt,name=delete,proto3,oneof"`
+}
+
+type BatchOperation_Update struct {
+	Update *UpdateRequest `protobuf:"bytes,4,opt,name=update,proto3,oneof"`
+}
+
+func (*BatchOperation_Get) isBatchOperation_Request() {}
+
+func (*BatchOperation_Put) isBatchOperation_Request() {}
+
+func (*BatchOperation_Delete) isBatchOperation_Request() {}
+
+func (*BatchOperation_Update) isBatchOperation_Request() {}
+
+type BatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per operation, in the same order.
+	Results       []*BatchResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchResponse) Reset() {
+	*x = BatchResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchResponse) ProtoMessage() {}
+
+func (x *BatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
+func (*BatchResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BatchResponse) GetResults() []*BatchResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// BatchResult has the field of its operation, or error.
+type BatchResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Response:
+	//
+	//	*BatchResult_Get
+	//	*BatchResult_Put
+	//	*BatchResult_Delete
+	//	*BatchResult_Update
+	//	*BatchResult_Error
+	Response      isBatchResult_Response `protobuf_oneof:"response"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchResult) Reset() {
+	*x = BatchResult{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchResult) ProtoMessage() {}
+
+func (x *BatchResult) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
+func (*BatchResult) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BatchResult) GetResponse() isBatchResult_Response {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *BatchResult) GetGet() *GetResponse {
+	if x != nil {
+		if x, ok := x.Response.(*BatchResult_Get); ok {
+			return x.Get
+		}
+	}
+	return nil
+}
+
+func (x *BatchResult) GetPut() *PutResponse {
+	if x != nil {
+		if x, ok := x.Response.(*BatchResult_Put); ok {
+			return x.Put
+		}
+	}
+	return nil
+}
+
+func (x *BatchResult) GetDelete() *DeleteResponse {
+	if x != nil {
+		if x, ok := x.Response.(*BatchResult_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+func (x *BatchResult) GetUpdate() *UpdateResponse {
+	if x != nil {
+		if x, ok := x.Response.(*BatchResult_Update); ok {
+			return x.Update
+		}
+	}
+	return nil
+}
+
+func (x *BatchResult) GetError() *BatchError {
+	if x != nil {
+		if x, ok := x.Response.(*BatchResult_Error); ok {
+			return x.Error
+		}
+	}
+	return nil
+}
+
+type isBatchResult_Response interface {
+	isBatchResult_Response()
+}
+
+type BatchResult_Get struct {
+	Get *GetResponse `protobuf:"bytes,1,opt,name=get,proto3,oneof"`
+}
+
+type BatchResult_Put struct {
+	Put *PutResponse `protobuf:"bytes,2,opt,name=put,proto3,oneof"`
+}
+
+type BatchResult_Delete struct {
+	Delete *DeleteResponse `protobuf:"bytes,3,opt,name=delete,proto3,oneof"`
+}
+
+type BatchResult_Update struct {
+	Update *UpdateResponse `protobuf:"bytes,4,opt,name=update,proto3,oneof"`
+}
+
+type BatchResult_Error struct {
+	Error *BatchError `protobuf:"bytes,15,opt,name=error,proto3,oneof"`
+}
+
+func (*BatchResult_Get) isBatchResult_Response() {}
+
+func (*BatchResult_Put) isBatchResult_Response() {}
+
+func (*BatchResult_Delete) isBatchResult_Response() {}
+
+func (*BatchResult_Update) isBatchResult_Response() {}
+
+func (*BatchResult_Error) isBatchResult_Response() {}
+
+// BatchError is the error that the operation would get as a call of its own.
+type BatchError struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "not_found".
+	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Of failed_precondition: "absent", "exists" or "mismatch".
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchError) Reset() {
+	*x = BatchError{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchError) ProtoMessage() {}
+
+func (x *BatchError) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchError.ProtoReflect.Descriptor instead.
+func (*BatchError) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BatchError) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *BatchError) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *BatchError) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type ListRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Bucket  string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
@@ -909,7 +1307,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1319,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1332,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRequest) GetBucket() string {
@@ -1005,7 +1403,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1415,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1428,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListResponse) GetObjects() []*Object {
@@ -1070,7 +1468,7 @@ type ListGarbageRequest struct {
 
 func (x *ListGarbageRequest) Reset() {
 	*x = ListGarbageRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1480,7 @@ func (x *ListGarbageRequest) String() string {
 func (*ListGarbageRequest) ProtoMessage() {}
 
 func (x *ListGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1493,7 @@ func (x *ListGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGarbageRequest.ProtoReflect.Descriptor instead.
 func (*ListGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListGarbageRequest) GetBucket() string {
@@ -1145,7 +1543,7 @@ type ListGarbageResponse struct {
 
 func (x *ListGarbageResponse) Reset() {
 	*x = ListGarbageResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1555,7 @@ func (x *ListGarbageResponse) String() string {
 func (*ListGarbageResponse) ProtoMessage() {}
 
 func (x *ListGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1568,7 @@ func (x *ListGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGarbageResponse.ProtoReflect.Descriptor instead.
 func (*ListGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListGarbageResponse) GetEntries() []*GarbageEntry {
@@ -1202,7 +1600,7 @@ type GarbageEntry struct {
 
 func (x *GarbageEntry) Reset() {
 	*x = GarbageEntry{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1612,7 @@ func (x *GarbageEntry) String() string {
 func (*GarbageEntry) ProtoMessage() {}
 
 func (x *GarbageEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1625,7 @@ func (x *GarbageEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageEntry.ProtoReflect.Descriptor instead.
 func (*GarbageEntry) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GarbageEntry) GetBucket() string {
@@ -1270,7 +1668,7 @@ type AckGarbageRequest struct {
 
 func (x *AckGarbageRequest) Reset() {
 	*x = AckGarbageRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1680,7 @@ func (x *AckGarbageRequest) String() string {
 func (*AckGarbageRequest) ProtoMessage() {}
 
 func (x *AckGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1693,7 @@ func (x *AckGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckGarbageRequest.ProtoReflect.Descriptor instead.
 func (*AckGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AckGarbageRequest) GetEntries() []*ObjectVersion {
@@ -1323,7 +1721,7 @@ type ObjectVersion struct {
 
 func (x *ObjectVersion) Reset() {
 	*x = ObjectVersion{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[15]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1733,7 @@ func (x *ObjectVersion) String() string {
 func (*ObjectVersion) ProtoMessage() {}
 
 func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[15]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1746,7 @@ func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectVersion.ProtoReflect.Descriptor instead.
 func (*ObjectVersion) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ObjectVersion) GetBucket() string {
@@ -1380,7 +1778,7 @@ type AckGarbageResponse struct {
 
 func (x *AckGarbageResponse) Reset() {
 	*x = AckGarbageResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1790,7 @@ func (x *AckGarbageResponse) String() string {
 func (*AckGarbageResponse) ProtoMessage() {}
 
 func (x *AckGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1803,7 @@ func (x *AckGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckGarbageResponse.ProtoReflect.Descriptor instead.
 func (*AckGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 var File_zephyr_v1_metadata_proto protoreflect.FileDescriptor
@@ -1538,7 +1936,32 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\f_if_checksumB\x0e\n" +
 	"\f_if_location\";\n" +
 	"\x0eUpdateResponse\x12)\n" +
-	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xf3\x01\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"I\n" +
+	"\fBatchRequest\x129\n" +
+	"\n" +
+	"operations\x18\x01 \x03(\v2\x19.zephyr.v1.BatchOperationR\n" +
+	"operations\"\xd9\x01\n" +
+	"\x0eBatchOperation\x12)\n" +
+	"\x03get\x18\x01 \x01(\v2\x15.zephyr.v1.GetRequestH\x00R\x03get\x12)\n" +
+	"\x03put\x18\x02 \x01(\v2\x15.zephyr.v1.PutRequestH\x00R\x03put\x122\n" +
+	"\x06delete\x18\x03 \x01(\v2\x18.zephyr.v1.DeleteRequestH\x00R\x06delete\x122\n" +
+	"\x06update\x18\x04 \x01(\v2\x18.zephyr.v1.UpdateRequestH\x00R\x06updateB\t\n" +
+	"\arequest\"A\n" +
+	"\rBatchResponse\x120\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.zephyr.v1.BatchResultR\aresults\"\x8a\x02\n" +
+	"\vBatchResult\x12*\n" +
+	"\x03get\x18\x01 \x01(\v2\x16.zephyr.v1.GetResponseH\x00R\x03get\x12*\n" +
+	"\x03put\x18\x02 \x01(\v2\x16.zephyr.v1.PutResponseH\x00R\x03put\x123\n" +
+	"\x06delete\x18\x03 \x01(\v2\x19.zephyr.v1.DeleteResponseH\x00R\x06delete\x123\n" +
+	"\x06update\x18\x04 \x01(\v2\x19.zephyr.v1.UpdateResponseH\x00R\x06update\x12-\n" +
+	"\x05error\x18\x0f \x01(\v2\x15.zephyr.v1.BatchErrorH\x00R\x05errorB\n" +
+	"\n" +
+	"\bresponse\"R\n" +
+	"\n" +
+	"BatchError\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf3\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
@@ -1578,12 +2001,13 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"\x14\n" +
-	"\x12AckGarbageResponse2\xcd\x03\n" +
+	"\x12AckGarbageResponse2\x89\x04\n" +
 	"\x0fMetadataService\x124\n" +
 	"\x03Get\x12\x15.zephyr.v1.GetRequest\x1a\x16.zephyr.v1.GetResponse\x124\n" +
 	"\x03Put\x12\x15.zephyr.v1.PutRequest\x1a\x16.zephyr.v1.PutResponse\x12=\n" +
 	"\x06Delete\x12\x18.zephyr.v1.DeleteRequest\x1a\x19.zephyr.v1.DeleteResponse\x12=\n" +
-	"\x06Update\x12\x18.zephyr.v1.UpdateRequest\x1a\x19.zephyr.v1.UpdateResponse\x127\n" +
+	"\x06Update\x12\x18.zephyr.v1.UpdateRequest\x1a\x19.zephyr.v1.UpdateResponse\x12:\n" +
+	"\x05Batch\x12\x17.zephyr.v1.BatchRequest\x1a\x18.zephyr.v1.BatchResponse\x127\n" +
 	"\x04List\x12\x16.zephyr.v1.ListRequest\x1a\x17.zephyr.v1.ListResponse\x12L\n" +
 	"\vListGarbage\x12\x1d.zephyr.v1.ListGarbageRequest\x1a\x1e.zephyr.v1.ListGarbageResponse\x12I\n" +
 	"\n" +
@@ -1601,7 +2025,7 @@ func file_zephyr_v1_metadata_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_metadata_proto_rawDescData
 }
 
-var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_zephyr_v1_metadata_proto_goTypes = []any{
 	(*Object)(nil),                // 0: zephyr.v1.Object
 	(*GetRequest)(nil),            // 1: zephyr.v1.GetRequest
@@ -1612,59 +2036,77 @@ var file_zephyr_v1_metadata_proto_goTypes = []any{
 	(*DeleteResponse)(nil),        // 6: zephyr.v1.DeleteResponse
 	(*UpdateRequest)(nil),         // 7: zephyr.v1.UpdateRequest
 	(*UpdateResponse)(nil),        // 8: zephyr.v1.UpdateResponse
-	(*ListRequest)(nil),           // 9: zephyr.v1.ListRequest
-	(*ListResponse)(nil),          // 10: zephyr.v1.ListResponse
-	(*ListGarbageRequest)(nil),    // 11: zephyr.v1.ListGarbageRequest
-	(*ListGarbageResponse)(nil),   // 12: zephyr.v1.ListGarbageResponse
-	(*GarbageEntry)(nil),          // 13: zephyr.v1.GarbageEntry
-	(*AckGarbageRequest)(nil),     // 14: zephyr.v1.AckGarbageRequest
-	(*ObjectVersion)(nil),         // 15: zephyr.v1.ObjectVersion
-	(*AckGarbageResponse)(nil),    // 16: zephyr.v1.AckGarbageResponse
-	nil,                           // 17: zephyr.v1.Object.UserMetadataEntry
-	nil,                           // 18: zephyr.v1.PutRequest.UserMetadataEntry
-	nil,                           // 19: zephyr.v1.UpdateRequest.SetMetadataEntry
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(*BatchRequest)(nil),          // 9: zephyr.v1.BatchRequest
+	(*BatchOperation)(nil),        // 10: zephyr.v1.BatchOperation
+	(*BatchResponse)(nil),         // 11: zephyr.v1.BatchResponse
+	(*BatchResult)(nil),           // 12: zephyr.v1.BatchResult
+	(*BatchError)(nil),            // 13: zephyr.v1.BatchError
+	(*ListRequest)(nil),           // 14: zephyr.v1.ListRequest
+	(*ListResponse)(nil),          // 15: zephyr.v1.ListResponse
+	(*ListGarbageRequest)(nil),    // 16: zephyr.v1.ListGarbageRequest
+	(*ListGarbageResponse)(nil),   // 17: zephyr.v1.ListGarbageResponse
+	(*GarbageEntry)(nil),          // 18: zephyr.v1.GarbageEntry
+	(*AckGarbageRequest)(nil),     // 19: zephyr.v1.AckGarbageRequest
+	(*ObjectVersion)(nil),         // 20: zephyr.v1.ObjectVersion
+	(*AckGarbageResponse)(nil),    // 21: zephyr.v1.AckGarbageResponse
+	nil,                           // 22: zephyr.v1.Object.UserMetadataEntry
+	nil,                           // 23: zephyr.v1.PutRequest.UserMetadataEntry
+	nil,                           // 24: zephyr.v1.UpdateRequest.SetMetadataEntry
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
 }
 var file_zephyr_v1_metadata_proto_depIdxs = []int32{
-	20, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
-	17, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
+	25, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
+	22, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
 	0,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
-	18, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
-	20, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	20, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
+	23, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
+	25, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	25, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
 	0,  // 6: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
 	0,  // 7: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
-	20, // 8: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	25, // 8: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	0,  // 9: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
-	19, // 10: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
-	20, // 11: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 10: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
+	25, // 11: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	0,  // 12: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
-	0,  // 13: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
-	21, // 14: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
-	13, // 15: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
-	0,  // 16: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
-	20, // 17: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
-	15, // 18: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
-	1,  // 19: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
-	3,  // 20: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
-	5,  // 21: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
-	7,  // 22: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
-	9,  // 23: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
-	11, // 24: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
-	14, // 25: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
-	2,  // 26: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
-	4,  // 27: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
-	6,  // 28: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
-	8,  // 29: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
-	10, // 30: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
-	12, // 31: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
-	16, // 32: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 13: zephyr.v1.BatchRequest.operations:type_name -> zephyr.v1.BatchOperation
+	1,  // 14: zephyr.v1.BatchOperation.get:type_name -> zephyr.v1.GetRequest
+	3,  // 15: zephyr.v1.BatchOperation.put:type_name -> zephyr.v1.PutRequest
+	5,  // 16: zephyr.v1.BatchOperation.delete:type_name -> zephyr.v1.DeleteRequest
+	7,  // 17: zephyr.v1.BatchOperation.update:type_name -> zephyr.v1.UpdateRequest
+	12, // 18: zephyr.v1.BatchResponse.results:type_name -> zephyr.v1.BatchResult
+	2,  // 19: zephyr.v1.BatchResult.get:type_name -> zephyr.v1.GetResponse
+	4,  // 20: zephyr.v1.BatchResult.put:type_name -> zephyr.v1.PutResponse
+	6,  // 21: zephyr.v1.BatchResult.delete:type_name -> zephyr.v1.DeleteResponse
+	8,  // 22: zephyr.v1.BatchResult.update:type_name -> zephyr.v1.UpdateResponse
+	13, // 23: zephyr.v1.BatchResult.error:type_name -> zephyr.v1.BatchError
+	0,  // 24: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
+	26, // 25: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
+	18, // 26: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
+	0,  // 27: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
+	25, // 28: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
+	20, // 29: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
+	1,  // 30: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
+	3,  // 31: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
+	5,  // 32: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
+	7,  // 33: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
+	9,  // 34: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
+	14, // 35: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
+	16, // 36: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
+	19, // 37: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
+	2,  // 38: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
+	4,  // 39: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
+	6,  // 40: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
+	8,  // 41: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
+	11, // 42: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
+	15, // 43: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
+	17, // 44: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
+	21, // 45: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
+	38, // [38:46] is the sub-list for method output_type
+	30, // [30:38] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_metadata_proto_init() }
@@ -1675,13 +2117,26 @@ func file_zephyr_v1_metadata_proto_init() {
 	file_zephyr_v1_metadata_proto_msgTypes[3].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[5].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[7].OneofWrappers = []any{}
+	file_zephyr_v1_metadata_proto_msgTypes[10].OneofWrappers = []any{
+		(*BatchOperation_Get)(nil),
+		(*BatchOperation_Put)(nil),
+		(*BatchOperation_Delete)(nil),
+		(*BatchOperation_Update)(nil),
+	}
+	file_zephyr_v1_metadata_proto_msgTypes[12].OneofWrappers = []any{
+		(*BatchResult_Get)(nil),
+		(*BatchResult_Put)(nil),
+		(*BatchResult_Delete)(nil),
+		(*BatchResult_Update)(nil),
+		(*BatchResult_Error)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_metadata_proto_rawDesc), len(file_zephyr_v1_metadata_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -139,6 +139,126 @@ func (m *UpdateResponse) CheckKnownFields() error {
 }
 
 // CheckKnownFields implements knownfields.Checker.
+func (m *BatchRequest) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Operations {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *BatchOperation) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Request.(*BatchOperation_Get); isSet {
+		if err := choice.Get.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Request.(*BatchOperation_Put); isSet {
+		if err := choice.Put.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Request.(*BatchOperation_Delete); isSet {
+		if err := choice.Delete.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Request.(*BatchOperation_Update); isSet {
+		if err := choice.Update.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *BatchResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Results {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *BatchResult) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Response.(*BatchResult_Get); isSet {
+		if err := choice.Get.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Response.(*BatchResult_Put); isSet {
+		if err := choice.Put.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Response.(*BatchResult_Delete); isSet {
+		if err := choice.Delete.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Response.(*BatchResult_Update); isSet {
+		if err := choice.Update.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Response.(*BatchResult_Error); isSet {
+		if err := choice.Error.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *BatchError) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
 func (m *ListRequest) CheckKnownFields() error {
 	if m == nil {
 		return nil

@@ -14,7 +14,9 @@ func TestTableHasExactlyTheCallsOfTheService(t *testing.T) {
 	calls := zephyrv1.File_zephyr_v1_metadata_proto.Services().ByName("MetadataService").Methods()
 	var expected, actual []string
 	for index := range calls.Len() {
-		expected = append(expected, string(calls.Get(index).Input().FullName()))
+		if calls.Get(index).Name() != "Batch" { // Its operations are calls of their own.
+			expected = append(expected, string(calls.Get(index).Input().FullName()))
+		}
 	}
 	bodies := (&wire.Message{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
 	for index := range bodies.Len() {

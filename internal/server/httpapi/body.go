@@ -14,12 +14,15 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 const (
 	// maxRequestBytes is above the largest valid Put in JSON, where escapes take 6 bytes for one.
 	maxRequestBytes = 256 << 10
+	// MaxBatchBytes has space for the longest keys of a Batch in JSON, with an escape for each byte.
+	MaxBatchBytes = 8 << 20
 	// maxElementCount is above the fields, list elements and map entries of any valid request.
 	maxElementCount = keys.MaxUserMetadataBytes
 	// decodedElementBytes is the memory of a decoded element, whose encoding can have as few as 2 bytes.
@@ -30,8 +33,21 @@ const (
 	gzipEncoding = "gzip"
 )
 
-func newOversizeError() *connect.Error {
-	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the request is too large; the limit is %d bytes", maxRequestBytes))
+// bodyLimits bounds the request of one call.
+type bodyLimits struct {
+	maxBytes, maxElementCount int
+	// countProtobufElements counts a binary request, in which each element is a field.
+	countProtobufElements func(message []byte) int
+}
+
+var (
+	defaultLimits = &bodyLimits{maxRequestBytes, maxElementCount, func(message []byte) int { return countProtobufFields(message, 0) }}
+	// The requests in a Batch are two levels down.
+	batchLimits = &bodyLimits{MaxBatchBytes, 64 * keys.MaxBatchOperations, func(message []byte) int { return countProtobufFields(message, 2) }}
+)
+
+func (l *bodyLimits) newOversizeError() *connect.Error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the request is too large; the limit is %d bytes", l.maxBytes))
 }
 
 // LimitBodies reads, decompresses and checks the body of each call before next, a Connect handler of unary
@@ -53,11 +69,15 @@ func LimitBodies(next http.Handler) http.Handler {
 
 // readUncompressedBody deletes the request's Content-Encoding if it has removed that encoding.
 func readUncompressedBody(request *http.Request) (message []byte, err error) {
-	if request.ContentLength > maxRequestBytes {
-		return nil, newOversizeError()
+	limits := defaultLimits
+	if request.URL.Path == zephyrv1connect.MetadataServiceBatchProcedure {
+		limits = batchLimits
+	}
+	if request.ContentLength > int64(limits.maxBytes) {
+		return nil, limits.newOversizeError()
 	}
 	var input bytes.Buffer
-	if err := readBoundedBody(&input, &io.LimitedReader{R: request.Body}); err != nil {
+	if err := limits.readBoundedBody(&input, &io.LimitedReader{R: request.Body}); err != nil {
 		return nil, err
 	}
 	mediaType, _, _ := strings.Cut(strings.ToLower(request.Header.Get("Content-Type")), ";")
@@ -75,27 +95,27 @@ func readUncompressedBody(request *http.Request) (message []byte, err error) {
 		if request.Header.Get(encodingHeader) != gzipEncoding {
 			return input.Bytes(), nil // Connect refuses it, and names the encodings that it knows.
 		}
-		if message, err = decompressMessage(message); err != nil {
+		if message, err = limits.decompressMessage(message, reserved); err != nil {
 			return nil, err
 		}
 		if request.Header.Del(encodingHeader); !reserved.tryGrow(decodedInputFactor * len(message)) {
 			return nil, newMemoryError()
 		}
 	}
-	if err := reserveElements(reserved, message, isJSON); err != nil || !isGRPC {
+	if err := limits.reserveElements(reserved, message, isJSON); err != nil || !isGRPC {
 		return message, err
 	}
 	return append(appendGRPCPrefix(nil, len(message)), message...), nil
 }
 
 // readBoundedBody sets the limit of body, and reads it into input.
-func readBoundedBody(input *bytes.Buffer, body *io.LimitedReader) error {
-	body.N = maxRequestBytes + 1
+func (l *bodyLimits) readBoundedBody(input *bytes.Buffer, body *io.LimitedReader) error {
+	body.N = int64(l.maxBytes) + 1
 	_, err := input.ReadFrom(body)
 	if _, isRefusal := errors.AsType[*connect.Error](err); err != nil && !isRefusal {
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read the request: %w", err))
-	} else if input.Len() > maxRequestBytes {
-		return newOversizeError()
+	} else if input.Len() > l.maxBytes {
+		return l.newOversizeError()
 	}
 	return err
 }
@@ -111,9 +131,12 @@ func appendGRPCPrefix(buffer []byte, messageBytes int) []byte {
 	return binary.BigEndian.AppendUint32(append(buffer, 0), uint32(messageBytes))
 }
 
-// boundedGzipReader is a connect.Decompressor that fails once its output exceeds maxRequestBytes.
+// boundedGzipReader is a connect.Decompressor that fails once its output exceeds limits.
 type boundedGzipReader struct {
 	gzip.Reader
+	limits *bodyLimits
+	// reservation, unless it is nil, grows with the output beyond what estimateRequestBytes includes.
+	reservation *reservation
 	outputBytes int
 }
 
@@ -126,53 +149,62 @@ func (r *boundedGzipReader) Reset(source io.Reader) error {
 
 func (r *boundedGzipReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
-	if r.outputBytes += count; r.outputBytes > maxRequestBytes {
-		return 0, newOversizeError()
+	if r.outputBytes += count; r.outputBytes > r.limits.maxBytes {
+		return 0, r.limits.newOversizeError()
+	}
+	if r.outputBytes > maxRequestBytes && !r.reservation.tryGrow(count) {
+		return 0, newMemoryError()
 	}
 	return count, err
 }
 
-func decompressMessage(compressed []byte) (message []byte, err error) {
+func (l *bodyLimits) decompressMessage(compressed []byte, reserved *reservation) (message []byte, err error) {
 	reader := gzipReaders.Get().(*boundedGzipReader)
 	defer gzipReaders.Put(reader)
+	reader.limits, reader.reservation = l, reserved
 	if err = reader.Reset(bytes.NewReader(compressed)); err == nil {
 		message, err = io.ReadAll(reader)
 	}
-	if err != nil && connect.CodeOf(err) != connect.CodeInvalidArgument {
+	if _, isRefusal := errors.AsType[*connect.Error](err); err != nil && !isRefusal {
 		err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("decompress the request: %w", err))
 	}
 	return message, err
 }
 
 // reserveElements reserves the memory that decoding message takes beyond a multiple of its size.
-func reserveElements(reserved *reservation, message []byte, isJSON bool) error {
+func (l *bodyLimits) reserveElements(reserved *reservation, message []byte, isJSON bool) error {
 	if len(message) <= maxUncountedBytes {
 		return nil
 	}
-	countElements := countProtobufFields
+	countElements := l.countProtobufElements
 	if isJSON {
 		countElements = countJSONSeparators
 	}
 	switch count := countElements(message); {
-	case count > maxElementCount:
+	case count > l.maxElementCount:
 		return connect.NewError(connect.CodeInvalidArgument,
-			fmt.Errorf("the request has %d fields, list elements and map entries; no valid one has over %d", count, maxElementCount))
+			fmt.Errorf("the request has %d fields, list elements and map entries; the limit is %d", count, l.maxElementCount))
 	case !reserved.tryGrow(count * decodedElementBytes):
 		return newMemoryError()
 	}
 	return nil
 }
 
-// countProtobufFields counts the top level, up to the first field that strictProtobufCodec refuses. No request
-// has a list or map below it.
-func countProtobufFields(message []byte) (count int) {
+// countProtobufFields counts the top level and depth levels of nested messages, each up to the first field that
+// strictProtobufCodec refuses.
+func countProtobufFields(message []byte, depth int) (count int) {
 	for ; ; count++ {
 		if _, fieldType, _ := protowire.ConsumeTag(message); fieldType == protowire.StartGroupType {
 			return count
 		}
-		_, _, length := protowire.ConsumeField(message)
+		_, fieldType, length := protowire.ConsumeField(message)
 		if length < 0 {
 			return count
+		}
+		if depth > 0 && fieldType == protowire.BytesType {
+			field := keys.FieldReader{Rest: message}
+			field.ReadNext()
+			count += countProtobufFields(field.Data, depth-1)
 		}
 		message = message[length:]
 	}

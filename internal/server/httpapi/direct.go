@@ -119,7 +119,7 @@ func (c *directCall) readMessage(conn *connection, request *unary.Request, forma
 	}
 	c.body = limitedBody{io.NopCloser(request.Body), conn, &c.reservation}
 	c.boundedBody.R = &c.body
-	if err := readBoundedBody(&c.input, &c.boundedBody); err != nil {
+	if err := defaultLimits.readBoundedBody(&c.input, &c.boundedBody); err != nil {
 		return nil, err
 	}
 	if encoded = c.input.Bytes(); format.isGRPC {
@@ -130,7 +130,7 @@ func (c *directCall) readMessage(conn *connection, request *unary.Request, forma
 			return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the gRPC message is compressed, but the call has no grpc-encoding"))
 		}
 	}
-	return encoded, reserveElements(&c.reservation, encoded, format.isJSON)
+	return encoded, defaultLimits.reserveElements(&c.reservation, encoded, format.isJSON)
 }
 
 func (c *directCall) finish(conn *connection) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
@@ -27,6 +28,8 @@ type Backend interface {
 	Address() string
 	// GetClusterID returns 0 until the backend has found its cluster.
 	GetClusterID() uint64
+	// GetClusterVersion returns 0 until the backend has learned it.
+	GetClusterVersion() clusterversion.Version
 }
 
 // Register adds MetadataService, gRPC reflection and /discovery to mux. Reflection also lists
@@ -36,13 +39,14 @@ func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
 	// response, which costs more CPU than the rest of the call (journal/http-interfaces.md).
 	withoutCompression := connect.WithCompressMinBytes(math.MaxInt)
 	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend: backend}, WithStrictInput(), withoutCompression,
+		connect.WithReadMaxBytes(MaxBatchBytes), // LimitBodies applies the limit of each call.
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptContextErrors)))
 	mux.Handle(path, LimitBodies(handler))
 
 	reflector := grpcreflect.NewStaticReflector(append([]string{zephyrv1connect.MetadataServiceName}, otherServices...)...)
 	streamLimits := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxReflectionBytes), withoutCompression, connect.WithCodec(strictProtobufCodec{}),
 		connect.WithCompression(gzipEncoding,
-			func() connect.Decompressor { return new(boundedGzipReader) }, func() connect.Compressor { return gzip.NewWriter(nil) }))
+			func() connect.Decompressor { return &boundedGzipReader{limits: defaultLimits} }, func() connect.Compressor { return gzip.NewWriter(nil) }))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, streamLimits))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, streamLimits))
 

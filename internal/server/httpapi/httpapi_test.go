@@ -17,6 +17,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -31,6 +32,8 @@ func (f backendFunc) Submit(request *wire.Message, done func(*wire.Message)) {
 func (backendFunc) Address() string { return "cache1:7500" }
 
 func (backendFunc) GetClusterID() uint64 { return 0xa1 }
+
+func (backendFunc) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
 
 func startServer(t *testing.T, backend backendFunc) *httptest.Server {
 	mux := http.NewServeMux()

@@ -89,6 +89,11 @@ func (strictJSONCodec) Unmarshal(data []byte, value any) error {
 	}
 }
 
+// DecodeJSON decodes data into message by the rules of the JSON API.
+func DecodeJSON(data []byte, message proto.Message) error {
+	return strictJSONCodec{}.Unmarshal(data, message)
+}
+
 // tryDecodeSimpleGet decodes data if it has just a bucket and then a key, without escapes. protojson
 // would be 5% of the cost of such a call.
 func tryDecodeSimpleGet(data []byte, request *zephyrv1.GetRequest) bool {

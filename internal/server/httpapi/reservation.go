@@ -26,9 +26,9 @@ func newRefusal(message string) *connect.Error {
 	return convertError(&wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: message, RetryAfterMilliseconds: retryAfterMilliseconds})
 }
 
-func newMemoryError() *connect.Error {
-	return newRefusal("the connection has its share of the node's memory in requests and unread replies")
-}
+const memoryRefusalMessage = "the connection has its share of the node's memory in requests and unread replies"
+
+func newMemoryError() *connect.Error { return newRefusal(memoryRefusalMessage) }
 
 // limitRequests reserves the memory of each request until its response has left.
 func limitRequests(next http.Handler, probePaths []string) http.Handler {

@@ -58,13 +58,12 @@ func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
 	// Field names and base64 make JSON up to about twice as long. Growing step by step would copy it often.
 	w := jsonWriter{buffer: append(slices.Grow(buffer, 2*len(fields)), '{')}
 	switch response := response.(type) {
-	case *zephyrv1.GetResponse, *zephyrv1.UpdateResponse:
-		w.writeField(fields, objectField, `"object":`, "", w.writeObject)
-	case *zephyrv1.PutResponse:
-		w.writeField(fields, objectField, `"object":`, "", w.writeObject)
-		w.writeField(fields, putPreviousField, `"previous":`, "", w.writeObject)
+	case *zephyrv1.GetResponse, *zephyrv1.PutResponse, *zephyrv1.UpdateResponse:
+		w.writeObjectFields(fields)
 	case *zephyrv1.DeleteResponse:
-		w.writeField(fields, deletePreviousField, `"previous":`, "", w.writeObject)
+		w.writeDeleteFields(fields)
+	case *zephyrv1.BatchResponse:
+		w.writeField(fields, batchResultsField, `"results":[`, "]", w.writeBatchResult)
 	case *zephyrv1.ListResponse:
 		w.writeField(fields, keys.ObjectsField, `"objects":[`, "]", w.writeObject)
 		w.writeField(fields, keys.CommonPrefixesField, `"commonPrefixes":[`, "]", w.writeString)
@@ -111,6 +110,30 @@ func (w *jsonWriter) writeField(message []byte, number protowire.Number, opening
 	if w.requireValid(!reader.IsMalformed); opening == "" {
 		w.buffer = append(w.buffer, closing...)
 	}
+}
+
+// writeObjectFields writes the fields of a GetResponse, PutResponse or UpdateResponse.
+func (w *jsonWriter) writeObjectFields(response []byte) {
+	w.writeField(response, objectField, `"object":`, "", w.writeObject)
+	w.writeField(response, putPreviousField, `"previous":`, "", w.writeObject)
+}
+
+func (w *jsonWriter) writeDeleteFields(response []byte) {
+	w.writeField(response, deletePreviousField, `"previous":`, "", w.writeObject)
+}
+
+func (w *jsonWriter) writeBatchResult(result []byte) {
+	w.buffer = append(w.buffer, '{')
+	w.writeField(result, batchGetField, `"get":{`, "}", w.writeObjectFields)
+	w.writeField(result, batchPutField, `"put":{`, "}", w.writeObjectFields)
+	w.writeField(result, batchDeleteField, `"delete":{`, "}", w.writeDeleteFields)
+	w.writeField(result, batchUpdateField, `"update":{`, "}", w.writeObjectFields)
+	w.writeField(result, batchErrorField, `"error":{`, "}", func(failure []byte) {
+		for index, name := range []string{`"code":`, `"message":`, `"reason":`} {
+			w.writeField(failure, protowire.Number(1+index), name, "", w.writeString)
+		}
+	})
+	w.buffer = append(w.buffer, '}')
 }
 
 func (w *jsonWriter) writePageToken(token string) {

@@ -41,6 +41,8 @@ const (
 	MetadataServiceDeleteProcedure = "/zephyr.v1.MetadataService/Delete"
 	// MetadataServiceUpdateProcedure is the fully-qualified name of the MetadataService's Update RPC.
 	MetadataServiceUpdateProcedure = "/zephyr.v1.MetadataService/Update"
+	// MetadataServiceBatchProcedure is the fully-qualified name of the MetadataService's Batch RPC.
+	MetadataServiceBatchProcedure = "/zephyr.v1.MetadataService/Batch"
 	// MetadataServiceListProcedure is the fully-qualified name of the MetadataService's List RPC.
 	MetadataServiceListProcedure = "/zephyr.v1.MetadataService/List"
 	// MetadataServiceListGarbageProcedure is the fully-qualified name of the MetadataService's
@@ -61,6 +63,8 @@ type MetadataServiceClient interface {
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
 	// Update changes some fields of the object and keeps its version, or returns not_found.
 	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
+	// Batch executes independent operations, without atomicity or order, and returns a result for each.
+	Batch(context.Context, *connect.Request[v1.BatchRequest]) (*connect.Response[v1.BatchResponse], error)
 	// List returns one page of keys in UTF-8 byte order.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 	// ListGarbage returns one page of the objects that writes with enqueue_previous have replaced,
@@ -105,6 +109,12 @@ func NewMetadataServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(metadataServiceMethods.ByName("Update")),
 			connect.WithClientOptions(opts...),
 		),
+		batch: connect.NewClient[v1.BatchRequest, v1.BatchResponse](
+			httpClient,
+			baseURL+MetadataServiceBatchProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("Batch")),
+			connect.WithClientOptions(opts...),
+		),
 		list: connect.NewClient[v1.ListRequest, v1.ListResponse](
 			httpClient,
 			baseURL+MetadataServiceListProcedure,
@@ -132,6 +142,7 @@ type metadataServiceClient struct {
 	put         *connect.Client[v1.PutRequest, v1.PutResponse]
 	delete      *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
 	update      *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
+	batch       *connect.Client[v1.BatchRequest, v1.BatchResponse]
 	list        *connect.Client[v1.ListRequest, v1.ListResponse]
 	listGarbage *connect.Client[v1.ListGarbageRequest, v1.ListGarbageResponse]
 	ackGarbage  *connect.Client[v1.AckGarbageRequest, v1.AckGarbageResponse]
@@ -155,6 +166,11 @@ func (c *metadataServiceClient) Delete(ctx context.Context, req *connect.Request
 // Update calls zephyr.v1.MetadataService.Update.
 func (c *metadataServiceClient) Update(ctx context.Context, req *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
 	return c.update.CallUnary(ctx, req)
+}
+
+// Batch calls zephyr.v1.MetadataService.Batch.
+func (c *metadataServiceClient) Batch(ctx context.Context, req *connect.Request[v1.BatchRequest]) (*connect.Response[v1.BatchResponse], error) {
+	return c.batch.CallUnary(ctx, req)
 }
 
 // List calls zephyr.v1.MetadataService.List.
@@ -182,6 +198,8 @@ type MetadataServiceHandler interface {
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
 	// Update changes some fields of the object and keeps its version, or returns not_found.
 	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
+	// Batch executes independent operations, without atomicity or order, and returns a result for each.
+	Batch(context.Context, *connect.Request[v1.BatchRequest]) (*connect.Response[v1.BatchResponse], error)
 	// List returns one page of keys in UTF-8 byte order.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 	// ListGarbage returns one page of the objects that writes with enqueue_previous have replaced,
@@ -222,6 +240,12 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 		connect.WithSchema(metadataServiceMethods.ByName("Update")),
 		connect.WithHandlerOptions(opts...),
 	)
+	metadataServiceBatchHandler := connect.NewUnaryHandler(
+		MetadataServiceBatchProcedure,
+		svc.Batch,
+		connect.WithSchema(metadataServiceMethods.ByName("Batch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	metadataServiceListHandler := connect.NewUnaryHandler(
 		MetadataServiceListProcedure,
 		svc.List,
@@ -250,6 +274,8 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 			metadataServiceDeleteHandler.ServeHTTP(w, r)
 		case MetadataServiceUpdateProcedure:
 			metadataServiceUpdateHandler.ServeHTTP(w, r)
+		case MetadataServiceBatchProcedure:
+			metadataServiceBatchHandler.ServeHTTP(w, r)
 		case MetadataServiceListProcedure:
 			metadataServiceListHandler.ServeHTTP(w, r)
 		case MetadataServiceListGarbageProcedure:
@@ -279,6 +305,10 @@ func (UnimplementedMetadataServiceHandler) Delete(context.Context, *connect.Requ
 
 func (UnimplementedMetadataServiceHandler) Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.Update is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) Batch(context.Context, *connect.Request[v1.BatchRequest]) (*connect.Response[v1.BatchResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.Batch is not implemented"))
 }
 
 func (UnimplementedMetadataServiceHandler) List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
