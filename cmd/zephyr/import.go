@@ -16,7 +16,7 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE...",
 		Short: "Load objects in bulk from JSON lines",
 		Long: `Load one object per line, in any order. The FILE - is standard input. A line has
-"bucket" and "key", and optionally "size", "checksum", "location", "user_metadata"
+"bucket" and "key", and optionally "size", "checksum", "location", "attributes", "user_metadata"
 and "modified_at", as in the API's JSON.
 
 All input is checked before anything is loaded. The buckets must be empty. Repeating

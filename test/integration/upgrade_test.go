@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zephyrline/zephyr/client"
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/test/release"
@@ -123,6 +124,10 @@ func TestRollingUpgradeWithRollbacksFailsNoCall(t *testing.T) {
 	}
 	machines := c.groupIntoMachines()
 	c.runClientCommand("upgrade", "status").requireFailure(t, 1, "a cache that runs this release")
+	c.runClientCommand("put", "relocated/key", "--if-exists").requireFailure(t, 2, "ifExists")
+	_, err = c.dialClient().Put(newContext(t), client.PutRequest{Bucket: "relocated", Key: "key", IfExists: true})
+	require.ErrorContains(t, err, "needs cluster version 5")
+	c.runClientCommand("get", "relocated/key").requireFailure(t, 3, "does not exist")
 
 	installBinary(machines[0], binaryPath)
 	status := c.runClientCommand("upgrade", "status").requireSuccess(t)
@@ -153,6 +158,12 @@ func TestRollingUpgradeWithRollbacksFailsNoCall(t *testing.T) {
 	c.runClientCommand("upgrade", "finalize").requireSuccess(t)
 	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), "cluster version 5, finalized")
 	c.runClientCommand("settings", "set", "dead-timeout", "1m").requireSuccess(t)
+	c.runClientCommand("put", "relocated/key", "--size", "5", "--location", "first", "--attributes", "cold").requireSuccess(t)
+	for _, location := range []string{"second", "third"} {
+		c.runClientCommand("update", "relocated/key", "--location", location, "--enqueue-previous").requireSuccess(t)
+	}
+	released.waitForProgress()
+	require.Empty(t, listAllGarbage(t, c.dialClient(), client.ListGarbageRequest{Bucket: "relocated"}))
 	requireNoRollback(c, machines[1], previousPath)
 	for _, machine := range machines[1:3] { // The released client has to connect anew.
 		installBinary(machine, binaryPath)

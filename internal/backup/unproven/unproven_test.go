@@ -20,6 +20,13 @@ func TestLastEffectiveWrite(t *testing.T) {
 		writes        []Write
 		expectedIndex int
 	}{
+		"stored objects by revision":    {5, []Write{{Operation: Put, Version: 5, Revision: 9}, stored(5)}, 0},
+		"revision of the backup":        {5, []Write{{Operation: Delete, IfRevision: 5}}, 0},
+		"outdated revision":             {5, []Write{{Operation: Put, Version: 5, Revision: 9}, {Operation: Delete, IfRevision: 5}}, 0},
+		"logged update":                 {5, []Write{{Operation: Update}}, undecided},
+		"update of a missing key":       {0, []Write{{Operation: Update}, {Operation: Put, IfExists: true}}, none},
+		"put after an update":           {5, []Write{{Operation: Update}, put}, 1},
+		"condition on the location":     {5, []Write{{Operation: Delete, IfLocation: Bytes{}}}, undecided},
 		"last put":                      {5, []Write{put, remove, put}, 2},
 		"existing key":                  {5, []Write{putIfAbsent}, none},
 		"first of two creations":        {0, []Write{putIfAbsent, putIfAbsent}, 0},
@@ -52,6 +59,7 @@ func TestLastEffectiveWrite(t *testing.T) {
 func TestLinesSurviveAnEditor(t *testing.T) {
 	line := &Line{Bucket: "clips", Key: "a\x00\n\"ü", BackupVersion: 1<<63 + 1, Writes: []Write{
 		{Operation: Put, Time: time.Unix(1, 2).UTC(), IfVersion: 1<<63 + 1, Size: 3, Checksum: Bytes{0xff}, Location: Bytes("disk7/0042"), UserMetadata: map[string]string{"a": "b"}},
+		{Operation: Update, IfLocation: Bytes{}, Attributes: Bytes{}, RemoveMetadata: []string{"a"}},
 	}}
 	var encoded bytes.Buffer
 	require.NoError(t, WriteLine(&encoded, line))

@@ -35,9 +35,30 @@ func main() {
 		if err := runRound(zephyr, round); err != nil {
 			log.Fatalf("round %d: %v", round, err)
 		}
+		if err := collectRelocations(zephyr); err != nil {
+			log.Fatalf("round %d: %v", round, err)
+		}
 		fmt.Println(round)
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// collectRelocations reads and collects objects that have fields of a later release.
+func collectRelocations(zephyr *client.Client) error {
+	const relocatedBucket = "relocated"
+	ctx, cancel := context.WithTimeout(context.Background(), roundTimeout)
+	defer cancel()
+	page, err := zephyr.ListGarbage(ctx, client.ListGarbageRequest{Bucket: relocatedBucket})
+	if err != nil || len(page.Entries) == 0 {
+		return err
+	}
+	if object, err := zephyr.Get(ctx, client.GetRequest{Bucket: relocatedBucket, Key: "key"}); err != nil || object.Size != 5 {
+		return fmt.Errorf("get of the relocated object returned %v, %w", object, err)
+	}
+	if listed, err := zephyr.List(ctx, client.ListRequest{Bucket: relocatedBucket}); err != nil || len(listed.Objects) != 1 || listed.Objects[0].Size != 5 {
+		return fmt.Errorf("list of the relocated object returned %v, %w", listed, err)
+	}
+	return zephyr.AckGarbage(ctx, client.AckGarbageRequest{Entries: page.Entries})
 }
 
 func runRound(zephyr *client.Client, round uint64) error {
