@@ -31,5 +31,6 @@ var salvageMutants = []mutant{
 	{"salvage-drops-unlisted-files", salvagePackage, replace("store/salvage", "return visit(key, value, isDelete, nil)", "return nil")},
 	{"salvage-drops-pages-around-damage", "internal/store/salvage", replace("store/salvage", "return visit(key, value, isDelete, spans[index].state)", "return nil")},
 	{"salvage-drops-tables-of-format-1", salvagePackage, replace("store/salvage", "if err == nil { // Disk format 1", "if false { // Disk format 1")},
-	{"salvage-repeats-superseded-objects", salvagePackage, replace("store/salvage", "write.Version != 0 && write.Version <=", "false && write.Version <=")},
+	{"salvage-repeats-superseded-objects", salvagePackage, replace("store/salvage", "write.Version != 0 && write.GetRevision() <=", "false && write.GetRevision() <=")},
+	{"salvage-drops-updated-objects", "internal/store/salvage", replace("store/salvage", "write.GetRevision() <=", "write.Version <=")},
 }
