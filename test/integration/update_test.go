@@ -65,9 +65,12 @@ func TestBatchOutlastsAnUnavailableRange(t *testing.T) {
 	const boundaryIndex = keys.MaxBatchOperations / 2
 	cluster.runClientCommand("split", "clips/"+formatKey(boundaryIndex), "--cell", "2").requireSuccess(t)
 	var puts []client.BatchOperation
-	deletes := &zephyrv1.BatchRequest{}
+	gets, deletes := &zephyrv1.BatchRequest{}, &zephyrv1.BatchRequest{}
 	for index := range keys.MaxBatchOperations {
 		puts = append(puts, client.BatchOperation{Put: &client.PutRequest{Bucket: "clips", Key: formatKey(index), Size: uint64(index)}})
+		gets.Operations = append(gets.Operations, &zephyrv1.BatchOperation{Request: &zephyrv1.BatchOperation_Get{
+			Get: &zephyrv1.GetRequest{Bucket: "clips", Key: formatKey(index)},
+		}})
 		deletes.Operations = append(deletes.Operations, &zephyrv1.BatchOperation{Request: &zephyrv1.BatchOperation_Delete{
 			Delete: &zephyrv1.DeleteRequest{Bucket: "clips", Key: formatKey(index), ReturnPrevious: true},
 		}})
@@ -81,6 +84,15 @@ func TestBatchOutlastsAnUnavailableRange(t *testing.T) {
 		require.NoError(t, result.Err)
 		require.EqualValues(t, index, result.Put.Object.Size)
 	}
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	url := "http://" + cluster.Endpoints()[0]
+	grpcService := zephyrv1connect.NewMetadataServiceClient(&http.Client{Transport: &http.Transport{Protocols: &protocols}}, url, connect.WithGRPC())
+	objects, err := grpcService.Batch(newContext(t), connect.NewRequest(gets))
+	require.NoError(t, err)
+	for index, result := range results {
+		require.Equal(t, result.Put.Object.Revision, objects.Msg.Results[index].GetGet().GetObject().GetRevision(), objects.Msg.Results[index].GetError())
+	}
 	printed := cluster.runClientCommand("batch", "--json", writeInput(t, `{"operations":[{"get":{"bucket":"clips","key":"`+formatKey(999)+`"}}]}`))
 	require.True(t, json.Valid([]byte(printed.requireSuccess(t))))
 	cluster.runClientCommand("batch", writeInput(t, `{"operations":[{"get":{"bucket":"clips"}}]}`)).requireFailure(t, 1, "1 of 1 operations failed")
@@ -89,7 +101,7 @@ func TestBatchOutlastsAnUnavailableRange(t *testing.T) {
 	for _, name := range []string{"store-4", "store-5"} {
 		require.NoError(t, cluster.Kill(name))
 	}
-	service := zephyrv1connect.NewMetadataServiceClient(http.DefaultClient, "http://"+cluster.Endpoints()[0], connect.WithProtoJSON())
+	service := zephyrv1connect.NewMetadataServiceClient(http.DefaultClient, url, connect.WithProtoJSON())
 	response, err := service.Batch(t.Context(), connect.NewRequest(deletes))
 	require.NoError(t, err)
 	require.Len(t, response.Msg.Results, keys.MaxBatchOperations)

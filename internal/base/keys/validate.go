@@ -31,8 +31,9 @@ const (
 	// MaxObjectBytes is the size of an encoded object with every field at its limit, if its metadata has
 	// few entries.
 	MaxObjectBytes = MaxKeyBytes + MaxChecksumBytes + MaxLocationBytes + MaxUserMetadataBytes + MaxAttributesBytes + 256
-	// A stored time is a 64-bit count of nanoseconds.
-	MinModifiedYear, MaxModifiedYear = 1678, 2261
+	// MinModifiedYear and MaxModifiedYear bound modified_at, which a write has as a 64-bit count of nanoseconds.
+	MinModifiedYear = 1678
+	MaxModifiedYear = 2261
 )
 
 // EstimatePageBytes returns the memory to reserve for the reply to request.
