@@ -19,6 +19,9 @@ var mutants = []struct {
 	expected []promise
 	mutation.Mutation
 }{
+	{"an update takes the time of its entry", []promise{promiseLinearizability}, mutation.Mutation{
+		Location: "internal/store/writeop", Original: "current.ModifiedAt.AsTime().UnixNano()", Replacement: "e.UnixNanoseconds",
+	}},
 	{"entries are served unchecked", []promise{promiseLinearizability}, mutation.Mutation{
 		Location: "internal/cache", Original: "	r.target.quorumLostAt = 0\n",
 		Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
