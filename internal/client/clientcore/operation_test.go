@@ -32,7 +32,7 @@ func TestEveryFieldIsSent(t *testing.T) {
 	remove := &zephyrv1.DeleteRequest{
 		Bucket: "b", Key: "k", Account: "a", IfVersion: new(uint64(4)), ReturnPrevious: true, EnqueuePrevious: true, RequestId: "r", FirstSentAt: now,
 	}
-	for request, fieldCount := range map[proto.Message]int{get: 3, put: 13, remove: 8} {
+	for request, fieldCount := range map[proto.Message]int{get: 3, put: 19, remove: 12} {
 		require.Equal(t, fieldCount, request.ProtoReflect().Descriptor().Fields().Len())
 	}
 	f.client.Get(get, 0, recordResult[wire.GetReply](f))
@@ -44,6 +44,15 @@ func TestEveryFieldIsSent(t *testing.T) {
 	require.True(t, put.EqualVT(f.received[1].message.GetPut()))
 	require.True(t, create.EqualVT(f.received[2].message.GetPut()))
 	require.True(t, remove.EqualVT(f.received[3].message.GetDelete()))
+
+	// The fields of version 5 wait for an established connection, and would change the order above.
+	put.IfExists, put.IfRevision, put.IfChecksum, put.IfLocation, put.Attributes, put.ModifiedAt = true, new(uint64(5)), []byte{}, []byte{6}, []byte{7}, now
+	remove.IfExists, remove.IfRevision, remove.IfChecksum, remove.IfLocation = true, new(uint64(5)), []byte{6}, []byte{}
+	f.client.Put(put, 0, recordResult[wire.WriteReply](f))
+	f.client.Delete(remove, 0, recordResult[wire.WriteReply](f))
+	f.waitForResults(6)
+	require.True(t, put.EqualVT(f.received[4].message.GetPut()))
+	require.True(t, remove.EqualVT(f.received[5].message.GetDelete()))
 }
 
 func TestRetriesKeepRequestIdentity(t *testing.T) {
