@@ -114,6 +114,9 @@ func (s *scenario) restoreFixture(fixturePath string) []*zephyrv1.Object {
 	expected := &zephyrv1.ListResponse{}
 	require.NoError(s.t, protojson.Unmarshal(content, expected))
 	require.NotEmpty(s.t, expected.Objects)
+	for _, object := range expected.Objects { // The releases before version 5 have no revisions.
+		object.Revision = cmp.Or(object.Revision, object.Version)
+	}
 	return expected.Objects
 }
 
