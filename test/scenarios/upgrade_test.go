@@ -69,7 +69,7 @@ func TestFixturesOpenWithEveryKey(t *testing.T) {
 			for index, object := range expected {
 				require.EqualExportedValues(t, object, listed[index])
 				actual, _ := s.getObject(s.readerCache, object.Key)
-				actual.Key = object.Key
+				actual.Key, actual.Revision = object.Key, cmp.Or(actual.Revision, actual.Version) // A stored value lacks both.
 				require.EqualExportedValues(t, object, actual)
 			}
 
