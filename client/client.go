@@ -13,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,10 @@ type Config struct {
 	// ClusterID is the ID that "zephyr init" prints. The default is the cluster of most of the
 	// Endpoints that answer during Dial. Either way, the client never talks to another cluster.
 	ClusterID string
+	// Proxy is the native address (HOST:PORT) of the "zephyr proxy" on this machine, if there is one. All calls then go
+	// through it, and share its connections and packets with those of other processes. While the proxy is down or
+	// silent, the client uses the caches directly, so Endpoints is still required.
+	Proxy string
 	// CertificateDirectory holds ca.crt, ROLE.crt and ROLE.key. Empty means plaintext.
 	CertificateDirectory string
 	// Role selects the certificate in CertificateDirectory. The default is "client".
@@ -70,6 +75,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.MaxOutstanding < 0 {
 		return nil, fmt.Errorf("zephyr: MaxOutstanding is %d; it must not be negative", config.MaxOutstanding)
 	}
+	if _, _, err := net.SplitHostPort(config.Proxy); config.Proxy != "" && err != nil {
+		return nil, fmt.Errorf("zephyr: Proxy is %q, expected HOST:PORT", config.Proxy)
+	}
 	c := &Client{isBatching: config.MaxBatchDelay >= 0}
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	c.cancelDiscovery = cancel
@@ -86,6 +94,7 @@ func (c *Client) connect(ctx, lifetime context.Context, config Config) (err erro
 			return err
 		}
 	}
+	c.credentials.TrustProxy(config.Proxy)
 	endpoints := clientcore.Endpoints{Addresses: slices.Clone(config.Endpoints), Credentials: c.credentials}
 	if endpoints.ClusterID, err = event.ParseClusterID(config.ClusterID); err != nil {
 		return err
@@ -94,7 +103,7 @@ func (c *Client) connect(ctx, lifetime context.Context, config Config) (err erro
 	if err != nil {
 		return err
 	}
-	c.clusterID = coreConfig.ClusterID
+	c.clusterID, coreConfig.ProxyAddress = coreConfig.ClusterID, config.Proxy
 	coreConfig.MaxBatchDelay, coreConfig.MaxOutstanding, coreConfig.Logger = config.MaxBatchDelay, config.MaxOutstanding, config.Logger
 	loopConfig := transport.LoopConfig{Credentials: c.credentials, Logger: config.Logger, IsClientOnly: true}
 	if c.loop, err = transport.NewLoop(loopConfig); err != nil {

@@ -130,6 +130,7 @@ func (f *benchFlags) addGeneratorFlags(command *cobra.Command) {
 	f.options.Share.Count = 1
 	flags.StringVar(&f.options.Interface, "interface", "native",
 		"send the load through native (the Go client's asynchronous core), client, grpc or json")
+	flags.BoolVar(&f.options.UsesProxy, "proxy", false, "start a proxy on the generator's CPUs, and send the load through it; TLS needs the proxy certificate")
 	flags.Var((*positiveCount)(&f.options.ThreadCount), "threads", "event loops of the generator (default: nine tenths of its CPUs for native, otherwise three quarters)")
 	flags.Var((*positiveCount)(&f.options.Share.Count), "generator-count", "number of generator processes that share the run")
 	flags.IntVar(&f.options.Share.Index, "generator-index", 0, "index of this generator, from 0")

@@ -84,7 +84,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage or invalid argument, 3 not found,
 		}
 	}
 	addGroup("Run a cluster:", newDevCommand(), newStoreCommand(), newWitnessCommand(), newCacheCommand(),
-		newInitCommand(), newCertsCommand())
+		newProxyCommand(), newInitCommand(), newCertsCommand())
 	addGroup("Read and write:", newPutCommand(), newGetCommand(), newUpdateCommand(), newDeleteCommand(), newBatchCommand(), newListCommand(), newGarbageCommand())
 	addGroup("Operate:", newStatusCommand(), newRangesCommand(), newSplitCommand(), newScatterCommand(), newImportCommand(), newDrainCommand(),
 		newRemoveCommand(), newVerifyCommand(), newRecoverCommand(), newUpgradeCommand(), newSettingsCommand(), newDumpCommand(), newBenchCommand())

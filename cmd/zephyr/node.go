@@ -74,6 +74,22 @@ func newCacheCommand() *cobra.Command {
 	return command
 }
 
+func newProxyCommand() *cobra.Command {
+	command, config := newNodeCommand(wire.NodeRole_NODE_ROLE_PROXY, 7430)
+	command.Short = "Run a proxy, which shares one client among the processes of a machine"
+	command.Long = command.Short + `.
+
+gRPC and JSON callers use --http-listen as they would a cache. Go clients set
+Config.Proxy to --listen, and use the caches directly while the proxy is down.
+The proxy holds no state. It opens its ports once an endpoint has answered.` + signalHelp
+	flags := command.Flags()
+	flags.StringSliceVar(&config.Proxy.Endpoints, "endpoints", nil, "HTTP `HOST:PORT,...` of some caches (required)")
+	flags.Lookup("cluster-id").Usage = "use only the cluster with this `ID` (default: that of most --endpoints)"
+	flags.Lookup("certs-dir").Usage = "use mutual TLS with ca.crt, proxy.crt and proxy.key in `DIR`"
+	flags.Lookup("memory").Usage = "limit on the memory of the process (default: 1GiB, or half of the machine's or cgroup's)"
+	return command
+}
+
 // addCacheFlags adds the settings of a cache, whose names start with prefix.
 func addCacheFlags(flags *pflag.FlagSet, prefix string, config *node.CacheConfig, defaultThreads string) {
 	flags.Var((*positiveCount)(&config.ThreadCount), prefix+"threads", "number of the cache's event loops (default: "+defaultThreads+")")
@@ -86,14 +102,17 @@ func addCacheFlags(flags *pflag.FlagSet, prefix string, config *node.CacheConfig
 // newNodeCommand returns a command with the flags that all roles share. The native port defaults
 // to the one after httpPort.
 func newNodeCommand(role wire.NodeRole, httpPort int) (*cobra.Command, *node.Config) {
-	config := &node.Config{Role: role}
+	config := &node.Config{Role: role, Cell: 1}
 	command := &cobra.Command{Use: member.FormatRole(role), Args: cobra.NoArgs}
 	flags := command.Flags()
 	flags.SortFlags = false
-	if role != wire.NodeRole_NODE_ROLE_CACHE {
+	if role == wire.NodeRole_NODE_ROLE_STORE || role == wire.NodeRole_NODE_ROLE_WITNESS {
 		flags.StringVar(&config.DataDirectory, "data-dir", "", "data `DIR` (required)")
 	}
-	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "native `HOST:PORT,...` of any stores of the cluster")
+	isMember := role != wire.NodeRole_NODE_ROLE_PROXY
+	if isMember {
+		flags.StringSliceVar(&config.JoinAddresses, "join", nil, "native `HOST:PORT,...` of any stores of the cluster")
+	}
 	flags.Func("cluster-id", "join only the cluster with this `ID` (default: that of most --join addresses)", func(text string) (err error) {
 		config.ClusterID, err = event.ParseClusterID(text)
 		return err
@@ -103,10 +122,12 @@ func newNodeCommand(role wire.NodeRole, httpPort int) (*cobra.Command, *node.Con
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", fmt.Sprintf("127.0.0.1:%d", httpPort), "`HOST:PORT` of the HTTP server")
 	flags.StringVar(&config.CertificateDirectory, "certs-dir", "", "use mutual TLS with ca.crt, node.crt and node.key in `DIR`")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow plaintext on addresses other than loopback")
-	flags.Uint32Var(&config.Cell, "cell", 1, "number of the node's cell")
 	flags.StringVar(&config.Name, "name", "", "name in status and logs (default: ROLE@ADDRESS)")
-	flags.StringVar(&config.Zone, "zone", "", "failure zone; in a cell of three or more, none gets a majority of a range")
-	flags.StringVar(&config.Machine, "machine", "", "machine; a range is spread over machines (default: the host name)")
+	if isMember {
+		flags.Uint32Var(&config.Cell, "cell", config.Cell, "number of the node's cell")
+		flags.StringVar(&config.Zone, "zone", "", "failure zone; in a cell of three or more, none gets a majority of a range")
+		flags.StringVar(&config.Machine, "machine", "", "machine; a range is spread over machines (default: the host name)")
+	}
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "limit on the memory of the process (default: half of the machine's or cgroup's)")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "let an admin partition this node, for tests")
 	var logLevel slog.Level

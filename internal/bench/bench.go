@@ -41,6 +41,8 @@ type Options struct {
 	// Interface is a key of target.Interfaces, for Local and Endpoints. The default is native,
 	// which the preload always uses.
 	Interface string
+	// UsesProxy sends the measured load through a "zephyr proxy" that the generator starts beside itself.
+	UsesProxy bool
 	// GetTargetCPUTime, if set, returns the CPU time that the servers of Target have used.
 	GetTargetCPUTime func() time.Duration
 	// ServerCoreCount is the number of cores that the servers may use, or 0 if unknown.

@@ -34,6 +34,9 @@ type cluster struct {
 	importClients *driver.ImportClients
 	// local is nil unless this process started the cluster.
 	local *localcluster.Cluster
+	// proxy is nil without Options.UsesProxy.
+	proxy             *localcluster.Proxy
+	proxyLogDirectory string
 	// temporaryDirectory, if set, is removed by close.
 	temporaryDirectory string
 
@@ -66,7 +69,10 @@ func (c *cluster) open(ctx context.Context, options *Options) (err error) {
 		}
 	}
 	newTarget := target.Interfaces[options.Interface]
-	if c.target, err = newTarget(ctx, endpoints, certificateDirectory); err != nil || options.Share.Index > 0 {
+	if c.target, err = newTarget(ctx, endpoints, certificateDirectory); err == nil && options.UsesProxy {
+		err = c.startProxy(ctx, endpoints, certificateDirectory)
+	}
+	if err != nil || options.Share.Index > 0 {
 		return err
 	}
 	if err := c.openMonitor(ctx, endpoints, certificateDirectory); err != nil {
@@ -171,8 +177,9 @@ func (c *cluster) close() (err error) {
 	if c.importClients != nil {
 		c.importClients.Loader.Close()
 	}
+	err = c.stopProxy()
 	if c.local != nil {
-		err = c.local.Stop()
+		err = errors.Join(err, c.local.Stop())
 	}
 	if c.temporaryDirectory != "" {
 		err = errors.Join(err, os.RemoveAll(c.temporaryDirectory))

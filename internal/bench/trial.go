@@ -59,6 +59,9 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 	if b.cluster.getCPUTime != nil {
 		group.Go(measureIncrease(func() float64 { return b.cluster.getCPUTime().Seconds() }, &localCPUSeconds))
 	}
+	if b.cluster.proxy != nil {
+		group.Go(measureIncrease(func() float64 { return b.cluster.proxy.GetCPUTime().Seconds() }, &m.ProxyCPUSeconds))
+	}
 	if counter, isCounter := b.cluster.target.(target.ByteCounter); isCounter {
 		group.Go(measureIncrease(func() float64 { return float64(counter.GetSentBytes()) }, &m.HTTPSentBytes))
 	}

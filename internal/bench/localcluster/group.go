@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// ProcessGroup runs the servers of another system the way a Cluster runs its nodes: pinned, on
+// ProcessGroup runs a proxy, or the servers of another system, the way a Cluster runs its nodes: pinned, on
 // reserved loopback ports, and never outliving this program. Its methods must not be called
 // concurrently with Start or Stop.
 type ProcessGroup struct {

@@ -133,7 +133,7 @@ func prepareCertificates(directory string) error {
 	if err := certs.CreateAuthority(directory); err != nil {
 		return err
 	}
-	for _, role := range []string{certs.RoleNode, certs.RoleClient, certs.RoleAdmin} {
+	for _, role := range []string{certs.RoleNode, certs.RoleClient, certs.RoleAdmin, certs.RoleProxy} {
 		if err := certs.Issue(directory, role); err != nil {
 			return err
 		}

@@ -30,6 +30,8 @@ type Measurement struct {
 
 	Traffic          *Traffic `json:"traffic"`
 	ClientCPUSeconds float64  `json:"client_cpu_s"`
+	// ProxyCPUSeconds is that of the generators' proxies, if they have any.
+	ProxyCPUSeconds float64 `json:"proxy_cpu_s,omitempty"`
 	// BusyCPUSeconds is that of the generator's whole machine. Its host took StealCPUSeconds of it.
 	BusyCPUSeconds  float64 `json:"busy_cpu_s"`
 	StealCPUSeconds float64 `json:"steal_cpu_s"`
@@ -179,6 +181,7 @@ func (m *Measurement) Merge(other *Measurement) error {
 	m.GeneratorIndexes = append(m.GeneratorIndexes, other.GeneratorIndexes...)
 	m.Traffic.Add(other.Traffic)
 	m.ClientCPUSeconds += other.ClientCPUSeconds
+	m.ProxyCPUSeconds += other.ProxyCPUSeconds
 	m.BusyCPUSeconds += other.BusyCPUSeconds
 	m.StealCPUSeconds += other.StealCPUSeconds
 	m.HTTPSentBytes += other.HTTPSentBytes

@@ -37,6 +37,7 @@ type Result struct {
 	CrossCacheCheckCount uint64            `json:"cross_cache_checks"`
 
 	ClientCPUMicroseconds float64 `json:"client_cpu_us_per_op"`
+	ProxyCPUMicroseconds  float64 `json:"proxy_cpu_us_per_op,omitempty"`
 	SendDelayP99          float64 `json:"send_delay_p99_ms"`
 	StealShare            float64 `json:"steal_share"`
 	ServerResult
@@ -164,6 +165,7 @@ func (m *Measurement) Summarize() *Result {
 	m.fillHitRates(result)
 	result.Goodput = math.Round(divide(completedCount, result.DurationSeconds))
 	result.ClientCPUMicroseconds = round(divide(1e6*m.ClientCPUSeconds, completedCount))
+	result.ProxyCPUMicroseconds = round(divide(1e6*m.ProxyCPUSeconds, completedCount))
 	result.StealShare = round(divide(m.StealCPUSeconds, m.BusyCPUSeconds))
 	if m.Server != nil {
 		result.ServerResult = m.summarizeServer(completedCount)

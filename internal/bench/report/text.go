@@ -77,6 +77,9 @@ func (r *Result) getFigures() []figure {
 			r.CompactionDebtBytes[0]/1e6, r.CompactionDebtBytes[1]/1e6, r.CompactionDebtBytes[2]/1e6)
 	}
 	add("generator", "%.1f µs/op, send delay p99 %.2f ms, %.1f%% steal", r.ClientCPUMicroseconds, r.SendDelayP99, 100*r.StealShare)
+	if r.ProxyCPUMicroseconds > 0 {
+		add("proxy", "%.1f µs/op", r.ProxyCPUMicroseconds)
+	}
 	for _, fault := range r.Faults {
 		recovery := "not within the limits again"
 		if fault.RecoverySeconds != nil {

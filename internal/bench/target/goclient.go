@@ -24,9 +24,10 @@ func NewGoClient(ctx context.Context, endpoints []string, certificateDirectory s
 	if err != nil {
 		return nil, err
 	}
-	config := client.Config{Endpoints: endpoints, CertificateDirectory: certificateDirectory, Logger: slog.New(slog.DiscardHandler)}
 	return goClientTarget{native, func(ctx context.Context) (BlockingClient, error) {
-		dialed, err := client.Dial(ctx, config)
+		dialed, err := client.Dial(ctx, client.Config{
+			Endpoints: endpoints, Proxy: native.config.ProxyAddress, CertificateDirectory: certificateDirectory, Logger: slog.New(slog.DiscardHandler),
+		})
 		return goClient{dialed}, err
 	}}, nil
 }

@@ -58,6 +58,12 @@ func newHTTPTarget(
 	}, nil
 }
 
+// UseProxy implements Proxied.
+func (t *httpTarget) UseProxy(_, httpAddress string) {
+	t.endpoints = []string{httpAddress}
+	t.native.credentials.TrustProxy(httpAddress)
+}
+
 // NewLoop implements Target.
 func (t *httpTarget) NewLoop() (*transport.Loop, error) { return t.native.newWaitingLoop() }
 
@@ -80,11 +86,12 @@ func (t *httpTarget) NewCrossCacheReaders(_ context.Context, loop *transport.Loo
 func (t *httpTarget) GetSentBytes() uint64 { return t.sentBytes.Load() }
 
 func (t *httpTarget) newClient(loop *transport.Loop, endpointIndex uint64) Client {
+	endpoint := t.endpoints[endpointIndex%uint64(len(t.endpoints))]
 	connections := &http.Transport{
-		TLSClientConfig: t.native.credentials.ClientConfig(), Protocols: &t.protocols, DialContext: t.dialEndpoint,
+		TLSClientConfig: t.native.credentials.GetDialConfig(endpoint), Protocols: &t.protocols, DialContext: t.dialEndpoint,
 		MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount,
 	}
-	url := adminclient.GetBaseURL(t.endpoints[endpointIndex%uint64(len(t.endpoints))], t.certificateDirectory)
+	url := adminclient.GetBaseURL(endpoint, t.certificateDirectory)
 	service := zephyrv1connect.NewMetadataServiceClient(&http.Client{Transport: connections}, url, t.encoding)
 	return blockingAdapter{loop: loop, client: httpClient{connections, service}}
 }

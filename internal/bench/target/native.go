@@ -47,6 +47,12 @@ func IsAsynchronous(system Target) bool {
 	return isNative
 }
 
+// UseProxy implements Proxied.
+func (n *nativeTarget) UseProxy(address, _ string) {
+	n.config.ProxyAddress = address
+	n.credentials.TrustProxy(address)
+}
+
 // NewLoop implements Target.
 func (n *nativeTarget) NewLoop() (*transport.Loop, error) {
 	config := transport.LoopConfig{Credentials: n.credentials, Logger: n.config.Logger}
@@ -74,7 +80,7 @@ func (n *nativeTarget) NewCrossCacheReaders(_ context.Context, loop *transport.L
 // newReader returns a client that reads each key from its cache of the given rank.
 func (n *nativeTarget) newReader(loop *transport.Loop, rank int) Client {
 	config := n.config
-	config.GetRank = rank
+	config.GetRank, config.ProxyAddress = rank, ""
 	return nativeClient{clientcore.New(loop, config)}
 }
 

@@ -24,6 +24,13 @@ type Cached interface {
 	NewCrossCacheReaders(ctx context.Context, loop *transport.Loop) ([]Client, error)
 }
 
+// Proxied is a Target whose clients can send through a proxy. All of Interfaces are.
+type Proxied interface {
+	// UseProxy takes the native and the HTTP address of the proxy. It must precede NewLoop. The cross-cache readers
+	// still go to the caches.
+	UseProxy(address, httpAddress string)
+}
+
 // ByteCounter is a Target whose requests the caches' transport metrics do not count.
 type ByteCounter interface {
 	// GetSentBytes returns the bytes that all its clients have written to their sockets.

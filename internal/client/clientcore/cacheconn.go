@@ -74,7 +74,7 @@ func newCacheConn(client *Client, address string) *cacheConn {
 // getLatency returns the latency of the operations of o's type.
 func (c *cacheConn) getLatency(o *Operation) *rpc.LatencyEstimator {
 	switch {
-	case o.getAllocation != nil:
+	case o.method.Kind == method.KindLookup:
 		return &c.health.Latency
 	case o.isWrite():
 		return &c.writeLatency
@@ -91,7 +91,7 @@ func (c *cacheConn) getHedgeDelay(o *Operation) time.Duration {
 
 // recordLatency records the success of an attempt of o.
 func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
-	if now := c.loop.Now(); o.getAllocation != nil {
+	if now := c.loop.Now(); o.method.Kind == method.KindLookup {
 		c.health.RecordReply(sentAt, now)
 	} else {
 		c.getLatency(o).Record(now - sentAt)

@@ -43,6 +43,8 @@ type Config struct {
 	// CacheAddresses are the native addresses of some caches, at least one. The client learns
 	// the others from them.
 	CacheAddresses []string
+	// ProxyAddress, if set, is the native address of a proxy, which gets all operations for as long as it responds.
+	ProxyAddress string
 	// Rediscover, if set, returns a replacement for CacheAddresses, or an error. It may block.
 	Rediscover func() ([]string, error)
 	// MaxBatchDelay is the longest that a request waits for others to share a write with.
@@ -79,6 +81,8 @@ type Client struct {
 	// freeGets holds zeroed allocations, at most as many as were once outstanding.
 	freeGets []*getAllocation
 
+	// proxy is nil without Config.ProxyAddress.
+	proxy        *proxyConn
 	router       *router
 	watcher      *routingWatcher
 	batcher      batcher
@@ -86,7 +90,7 @@ type Client struct {
 	hedgeCheck   *event.Trigger
 }
 
-// New returns a client and starts to watch routing. It panics if config has no cache address.
+// New returns a client and starts to watch routing, or connects to its proxy. It panics if config has no cache address.
 func New(loop event.Loop, config Config) *Client {
 	if len(config.CacheAddresses) == 0 {
 		panic("clientcore.Config.CacheAddresses is empty")
@@ -105,11 +109,17 @@ func New(loop event.Loop, config Config) *Client {
 	c.router = newRouter(loop, seeds, cmp.Or(config.MaxDirectCells, DefaultMaxDirectCells), func(address string) *cacheConn {
 		return newCacheConn(c, address)
 	})
-	c.watcher = startRoutingWatcher(loop, c.router, config.Rediscover, cmp.Or(config.Logger, slog.Default()))
+	logger := cmp.Or(config.Logger, slog.Default())
+	c.watcher = newRoutingWatcher(loop, c.router, config.Rediscover, logger)
+	if config.ProxyAddress == "" {
+		c.watcher.start()
+	} else {
+		c.proxy = startProxyConn(c, config.ProxyAddress, logger)
+	}
 	return c
 }
 
-// IsReady reports whether the client has received the list of cells. Until then, operations
+// IsReady reports whether the client has received the list of cells, or a reply of its proxy. Until then, operations
 // go to the configured caches, which forward them.
 func (c *Client) IsReady() bool { return c.watcher.isReady }
 
@@ -134,7 +144,10 @@ func (c *Client) TakeLongestAttempt() time.Duration {
 func (c *Client) Close() {
 	if !c.isClosed {
 		c.isClosed = true
-		c.watcher.close()
+		c.watcher.stop()
+		if c.proxy != nil {
+			c.proxy.peer.Close()
+		}
 		c.batcher.flushAll()
 		c.router.close()
 	}
@@ -154,6 +167,9 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	o.client = c
 	c.outstandingCount++
 	c.hedgeCheck.ScheduleAfter(hedgeCheckInterval)
+	if c.proxy != nil && c.proxy.tryCall(o) {
+		return o
+	}
 	if o.method.Kind != method.KindPage { // A page needs packets of its own.
 		c.router.applyAffinity(o)
 	}
@@ -194,7 +210,7 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-ended.sentAt)
 	if sibling := ended.sibling; sibling != nil {
 		sibling.sibling = nil
-		if isRetryable(failure.GetCode()) {
+		if IsRetryable(failure.GetCode()) {
 			sibling.cache.unhedged[o.method.Kind].pushBack(sibling)
 			return
 		}
@@ -202,21 +218,15 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 		sibling.detachOperation()
 	}
 	switch {
-	case failure == nil && o.receiver.isExpectedReply(reply):
-		c.recordSuccess(ended)
-		c.finishOperation(o, reply, nil)
-		if reply.GetGetReply() != nil {
-			c.loop.RecycleMessage(reply)
-		}
 	case failure == nil:
-		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE,
-			"%s answered %T with %T", cache.peer.Address(), o.message.Body, reply.Body))
+		c.recordSuccess(ended)
+		c.deliverReply(o, reply, cache.peer.Address())
 	case failure.Code == wire.Code_CODE_FAILED_PRECONDITION: // It has passed the log like any other write.
 		c.recordSuccess(ended)
 		c.finishOperation(o, nil, failure)
 	case failure.NeedsLaterVersion && o.isOutcomeUnknown: // The cache of an earlier attempt may have seen the finalization.
 		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE, "an earlier attempt may have been applied, and the last was refused: %s", failure.Message))
-	case !isRetryable(failure.Code):
+	case !IsRetryable(failure.Code):
 		c.finishOperation(o, nil, failure)
 	case c.isClosed:
 		c.finishOperation(o, nil, newClosedError())
@@ -224,6 +234,18 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 		c.resendOperation(o, failure, minCacheWait) // The grant of that reply bounds the attempts of its account.
 	default:
 		c.retryOperation(ended, failure)
+	}
+}
+
+// deliverReply finishes o with reply, which is from address and holds no error.
+func (c *Client) deliverReply(o *Operation, reply *wire.Message, address string) {
+	if !o.receiver.isExpectedReply(reply) {
+		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE, "%s answered %T with %T", address, o.message.Body, reply.Body))
+		return
+	}
+	c.finishOperation(o, reply, nil)
+	if reply.GetGetReply() != nil {
+		c.loop.RecycleMessage(reply)
 	}
 }
 

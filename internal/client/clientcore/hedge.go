@@ -26,6 +26,9 @@ func (c *Client) hedgeOverdueAttempts() {
 		return
 	}
 	c.hedgeCheck.ScheduleAfter(hedgeCheckInterval)
+	if c.proxy != nil {
+		c.proxy.closeIfSilent()
+	}
 	for _, cache := range c.router.caches {
 		for kind := range cache.unhedged {
 			c.hedgeOldestAttempts(&cache.unhedged[kind])

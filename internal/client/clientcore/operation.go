@@ -13,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // typicalItemBytes converts the largest size of a page to its cost.
@@ -40,7 +41,7 @@ type Operation struct {
 	// latestStart ends the next attempt's wait for credit.
 	latestStart time.Duration
 
-	// firstSentAt is nil except for a Put or Delete.
+	// firstSentAt is nil unless method has a write identity.
 	firstSentAt  *timestamppb.Timestamp
 	failureCount int
 	// isOutcomeUnknown is set once an attempt of a write may have been applied.
@@ -85,11 +86,22 @@ type (
 	getReceiver   func(*wire.GetReply, *wire.Error)
 	writeReceiver func(*wire.WriteReply, *wire.Error)
 	listReceiver  func(*wire.ListReply, *wire.Error)
+	// messageReceiver takes the reply of any method, or an error as a message.
+	messageReceiver func(*wire.Message)
 )
 
 func (getReceiver) isExpectedReply(reply *wire.Message) bool   { return reply.GetGetReply() != nil }
 func (writeReceiver) isExpectedReply(reply *wire.Message) bool { return reply.GetWriteReply() != nil }
 func (listReceiver) isExpectedReply(reply *wire.Message) bool  { return reply.GetListReply() != nil }
+
+func (messageReceiver) isExpectedReply(reply *wire.Message) bool { return reply.Body != nil }
+
+func (r messageReceiver) receive(reply *wire.Message, failure *wire.Error) {
+	if failure != nil {
+		reply = rpc.WrapError(failure)
+	}
+	r(reply)
+}
 
 func (r getReceiver) receive(reply *wire.Message, failure *wire.Error) {
 	r(reply.GetGetReply(), failure)
@@ -144,8 +156,6 @@ func (c *Client) Get(
 	o := &a.operation
 	a.body.Get, o.message.Body, o.receiver = &a.request, &a.body, getReceiver(done)
 	c.routeOperation(o, method.Get.Method)
-	o.rank = c.getRank
-	c.router.spreadHotKey(o)
 	return c.startOperation(o, timeout)
 }
 
@@ -202,12 +212,27 @@ func (c *Client) List(
 
 // startCall validates request, takes ownership of it, and starts it. Get, Put and Delete bypass it to allocate less.
 func startCall[Request any](c *Client, m method.Typed[Request], request *Request, timeout time.Duration, receiver receiver) *Operation {
-	o := &Operation{receiver: receiver}
-	o.message.Body = m.Wrap(request).Body
-	if err := m.Validate(&o.message); err != nil {
+	return c.startMessage(m.Method, m.Wrap(request), timeout, receiver)
+}
+
+// Call starts request, which is a call of m, and takes ownership of its body. The reply that done gets may hold an
+// error. It is valid only until done returns, and done may change its fields other than the body.
+func (c *Client) Call(m *method.Method, request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) *Operation {
+	return c.startMessage(m, request, timeout, messageReceiver(done))
+}
+
+func (c *Client) startMessage(m *method.Method, request *wire.Message, timeout time.Duration, receiver receiver) *Operation {
+	if err := m.Validate(request); err != nil {
 		return c.rejectInvalidRequest(receiver, err)
 	}
-	c.routeOperation(o, m.Method)
+	o := &Operation{receiver: receiver}
+	o.message.Body = request.Body
+	if m.GetWriteIdentity != nil {
+		identity := m.GetWriteIdentity(request)
+		o.firstSentAt = c.chooseFirstSentAt(*identity.FirstSentAt, &timestamppb.Timestamp{})
+		*identity.RequestID, *identity.FirstSentAt = c.chooseRequestID(*identity.RequestID), o.firstSentAt
+	}
+	c.routeOperation(o, m)
 	return c.startOperation(o, timeout)
 }
 
@@ -219,7 +244,8 @@ func (c *Client) routeOperation(o *Operation, m *method.Method) {
 	c.router.locateKey(o, target.Bucket, target.Key)
 	switch m.Kind {
 	case method.KindLookup:
-		o.cost = 1
+		o.cost, o.rank = 1, c.getRank
+		c.router.spreadHotKey(o)
 	case method.KindWrite:
 		o.requestBytes = o.message.SizeVT()
 		o.cost = admission.GetWriteCost(o.requestBytes)

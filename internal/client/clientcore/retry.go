@@ -74,7 +74,8 @@ func addJitter(loop event.Loop, delay time.Duration) time.Duration {
 	return delay + time.Duration(loop.Rand().Int64N(int64(delay)))
 }
 
-func isRetryable(code wire.Code) bool {
+// IsRetryable reports whether another attempt of a call that has failed with code may succeed.
+func IsRetryable(code wire.Code) bool {
 	return code == wire.Code_CODE_RESOURCE_EXHAUSTED || code == wire.Code_CODE_UNAVAILABLE ||
 		code == wire.Code_CODE_DEADLINE_EXCEEDED
 }

@@ -60,18 +60,29 @@ type routingWatcher struct {
 	failureCount int
 	slowUntil    time.Duration
 	lastError    error
-	isClosed     bool
+	isRunning    bool
 }
 
-func startRoutingWatcher(loop event.Loop, router *router, rediscover func() ([]string, error), logger *slog.Logger) *routingWatcher {
+// newRoutingWatcher returns a watcher that has no connection until start.
+func newRoutingWatcher(loop event.Loop, router *router, rediscover func() ([]string, error), logger *slog.Logger) *routingWatcher {
 	w := &routingWatcher{loop: loop, router: router, rediscover: rediscover, logger: logger, hasFreshSeeds: true, nextIndex: loop.Rand().IntN(1 << 20)}
 	w.readiness = event.NewCondition(loop)
-	w.connect()
 	return w
 }
 
+// start may follow stop.
+func (w *routingWatcher) start() {
+	w.isRunning = true
+	w.connect()
+}
+
+func (w *routingWatcher) setReady() {
+	w.isReady = true
+	w.readiness.Signal()
+}
+
 func (w *routingWatcher) connect() {
-	if w.isClosed {
+	if !w.isRunning || w.conn != nil {
 		return
 	}
 	w.isAtSeed = w.hasFreshSeeds
@@ -162,10 +173,11 @@ func (w *routingWatcher) HandleMessage(conn event.Conn, message *wire.Message) {
 	case !update.GetIsComplete():
 	case w.isAtSeed && len(w.router.cells.Cells()) > 1:
 		conn.Close()
+		w.conn = nil
 		w.connect()
 	default:
-		w.isComplete, w.isReady, w.failureCount, w.lastError = true, true, 0, nil
-		w.readiness.Signal()
+		w.isComplete, w.failureCount, w.lastError = true, 0, nil
+		w.setReady()
 	}
 }
 
@@ -182,8 +194,8 @@ func (w *routingWatcher) HandleClose(_ event.Conn, err error) {
 	w.loop.After(addJitter(w.loop, getBackoff(w.failureCount)), w.connect)
 }
 
-func (w *routingWatcher) close() {
-	w.isClosed = true
+func (w *routingWatcher) stop() {
+	w.isRunning = false
 	if w.conn != nil {
 		w.conn.Close()
 		w.conn = nil

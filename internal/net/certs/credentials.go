@@ -14,6 +14,9 @@ const (
 	RoleNode   = "node"
 	RoleClient = "client"
 	RoleAdmin  = "admin"
+	// RoleProxy has the permissions of RoleClient, and may also serve clients that name it as their proxy. Its
+	// certificate has both organizational units, so a node of any release accepts it as a client's.
+	RoleProxy = "proxy"
 )
 
 var rolesByName = map[string]event.Role{
@@ -28,8 +31,10 @@ type Credentials struct {
 	directory string
 	role      string
 	// host, unless it is empty, is a name or address for which the certificate must be valid.
-	host    string
-	current atomic.Pointer[keyMaterial]
+	host string
+	// proxyAddress is empty, or the only address at which GetDialConfig accepts RoleProxy.
+	proxyAddress string
+	current      atomic.Pointer[keyMaterial]
 
 	// reloadMutex guards lastFiles, which is what the last reload has read, and hasRejectedFiles.
 	reloadMutex      sync.Mutex
@@ -49,6 +54,13 @@ func Load(directory, role string) (*Credentials, error) {
 // LoadNode is Load for a node that its peers dial at host.
 func LoadNode(directory, host string) (*Credentials, error) {
 	return load(&Credentials{directory: directory, role: RoleNode, host: host})
+}
+
+// TrustProxy makes GetDialConfig require RoleProxy at address. It must precede any other use of c.
+func (c *Credentials) TrustProxy(address string) {
+	if c != nil {
+		c.proxyAddress = address
+	}
 }
 
 func load(c *Credentials) (*Credentials, error) {
@@ -119,7 +131,17 @@ func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType) *tls.Config
 
 // ClientConfig returns a configuration that requires a server with the node role and a matching
 // host name. Its certificate follows Reload. Its authorities are those loaded at the call.
-func (c *Credentials) ClientConfig() *tls.Config {
+func (c *Credentials) ClientConfig() *tls.Config { return c.newClientConfig(RoleNode) }
+
+// GetDialConfig is ClientConfig for a server at address, which may be that of TrustProxy.
+func (c *Credentials) GetDialConfig(address string) *tls.Config {
+	if c != nil && c.proxyAddress != "" && address == c.proxyAddress {
+		return c.newClientConfig(RoleProxy)
+	}
+	return c.ClientConfig()
+}
+
+func (c *Credentials) newClientConfig(serverRole string) *tls.Config {
 	if c == nil {
 		return nil
 	}
@@ -129,8 +151,8 @@ func (c *Credentials) ClientConfig() *tls.Config {
 		return &c.current.Load().certificate, nil
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := requireRole(state.PeerCertificates[0], RoleNode); err != nil {
-			return fmt.Errorf("the server certificate does not have role %q: %w", RoleNode, err)
+		if err := requireRole(state.PeerCertificates[0], serverRole); err != nil {
+			return fmt.Errorf("the server certificate does not have role %q: %w", serverRole, err)
 		}
 		return nil
 	}
@@ -148,11 +170,14 @@ func GetRole(state tls.ConnectionState) event.Role {
 }
 
 func validateRole(role string) error {
-	if rolesByName[role] == 0 {
-		return fmt.Errorf("unknown role %q, expected %q, %q or %q", role, RoleNode, RoleClient, RoleAdmin)
+	if rolesByName[role] == 0 && role != RoleProxy {
+		return fmt.Errorf("unknown role %q, expected %q, %q, %q or %q", role, RoleNode, RoleClient, RoleAdmin, RoleProxy)
 	}
 	return nil
 }
+
+// IsServerRole reports whether the certificates of role accept connections, and so have host names.
+func IsServerRole(role string) bool { return role == RoleNode || role == RoleProxy }
 
 func newBaseConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}

@@ -69,7 +69,7 @@ func CreateAuthority(directory string) error {
 }
 
 // Issue writes ROLE.crt and ROLE.key to directory, signed by the authority in it, and replaces an
-// earlier pair. A node certificate is valid for hosts (DNS names or IP addresses) and for loopback.
+// earlier pair. A node or proxy certificate is valid for hosts (DNS names or IP addresses) and for loopback.
 func Issue(directory, role string, hosts ...string) error {
 	return IssueInto(directory, directory, role, hosts...)
 }
@@ -128,9 +128,12 @@ func newLeafTemplate(role string, hosts []string) (*x509.Certificate, error) {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if role != RoleNode {
+	if role == RoleProxy {
+		template.Subject.OrganizationalUnit = []string{RoleClient, RoleProxy}
+	}
+	if !IsServerRole(role) {
 		if len(hosts) > 0 {
-			return nil, fmt.Errorf("hosts %q are valid only for role %q, not %q", hosts, RoleNode, role)
+			return nil, fmt.Errorf("hosts %q are valid only for role %q or %q, not %q", hosts, RoleNode, RoleProxy, role)
 		}
 		return template, nil
 	}

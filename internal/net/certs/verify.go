@@ -29,7 +29,7 @@ func verifyOwnChain(chain []*x509.Certificate, authorities *x509.CertPool, role,
 		return Expiry{}, err
 	}
 	paths, err := verifyChain(chain, authorities, x509.ExtKeyUsageClientAuth)
-	if err == nil && role == RoleNode {
+	if err == nil && IsServerRole(role) {
 		_, err = verifyChain(chain, authorities, x509.ExtKeyUsageServerAuth)
 	}
 	if err != nil {
@@ -95,6 +95,9 @@ func findRole(certificate *x509.Certificate) (string, error) {
 
 func requireRole(certificate *x509.Certificate, expected string) error {
 	role, err := findRole(certificate)
+	if expected == RoleProxy && role == RoleClient && slices.Contains(certificate.Subject.OrganizationalUnit, RoleProxy) {
+		return nil
+	}
 	if err == nil && role != expected {
 		return fmt.Errorf("the certificate has role %q, expected %q", role, expected)
 	}

@@ -1,11 +1,12 @@
 // Package method is the table of the calls of zephyr.v1.MetadataService. The frame policy, the decoder,
-// the cache, the HTTP API and the client read from it what differs between calls.
+// the cache, the HTTP API, the proxy and the client read from it what differs between calls.
 package method
 
 import (
 	"reflect"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -46,6 +47,12 @@ type Target struct {
 	Bucket, Key string
 }
 
+// WriteIdentity points to the fields of a request by which a store recognizes its retries.
+type WriteIdentity struct {
+	RequestID   *string
+	FirstSentAt **timestamppb.Timestamp
+}
+
 // Method is one row of the table. Its functions take a message for which [Find] returns it.
 type Method struct {
 	Properties
@@ -64,6 +71,8 @@ type Method struct {
 	EstimateReplyBytes func(*wire.Message) int
 	// Reset empties the request for reuse. If it is not nil, the cache must not retain the request.
 	Reset func(*wire.Message)
+	// GetWriteIdentity is nil unless the retries of the request must be deduplicated.
+	GetWriteIdentity func(*wire.Message) WriteIdentity
 
 	bodyType reflect.Type
 }
@@ -90,7 +99,7 @@ func Find(message *wire.Message) *Method {
 	return nil
 }
 
-// definition is the typed form of a Method. Only reset and hasVersion5Field may be nil.
+// definition is the typed form of a Method. Only reset, hasVersion5Field and getWriteIdentity may be nil.
 type definition[Request any] struct {
 	Properties
 	wrap               func(*Request) *wire.Message
@@ -100,6 +109,7 @@ type definition[Request any] struct {
 	hasVersion5Field   func(*Request) bool
 	estimateReplyBytes func(*Request) int
 	reset              func(*Request)
+	getWriteIdentity   func(*Request) WriteIdentity
 }
 
 type requestPointer[Request any] interface {
@@ -132,6 +142,9 @@ func define[Request any, Pointer requestPointer[Request]](d definition[Request])
 	}
 	if d.reset != nil {
 		m.Reset = func(message *wire.Message) { d.reset(d.unwrap(message)) }
+	}
+	if d.getWriteIdentity != nil {
+		m.GetWriteIdentity = func(message *wire.Message) WriteIdentity { return d.getWriteIdentity(d.unwrap(message)) }
 	}
 	All = append(All, m)
 	return Typed[Request]{m, d.wrap, d.unwrap}

@@ -35,6 +35,7 @@ var (
 		getTarget:          func(r *zephyrv1.PutRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
 		estimateReplyBytes: estimateObjectBytes[zephyrv1.PutRequest],
 		reset:              resetPut,
+		getWriteIdentity:   func(r *zephyrv1.PutRequest) WriteIdentity { return WriteIdentity{&r.RequestId, &r.FirstSentAt} },
 	})
 	Delete = define(definition[zephyrv1.DeleteRequest]{
 		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: clusterversion.V4},
@@ -47,6 +48,7 @@ var (
 		getTarget:          func(r *zephyrv1.DeleteRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
 		estimateReplyBytes: estimateObjectBytes[zephyrv1.DeleteRequest],
 		reset:              (*zephyrv1.DeleteRequest).Reset,
+		getWriteIdentity:   func(r *zephyrv1.DeleteRequest) WriteIdentity { return WriteIdentity{&r.RequestId, &r.FirstSentAt} },
 	})
 	List = define(definition[zephyrv1.ListRequest]{
 		Properties: Properties{Kind: KindPage, Class: admission.ClassForeground, MinVersion: clusterversion.V4},

@@ -18,7 +18,7 @@ func (l *Loop) Dial(address string, nodeID uint32, handler event.Handler) event.
 	c := &conn{set: l.conns, handler: handler, socket: noSocket, peerAddress: address, cancelDial: cancel}
 	c.role = event.RoleAny
 	if l.config.Credentials != nil {
-		c.role = event.RoleNode // The handshake accepts no other server.
+		c.role = event.RoleNode // The handshake accepts no other server, except the proxy of a client.
 	}
 	expected := event.Identity{ClusterID: l.GetIdentity().ClusterID, NodeID: nodeID}
 	l.goroutines.Go(func() {
@@ -55,7 +55,7 @@ func (l *Loop) connect(ctx context.Context, address string, expected event.Ident
 		return nil, err
 	}
 	isAwaitingAccept.Store(false)
-	tlsConfig := l.config.Credentials.ClientConfig()
+	tlsConfig := l.config.Credentials.GetDialConfig(address)
 	if tlsConfig != nil {
 		tlsConfig.ServerName, tlsConfig.NextProtos = host, []string{datagramProtocol}
 		if l.config.Address != "" { // ALPN is the only free text in a ClientHello of crypto/tls.

@@ -38,10 +38,14 @@ type budgets struct{ nativeHandshakes, httpHandshakes, clients *budget.Budget }
 // budgetShares holds one quantity for each of the budgets.
 type budgetShares struct{ nativeHandshakes, httpHandshakes, clients int }
 
-func (c *Config) servesClients() bool { return c.Role == wire.NodeRole_NODE_ROLE_CACHE }
+func (c *Config) servesClients() bool { return c.Role == wire.NodeRole_NODE_ROLE_CACHE || c.isProxy() }
 
 func (c *Config) getBudgetBytes() budgetShares {
 	memoryBytes := int(c.MemoryBytes)
+	if c.isProxy() { // It has no table.
+		clientBytes := max(16<<20, memoryBytes/4)
+		return budgetShares{clientBytes / 8, clientBytes / 16, clientBytes}
+	}
 	if c.servesClients() {
 		// Thousands of clients need as much on a small cache as on a large one.
 		// The last bound applies below 200 MiB, where the binary and the runtime take much of the memory.

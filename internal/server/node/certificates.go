@@ -15,7 +15,12 @@ func (n *node) loadCertificates() (err error) {
 		return nil
 	}
 	host, _, _ := net.SplitHostPort(n.description.Address) // Config.Validate has checked the address.
-	if n.credentials, err = certs.LoadNode(n.config.CertificateDirectory, host); err != nil {
+	if n.config.isProxy() {
+		n.credentials, err = certs.Load(n.config.CertificateDirectory, certs.RoleProxy)
+	} else {
+		n.credentials, err = certs.LoadNode(n.config.CertificateDirectory, host)
+	}
+	if err != nil {
 		return err
 	}
 	for label, getExpiry := range map[string]func() time.Time{

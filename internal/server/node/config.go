@@ -47,8 +47,8 @@ type Config struct {
 	ClusterID uint64
 	// DataDirectory is required for a store and a witness.
 	DataDirectory string
-	// CertificateDirectory holds ca.crt, node.crt and node.key. If it is empty, the node uses
-	// plaintext, and only on loopback unless IsInsecure is set.
+	// CertificateDirectory holds ca.crt, node.crt and node.key, or for a proxy proxy.crt and proxy.key. If it is
+	// empty, the node uses plaintext, and only on loopback unless IsInsecure is set.
 	CertificateDirectory string
 	IsInsecure           bool
 	// MemoryBytes bounds the memory of the process. It defaults to half of the usable memory.
@@ -59,6 +59,7 @@ type Config struct {
 	Store   StoreConfig
 	Witness WitnessConfig
 	Cache   CacheConfig
+	Proxy   ProxyConfig
 	// ColocatedCache adds a cache to the process of a store.
 	ColocatedCache ColocatedCacheConfig
 
@@ -106,11 +107,13 @@ type CacheConfig struct {
 // Validate returns an error that names the flag of the first invalid field.
 func (c *Config) Validate() error {
 	switch {
+	case c.isProxy() && len(c.Proxy.Endpoints) == 0:
+		return errors.New("--endpoints is required")
 	case c.Cell < 1 || c.Cell > routing.MaxCell:
 		return fmt.Errorf("--cell is %d, expected 1 to %d", c.Cell, routing.MaxCell)
-	case c.DataDirectory == "" && c.Role != wire.NodeRole_NODE_ROLE_CACHE:
+	case c.DataDirectory == "" && !c.servesClients():
 		return errors.New("--data-dir is required")
-	case len(c.JoinAddresses) == 0 && c.Role != wire.NodeRole_NODE_ROLE_STORE:
+	case len(c.JoinAddresses) == 0 && c.Role != wire.NodeRole_NODE_ROLE_STORE && !c.isProxy():
 		return errors.New("--join is required")
 	case c.IsInsecure && c.CertificateDirectory != "":
 		return errors.New("--insecure and --certs-dir are mutually exclusive")
@@ -145,6 +148,9 @@ func (c *Config) Validate() error {
 	for _, address := range c.JoinAddresses {
 		err = cmp.Or(err, c.validateAddress("--join", address))
 	}
+	for _, address := range c.Proxy.Endpoints {
+		err = cmp.Or(err, c.validateAddress("--endpoints", address))
+	}
 	if host, _, _ := net.SplitHostPort(c.getAdvertisedAddress()); err == nil && isWildcard(host) {
 		return fmt.Errorf("other nodes cannot connect to %s; set %s to this machine's HOST:PORT", c.getAdvertisedAddress(), c.getFlagName("--advertise"))
 	}
@@ -178,6 +184,9 @@ func (c *Config) applyDefaults() (err error) {
 			return err
 		}
 		c.MemoryBytes = max(usableBytes/2, minMemoryBytes)
+		if c.isProxy() {
+			c.MemoryBytes = min(c.MemoryBytes, maxDefaultProxyMemoryBytes)
+		}
 	}
 	return c.validateColocatedCache() // The cache's part may exceed the default.
 }

@@ -1,4 +1,4 @@
-// Package node assembles a store, witness or cache process: event loops, listeners, credentials,
+// Package node assembles a store, witness, cache or proxy process: event loops, listeners, credentials,
 // the HTTP port and the order of shutdown. It holds no protocol logic.
 package node
 
@@ -17,6 +17,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/h1server"
@@ -50,9 +51,11 @@ type environment struct {
 	routes, adminRoutes *http.ServeMux
 	// apiBackend is set by a service that answers MetadataService.
 	apiBackend httpapi.Backend
+	// proxyClient is set for a proxy.
+	proxyClient clientcore.Config
 }
 
-// node is a running store, witness or cache.
+// node is a running store, witness, cache or proxy.
 type node struct {
 	environment
 	// credentials is nil without TLS, and faults without fault injection.
@@ -137,6 +140,9 @@ func (n *node) startLoops() error {
 		loopCount, config.Intake = n.config.getCacheThreadCount(), batching.CacheIntake
 		config.PoolBytes, _ = n.config.getPoolBytes()
 	}
+	if n.config.isProxy() { // It dials as a client does.
+		config.Address, config.IsClientOnly = "", true
+	}
 	for range loopCount {
 		loop, err := transport.NewLoop(config)
 		if err != nil {
@@ -162,6 +168,7 @@ func (n *node) openService() (err error) {
 		wire.NodeRole_NODE_ROLE_STORE:   openStoreService,
 		wire.NodeRole_NODE_ROLE_WITNESS: openWitnessService,
 		wire.NodeRole_NODE_ROLE_CACHE:   openCacheService,
+		wire.NodeRole_NODE_ROLE_PROXY:   openProxyService,
 	}[n.config.Role]
 	n.loops[0].Run(func() { n.service, err = open(&n.environment) })
 	return err

@@ -42,7 +42,8 @@ func Start(config Config) (*Process, error) {
 	}
 	p.configureHeap(config.MemoryBytes)
 	// The ports come first, so that a failed start binds no new data directory to a bad address.
-	err := p.runSteps((*node).loadCertificates, (*node).openPorts, (*node).applyBudgets, (*node).startLoops, (*node).offerDatagrams)
+	err := p.runSteps((*node).loadCertificates, (*node).discoverCluster, (*node).openPorts, (*node).applyBudgets,
+		(*node).startLoops, (*node).offerDatagrams)
 	if err == nil {
 		p.configureThreads()
 		err = p.runSteps((*node).openService)

@@ -29,6 +29,8 @@ const (
 	NodeRole_NODE_ROLE_STORE       NodeRole = 1
 	NodeRole_NODE_ROLE_WITNESS     NodeRole = 2
 	NodeRole_NODE_ROLE_CACHE       NodeRole = 3
+	// A proxy is a client of the cluster. It never registers, so no message has this role.
+	NodeRole_NODE_ROLE_PROXY NodeRole = 4
 )
 
 // Enum value maps for NodeRole.
@@ -38,12 +40,14 @@ var (
 		1: "NODE_ROLE_STORE",
 		2: "NODE_ROLE_WITNESS",
 		3: "NODE_ROLE_CACHE",
+		4: "NODE_ROLE_PROXY",
 	}
 	NodeRole_value = map[string]int32{
 		"NODE_ROLE_UNSPECIFIED": 0,
 		"NODE_ROLE_STORE":       1,
 		"NODE_ROLE_WITNESS":     2,
 		"NODE_ROLE_CACHE":       3,
+		"NODE_ROLE_PROXY":       4,
 	}
 )
 
@@ -4448,12 +4452,13 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0fDirectoryRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0eroot_addresses\x18\x02 \x03(\tR\rrootAddresses\x12'\n" +
-	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion*f\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion*{\n" +
 	"\bNodeRole\x12\x19\n" +
 	"\x15NODE_ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fNODE_ROLE_STORE\x10\x01\x12\x15\n" +
 	"\x11NODE_ROLE_WITNESS\x10\x02\x12\x13\n" +
-	"\x0fNODE_ROLE_CACHE\x10\x03*s\n" +
+	"\x0fNODE_ROLE_CACHE\x10\x03\x12\x13\n" +
+	"\x0fNODE_ROLE_PROXY\x10\x04*s\n" +
 	"\fHealthStatus\x12\x1d\n" +
 	"\x19HEALTH_STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10HEALTH_STATUS_UP\x10\x01\x12\x16\n" +

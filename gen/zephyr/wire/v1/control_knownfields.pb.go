@@ -249,7 +249,7 @@ func (m *Node) CheckKnownFields() error {
 		}
 	}
 	switch value := m.GetRole(); value {
-	case 0, 1, 2, 3:
+	case 0, 1, 2, 3, 4:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.Node.role", int32(value))
 	}
@@ -286,7 +286,7 @@ func (m *Identity) CheckKnownFields() error {
 		}
 	}
 	switch value := m.GetRole(); value {
-	case 0, 1, 2, 3:
+	case 0, 1, 2, 3, 4:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.Identity.role", int32(value))
 	}

@@ -1,0 +1,139 @@
+// Package proxy shares one client among the processes of a front end's machine. A cache then has one connection
+// per machine, and the requests of all those processes share packets.
+//
+// The proxy knows its calls only from the method table. It holds nothing but the calls in progress. A write keeps
+// its caller's request ID, so a caller that loses the proxy can repeat the write at any cache.
+package proxy
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/client/clientcore"
+	"github.com/zephyrline/zephyr/internal/net/method"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+const (
+	// callBytes is the memory of a call in progress, without the strings of its request. A reply needs no
+	// reservation, because it leaves in the iteration in which it arrives.
+	callBytes = 1 << 10
+	// The client's limit on outstanding calls, which is fair among accounts, must apply before the memory budget,
+	// which is fair only among connections. So it allows one call per budgetBytesPerCall.
+	budgetBytesPerCall = 4 * callBytes
+)
+
+// Config configures a Proxy.
+type Config struct {
+	// Address is the proxy's native address.
+	Address string
+	// Client configures the shared client. New sets its MaxOutstanding.
+	Client clientcore.Config
+	// BudgetBytes is the capacity of the memory budget of the callers' connections. It is required.
+	BudgetBytes int
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Proxy is the event.Handler of native callers, and the backend of the HTTP API. Submit, Address and GetClusterID
+// are safe for concurrent use. Its other methods must be called on its loop.
+type Proxy struct {
+	loop      event.Loop
+	address   string
+	clusterID uint64
+	client    *clientcore.Client
+	isClosed  bool
+	// callCounts and failureCounts are indexed by method.Method.Index.
+	callCounts, failureCounts [method.MaxCount]prometheus.Counter
+}
+
+// New returns a proxy, whose client starts to watch routing.
+func New(loop event.Loop, config Config) *Proxy {
+	config.Client.MaxOutstanding = min(clientcore.DefaultMaxOutstanding, config.BudgetBytes/budgetBytesPerCall)
+	p := &Proxy{loop: loop, address: config.Address, clusterID: config.Client.ClusterID, client: clientcore.New(loop, config.Client)}
+	factory, labels := promauto.With(config.Metrics), []string{"method"}
+	calls := factory.NewCounterVec(prometheus.CounterOpts{Name: "zephyr_proxy_calls_total", Help: "Calls that the proxy has answered."}, labels)
+	failures := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "zephyr_proxy_failures_total", Help: "Calls that were shed, timed out or found the cluster unavailable.",
+	}, labels)
+	for _, m := range method.All {
+		p.callCounts[m.Index], p.failureCounts[m.Index] = calls.WithLabelValues(m.Name), failures.WithLabelValues(m.Name)
+	}
+	return p
+}
+
+// Address returns the address of the native protocol.
+func (p *Proxy) Address() string { return p.address }
+
+// GetClusterID returns the only cluster that the proxy talks to.
+func (p *Proxy) GetClusterID() uint64 { return p.clusterID }
+
+// IsReady reports whether the proxy has the routing map. Until then, the caches at its endpoints forward its calls.
+func (p *Proxy) IsReady() bool { return p.client.IsReady() }
+
+// Close fails the submitted calls. Those of native callers get no reply, which would be final. The caller of Close
+// must close their connections, so that they repeat the calls at the caches.
+func (p *Proxy) Close() {
+	p.isClosed = true
+	p.client.Close()
+}
+
+// Submit takes ownership of request, a call of the method table. It calls done exactly once, on the loop, with a
+// reply that done may keep.
+func (p *Proxy) Submit(request *wire.Message, done func(reply *wire.Message)) {
+	p.loop.Post(func() {
+		m := method.Find(request)
+		p.client.Call(m, request, rpc.GetTimeout(request), func(reply *wire.Message) {
+			p.countReply(m, reply)
+			done(reply.CloneVT())
+		})
+	})
+}
+
+// HandleMessage implements event.Handler.
+func (p *Proxy) HandleMessage(conn event.Conn, request *wire.Message) {
+	switch m := method.Find(request); {
+	case m != nil && request.CallId != 0:
+		p.startCall(conn, m, request)
+	case request.GetWatchRouting() != nil:
+		// A client that has the proxy as its endpoint finds no cell, and so sends everything here.
+		conn.Send(&wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: &wire.RoutingUpdate{IsComplete: true}}})
+	default:
+		rpc.Reply(conn, request, rpc.NewWrongRoleError("proxy", request))
+	}
+}
+
+// HandleClose implements event.Handler. The connection's calls run to their end.
+func (p *Proxy) HandleClose(event.Conn, error) {}
+
+func (p *Proxy) startCall(conn event.Conn, m *method.Method, request *wire.Message) {
+	callID, arrivedAt, reservedBytes := request.CallId, p.loop.Now(), callBytes+request.SizeVT()
+	sendReply := func(reply *wire.Message) {
+		if p.isClosed {
+			return
+		}
+		p.countReply(m, reply)
+		// The cache's envelope is not passed on: the shared client has obeyed its grant, and the excess waits in its queues.
+		*reply = wire.Message{CallId: callID, Body: reply.Body}
+		admission.WriteGrant(reply, p.loop.Now()-arrivedAt, 0, false)
+		conn.Send(reply)
+	}
+	if !conn.TryReserve(reservedBytes) {
+		sendReply(rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the proxy has no memory for further calls of this connection"))
+		return
+	}
+	p.client.Call(m, request, rpc.GetTimeout(request), func(reply *wire.Message) {
+		conn.Release(reservedBytes)
+		sendReply(reply)
+	})
+}
+
+func (p *Proxy) countReply(m *method.Method, reply *wire.Message) {
+	p.callCounts[m.Index].Inc()
+	if clientcore.IsRetryable(reply.GetError().GetCode()) {
+		p.failureCounts[m.Index].Inc()
+	}
+}
