@@ -10,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
+	methodtable "github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -35,20 +36,21 @@ func retainWhole[Reply any](reply *Reply) *Reply { return reply }
 // call passes one request to the loop and its result back. Reusing it saves a channel and two closures.
 type call[Request, Result any] struct {
 	callState
-	request Request
-	result  Result
+	getTarget func(*Request) methodtable.Target
+	request   Request
+	result    Result
 }
 
 // callState is the part of a call that is the same for all methods.
 type callState struct {
-	client  *Client
+	member  *member
 	timeout time.Duration
 	// begin runs on the loop. It is bound once.
 	begin func()
 	// finished has capacity 1. Unless the caller cancels the call, it receives nil or the error once.
 	finished chan *Error
 
-	// operation is set while the call is client.running[index]. These belong to the loop.
+	// operation is set while the call is member.running[index]. These belong to the loop.
 	operation *clientcore.Operation
 	index     int
 	startedAt time.Duration
@@ -58,9 +60,9 @@ func (m *method[Request, Reply, Result]) allocateCall() *call[Request, Result] {
 	if pooled, ok := m.calls.Get().(*call[Request, Result]); ok {
 		return pooled
 	}
-	c := &call[Request, Result]{callState: callState{finished: make(chan *Error, 1)}}
+	c := &call[Request, Result]{callState: callState{finished: make(chan *Error, 1)}, getTarget: methodtable.FindTyped[Request]().GetRequestTarget}
 	done := func(reply *Reply, failure *wire.Error) {
-		c.client.running.remove(&c.callState)
+		c.member.running.remove(&c.callState)
 		if failure != nil {
 			c.finished <- newServiceError(failure)
 			return
@@ -68,23 +70,24 @@ func (m *method[Request, Reply, Result]) allocateCall() *call[Request, Result] {
 		c.result = m.retain(reply)
 		c.finished <- nil
 	}
-	c.begin = func() { c.client.running.add(&c.callState, m.start(c.client.core, &c.request, c.timeout, done)) }
+	c.begin = func() { c.member.running.add(&c.callState, m.start(c.member.core, &c.request, c.timeout, done)) }
 	return c
 }
 
 // execute runs c, whose request is set, on client, and waits for its result. It takes ownership of c.
 func (m *method[Request, Reply, Result]) execute(ctx context.Context, client *Client, c *call[Request, Result]) (result Result, err error) {
-	c.client, c.timeout = client, getTimeout(ctx)
+	picked := client.members[client.group.PickMember(c.getTarget(&c.request))]
+	c.member, c.timeout = picked, getTimeout(ctx)
 	if err := ctx.Err(); err != nil || c.timeout <= 0 {
 		return result, newContextError(cmp.Or(err, context.DeadlineExceeded))
 	}
-	if !client.loop.TryPost(c.begin) {
+	if !picked.loop.TryPost(c.begin) {
 		return result, newClosedError()
 	}
 	select {
 	case failure := <-c.finished:
 		result = c.result
-		c.client, c.request, c.result = nil, *new(Request), *new(Result)
+		c.member, c.request, c.result = nil, *new(Request), *new(Result)
 		m.calls.Put(c)
 		if failure != nil {
 			return result, failure
@@ -92,7 +95,7 @@ func (m *method[Request, Reply, Result]) execute(ctx context.Context, client *Cl
 		return result, nil
 	case <-ctx.Done():
 		// The request aliases the caller's memory, so the loop must be done with it on return.
-		client.loop.Run(func() { client.running.cancel(&c.callState) })
+		picked.loop.Run(func() { picked.running.cancel(&c.callState) })
 		return result, newContextError(ctx.Err())
 	}
 }
@@ -111,15 +114,15 @@ type callSet []*callState
 
 func (s *callSet) add(c *callState, operation *clientcore.Operation) {
 	c.operation, c.index = operation, len(*s)
-	if c.client.isBatching {
-		c.startedAt = c.client.loop.BeginCall()
+	if c.member.isBatching {
+		c.startedAt = c.member.loop.BeginCall()
 	}
 	*s = append(*s, c)
 }
 
 func (s *callSet) remove(c *callState) {
-	if c.client.isBatching {
-		c.client.loop.EndCall(c.startedAt)
+	if c.member.isBatching {
+		c.member.loop.EndCall(c.startedAt)
 	}
 	calls, last := *s, len(*s)-1
 	calls[c.index], calls[last].index = calls[last], c.index

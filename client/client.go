@@ -24,6 +24,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
+const maxThreadCount = 256
+
 // Config configures a Client. Only Endpoints is required.
 type Config struct {
 	// Endpoints are the HTTP addresses (HOST:PORT) of some caches. One must be reachable during
@@ -49,6 +51,9 @@ type Config struct {
 	// MaxOutstanding is the number of unfinished calls at which new ones of the accounts with the most
 	// fail with ErrResourceExhausted. Other accounts can exceed it by a quarter. The default is 65,536.
 	MaxOutstanding int
+	// ThreadCount is the number of event loops. They divide the cells among them, so a cluster of one cell uses one, as
+	// does a client with a Proxy. The default is one for every 16 usable CPUs.
+	ThreadCount int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -57,15 +62,22 @@ type Config struct {
 type Client struct {
 	clusterID   uint64
 	credentials *certs.Credentials
-	loop        *transport.Loop
+	group       *clientcore.Group
+	// members has the same order as group.Members.
+	members []*member
+	// cancelDiscovery aborts the background requests to the endpoints.
+	cancelDiscovery context.CancelFunc
+	closeOnce       sync.Once
+}
+
+// member is one of a client's threads.
+type member struct {
+	loop *transport.Loop
 	// core and running are used only on loop.
 	core    *clientcore.Client
 	running callSet
 	// isBatching lets loop collect the calls and replies of one tick.
 	isBatching bool
-	// cancelDiscovery aborts the background requests to the endpoints.
-	cancelDiscovery context.CancelFunc
-	closeOnce       sync.Once
 }
 
 // Dial connects to a cluster and loads its routing map. It waits for a slow or busy cluster until the
@@ -75,10 +87,13 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.MaxOutstanding < 0 {
 		return nil, fmt.Errorf("zephyr: MaxOutstanding is %d; it must not be negative", config.MaxOutstanding)
 	}
+	if config.ThreadCount < 0 || config.ThreadCount > maxThreadCount {
+		return nil, fmt.Errorf("zephyr: ThreadCount is %d, expected 0 to %d", config.ThreadCount, maxThreadCount)
+	}
 	if _, _, err := net.SplitHostPort(config.Proxy); config.Proxy != "" && err != nil {
 		return nil, fmt.Errorf("zephyr: Proxy is %q, expected HOST:PORT", config.Proxy)
 	}
-	c := &Client{isBatching: config.MaxBatchDelay >= 0}
+	c := &Client{}
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	c.cancelDiscovery = cancel
 	if err := c.connect(ctx, lifetime, config); err != nil {
@@ -105,20 +120,37 @@ func (c *Client) connect(ctx, lifetime context.Context, config Config) (err erro
 	}
 	c.clusterID, coreConfig.ProxyAddress = coreConfig.ClusterID, config.Proxy
 	coreConfig.MaxBatchDelay, coreConfig.MaxOutstanding, coreConfig.Logger = config.MaxBatchDelay, config.MaxOutstanding, config.Logger
-	loopConfig := transport.LoopConfig{Credentials: c.credentials, Logger: config.Logger, IsClientOnly: true}
-	if c.loop, err = transport.NewLoop(loopConfig); err != nil {
-		return err
+	if err = c.startMembers(config, coreConfig); err == nil {
+		err = c.members[0].waitUntilReady(ctx)
 	}
-	c.loop.Run(func() { c.core = clientcore.New(c.loop, coreConfig) })
-	if err = c.waitUntilReady(ctx); err != nil {
+	if err != nil {
 		_ = c.Close()
 	}
 	return err
 }
 
-func (c *Client) waitUntilReady(ctx context.Context) error {
+func (c *Client) startMembers(config Config, coreConfig clientcore.Config) error {
+	loops := make([]event.Loop, cmp.Or(config.ThreadCount, clientcore.GetDefaultLoopCount()))
+	if config.Proxy != "" {
+		loops = loops[:1]
+	}
+	for index := range loops {
+		loop, err := transport.NewLoop(transport.LoopConfig{Credentials: c.credentials, Logger: config.Logger, IsClientOnly: true})
+		if err != nil {
+			return err
+		}
+		loops[index], c.members = loop, append(c.members, &member{loop: loop, isBatching: config.MaxBatchDelay >= 0})
+	}
+	c.members[0].loop.Run(func() { c.group = clientcore.NewGroup(loops, coreConfig) })
+	for index, core := range c.group.Members {
+		c.members[index].core = core
+	}
+	return nil
+}
+
+func (m *member) waitUntilReady(ctx context.Context) error {
 	results := make(chan bool, 1)
-	c.loop.Run(func() { c.core.AwaitReady(getTimeout(ctx), func(isReady bool) { results <- isReady }) })
+	m.loop.Run(func() { m.core.AwaitReady(getTimeout(ctx), func(isReady bool) { results <- isReady }) })
 	select {
 	case isReady := <-results:
 		if isReady {
@@ -128,7 +160,7 @@ func (c *Client) waitUntilReady(ctx context.Context) error {
 	}
 	err := cmp.Or(ctx.Err(), context.DeadlineExceeded)
 	var routingError error
-	if c.loop.Run(func() { routingError = c.core.GetRoutingError() }); routingError != nil {
+	if m.loop.Run(func() { routingError = m.core.GetRoutingError() }); routingError != nil {
 		return fmt.Errorf("load the routing map: %w (%w)", err, routingError)
 	}
 	return fmt.Errorf("load the routing map: %w", err)
@@ -147,14 +179,16 @@ func (c *Client) ReloadCertificates() error {
 	return c.credentials.Reload()
 }
 
-// Close releases the client's connections and its thread. Unfinished and later calls fail with
+// Close releases the client's connections and its threads. Unfinished and later calls fail with
 // ErrClosed. Close always returns nil, and may be called more than once.
 func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
 		c.cancelDiscovery()
-		c.loop.Close()
-		for _, unfinished := range c.running {
-			unfinished.finished <- newClosedError()
+		for _, m := range c.members {
+			m.loop.Close()
+			for _, unfinished := range m.running {
+				unfinished.finished <- newClosedError()
+			}
 		}
 	})
 	return nil

@@ -6,11 +6,12 @@
 package proxy
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/method"
@@ -38,22 +39,22 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Proxy is the event.Handler of native callers, and the backend of the HTTP API. Submit, Address and GetClusterID
-// are safe for concurrent use. Its other methods must be called on its loop.
+// Proxy serves native callers, and is the backend of the HTTP API. New and IsReady must be called on its first loop.
+// Its other methods are safe for concurrent use.
 type Proxy struct {
-	loop      event.Loop
+	loops     []event.Loop
 	address   string
 	clusterID uint64
-	client    *clientcore.Client
-	isClosed  bool
+	group     *clientcore.Group
+	isClosed  atomic.Bool
 	// callCounts and failureCounts are indexed by method.Method.Index.
 	callCounts, failureCounts [method.MaxCount]prometheus.Counter
 }
 
 // New returns a proxy, whose client starts to watch routing.
-func New(loop event.Loop, config Config) *Proxy {
+func New(loops []event.Loop, config Config) *Proxy {
 	config.Client.MaxOutstanding = min(clientcore.DefaultMaxOutstanding, config.BudgetBytes/budgetBytesPerCall)
-	p := &Proxy{loop: loop, address: config.Address, clusterID: config.Client.ClusterID, client: clientcore.New(loop, config.Client)}
+	p := &Proxy{loops: loops, address: config.Address, clusterID: config.Client.ClusterID, group: clientcore.NewGroup(loops, config.Client)}
 	factory, labels := promauto.With(config.Metrics), []string{"method"}
 	calls := factory.NewCounterVec(prometheus.CounterOpts{Name: "zephyr_proxy_calls_total", Help: "Calls that the proxy has answered."}, labels)
 	failures := factory.NewCounterVec(prometheus.CounterOpts{
@@ -72,62 +73,38 @@ func (p *Proxy) Address() string { return p.address }
 func (p *Proxy) GetClusterID() uint64 { return p.clusterID }
 
 // IsReady reports whether the proxy has the routing map. Until then, the caches at its endpoints forward its calls.
-func (p *Proxy) IsReady() bool { return p.client.IsReady() }
+func (p *Proxy) IsReady() bool { return p.group.Members[0].IsReady() }
+
+// Handlers returns the handler of native callers for each loop.
+func (p *Proxy) Handlers() (handlers []event.Handler) {
+	for index := range p.loops {
+		handlers = append(handlers, nativeHandler{p, index})
+	}
+	return handlers
+}
 
 // Close fails the submitted calls. Those of native callers get no reply, which would be final. The caller of Close
 // must close their connections, so that they repeat the calls at the caches.
 func (p *Proxy) Close() {
-	p.isClosed = true
-	p.client.Close()
+	p.isClosed.Store(true)
+	for index, loop := range p.loops {
+		loop.Post(p.group.Members[index].Close)
+	}
 }
 
-// Submit takes ownership of request, a call of the method table. It calls done exactly once, on the loop, with a
+// Submit takes ownership of request, a call of the method table. It calls done exactly once, on a loop, with a
 // reply that done may keep.
 func (p *Proxy) Submit(request *wire.Message, done func(reply *wire.Message)) {
-	p.loop.Post(func() {
-		m := method.Find(request)
-		p.client.Call(m, request, rpc.GetTimeout(request), func(reply *wire.Message) {
-			p.countReply(m, reply)
-			done(reply.CloneVT())
-		})
-	})
+	m := method.Find(request)
+	index := p.group.PickMember(m.GetTarget(request))
+	p.loops[index].Post(func() { p.startCall(index, m, request, func(reply *wire.Message) { done(reply.CloneVT()) }) })
 }
 
-// HandleMessage implements event.Handler.
-func (p *Proxy) HandleMessage(conn event.Conn, request *wire.Message) {
-	switch m := method.Find(request); {
-	case m != nil && request.CallId != 0:
-		p.startCall(conn, m, request)
-	case request.GetWatchRouting() != nil:
-		// A client that has the proxy as its endpoint finds no cell, and so sends everything here.
-		conn.Send(&wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: &wire.RoutingUpdate{IsComplete: true}}})
-	default:
-		rpc.Reply(conn, request, rpc.NewWrongRoleError("proxy", request))
-	}
-}
-
-// HandleClose implements event.Handler. The connection's calls run to their end.
-func (p *Proxy) HandleClose(event.Conn, error) {}
-
-func (p *Proxy) startCall(conn event.Conn, m *method.Method, request *wire.Message) {
-	callID, arrivedAt, reservedBytes := request.CallId, p.loop.Now(), callBytes+request.SizeVT()
-	sendReply := func(reply *wire.Message) {
-		if p.isClosed {
-			return
-		}
+// startCall must run on the loop with index. The reply is valid only until done returns.
+func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, done func(reply *wire.Message)) {
+	p.group.Members[index].Call(m, request, rpc.GetTimeout(request), func(reply *wire.Message) {
 		p.countReply(m, reply)
-		// The cache's envelope is not passed on: the shared client has obeyed its grant, and the excess waits in its queues.
-		*reply = wire.Message{CallId: callID, Body: reply.Body}
-		admission.WriteGrant(reply, p.loop.Now()-arrivedAt, 0, false)
-		conn.Send(reply)
-	}
-	if !conn.TryReserve(reservedBytes) {
-		sendReply(rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the proxy has no memory for further calls of this connection"))
-		return
-	}
-	p.client.Call(m, request, rpc.GetTimeout(request), func(reply *wire.Message) {
-		conn.Release(reservedBytes)
-		sendReply(reply)
+		done(reply)
 	})
 }
 

@@ -59,6 +59,12 @@ func (c *SpanCache) AddSpans(spans []*wire.Span) {
 // FindCellID returns the ID of the cell that holds key, or 0 if no cached span contains it.
 func (c *SpanCache) FindCellID(key []byte) uint32 { return c.useSpan(key).value.cell }
 
+// PeekCellID is like FindCellID for the recent half alone. It changes nothing, so several readers can share a lock.
+func (c *SpanCache) PeekCellID(key []byte) uint32 {
+	span, _ := c.recent.find(key)
+	return span.value.cell
+}
+
 // FindSpan returns the span that contains key, or nil. Its keys must not be modified.
 func (c *SpanCache) FindSpan(key []byte) *wire.Span {
 	if span := c.useSpan(key); span.value.cell != 0 {

@@ -63,12 +63,7 @@ func BenchmarkEcho(b *testing.B) {
 }
 
 func measureEcho(b *testing.B, rate int, pacing, batchDelay time.Duration) {
-	directory := b.TempDir()
-	require.NoError(b, certs.CreateAuthority(directory))
-	require.NoError(b, certs.Issue(directory, certs.RoleNode))
-	require.NoError(b, certs.Issue(directory, certs.RoleClient))
-	credentials, err := certs.Load(directory, certs.RoleClient)
-	require.NoError(b, err)
+	credentials, directory := issueEchoCredentials(b)
 	addresses, readServerCPU := startEchoServer(b, directory, pacing)
 
 	generators := make([]*echoGenerator, echoGeneratorCount)

@@ -6,11 +6,9 @@ package clientcore
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -69,19 +67,18 @@ type Config struct {
 // modified and may be reused at once, but the slices, maps and pointers in it must stay unchanged
 // until the callback runs.
 type Client struct {
+	group          *Group
 	loop           event.Loop
 	maxOutstanding int
 	getRank        int
 	// outstandingCount counts the operations that are held, in flight, or waiting for credit or a retry.
 	outstandingCount int
-	// accounts counts those of them that are not canceled.
-	accounts       *admission.FairBudget
-	longestAttempt time.Duration
-	isClosed       bool
+	longestAttempt   time.Duration
+	isClosed         bool
 	// freeGets holds zeroed allocations, at most as many as were once outstanding.
 	freeGets []*getAllocation
 
-	// proxy is nil without Config.ProxyAddress.
+	// proxy is nil without Config.ProxyAddress, and watcher in all members of a Group but the first.
 	proxy        *proxyConn
 	router       *router
 	watcher      *routingWatcher
@@ -92,30 +89,21 @@ type Client struct {
 
 // New returns a client and starts to watch routing, or connects to its proxy. It panics if config has no cache address.
 func New(loop event.Loop, config Config) *Client {
-	if len(config.CacheAddresses) == 0 {
-		panic("clientcore.Config.CacheAddresses is empty")
-	}
-	loop.SetIdentity(event.Identity{ClusterID: config.ClusterID})
-	seeds := slices.Compact(slices.Sorted(slices.Values(config.CacheAddresses)))
+	return NewGroup([]event.Loop{loop}, config).Members[0]
+}
+
+// newMember does not use loop, so it may be called on another.
+func newMember(group *Group, loop event.Loop, home homeCell, config Config) *Client {
 	c := &Client{
+		group:          group,
 		loop:           loop,
-		maxOutstanding: cmp.Or(config.MaxOutstanding, DefaultMaxOutstanding),
+		maxOutstanding: config.MaxOutstanding,
 		getRank:        config.GetRank,
 		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
 		retryBudgets:   map[uint32]*retryBudget{},
 	}
-	c.accounts = admission.NewFairBudget(admission.GetFilledCapacity(c.maxOutstanding))
 	c.hedgeCheck = event.NewTrigger(loop, c.hedgeOverdueAttempts)
-	c.router = newRouter(loop, seeds, cmp.Or(config.MaxDirectCells, DefaultMaxDirectCells), func(address string) *cacheConn {
-		return newCacheConn(c, address)
-	})
-	logger := cmp.Or(config.Logger, slog.Default())
-	c.watcher = newRoutingWatcher(loop, c.router, config.Rediscover, logger)
-	if config.ProxyAddress == "" {
-		c.watcher.start()
-	} else {
-		c.proxy = startProxyConn(c, config.ProxyAddress, logger)
-	}
+	c.router = newRouter(group, loop, config.CacheAddresses, home, func(address string) *cacheConn { return newCacheConn(c, address) })
 	return c
 }
 
@@ -144,7 +132,9 @@ func (c *Client) TakeLongestAttempt() time.Duration {
 func (c *Client) Close() {
 	if !c.isClosed {
 		c.isClosed = true
-		c.watcher.stop()
+		if c.watcher != nil {
+			c.watcher.stop()
+		}
 		if c.proxy != nil {
 			c.proxy.peer.Close()
 		}
@@ -158,7 +148,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	if c.isClosed {
 		return c.rejectOperation(o, newClosedError())
 	}
-	if !c.accounts.TryAcquire(o.account, 1) {
+	if !c.group.tryAcquireSlot(o.account) {
 		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 			"the client has reached its limit of %d outstanding operations", c.maxOutstanding))
 	}
@@ -191,7 +181,7 @@ func (c *Client) rejectOperation(o *Operation, failure *wire.Error) *Operation {
 func (c *Client) removeOutstanding(o *Operation) {
 	o.client = nil
 	if c.outstandingCount--; !o.isCanceled {
-		c.accounts.Release(o.account, 1)
+		c.group.releaseSlot(o.account)
 	}
 }
 

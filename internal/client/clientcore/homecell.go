@@ -42,5 +42,13 @@ func (h *homeCell) chooseCell(cells []*wire.Cell) {
 	}
 }
 
+// redirectCell returns the cell to which the client sends a key of owner, which is 0 if it is unknown.
+func (h *homeCell) redirectCell(owner uint32) (cell uint32, isIndirect bool) {
+	if owner == 0 || !h.isDirect(owner) {
+		return h.id, owner != 0
+	}
+	return owner, false
+}
+
 // isDirect reports whether the client connects to the caches of cell.
 func (h *homeCell) isDirect(cell uint32) bool { return cell-h.id <= h.maxDirectOffset }

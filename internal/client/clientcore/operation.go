@@ -59,7 +59,7 @@ type Operation struct {
 // has started, or twice, because the client reuses a finished operation.
 func (o *Operation) Cancel() {
 	if o.isCanceled = true; o.client != nil {
-		o.client.accounts.Release(o.account, 1)
+		o.client.group.releaseSlot(o.account)
 	}
 }
 

@@ -18,11 +18,14 @@ const maxSpanBytes = 32 << 20
 // rendezvous hashing. Any cache can answer for any key, and one that forwards a request sends the
 // key's span. So a stale or missing span costs one hop, once.
 type router struct {
-	loop event.Loop
+	// group has the spans.
+	group *Group
+	loop  event.Loop
+	// onChange is called after a change of the cells or the seeds.
+	onChange func()
 	// seeds are the caches at the configured addresses. They serve the keys of a cell without caches.
 	seeds   []string
 	cells   routing.CellTable
-	spans   *routing.SpanCache
 	home    homeCell
 	hotKeys hotKeyDetector
 	// affinities has the cells of which a cache has ever made an offer.
@@ -38,10 +41,9 @@ type router struct {
 	keyBuffer []byte
 }
 
-func newRouter(loop event.Loop, seeds []string, directCellCount int, newCache func(address string) *cacheConn) *router {
+func newRouter(group *Group, loop event.Loop, seeds []string, home homeCell, newCache func(address string) *cacheConn) *router {
 	return &router{
-		loop: loop, seeds: seeds, spans: routing.NewSpanCache(maxSpanBytes), bypassedAt: map[uint32]time.Duration{},
-		home:     homeCell{seed: loop.Rand().Uint64(), directCellCount: directCellCount},
+		group: group, loop: loop, onChange: func() {}, seeds: seeds, home: home, bypassedAt: map[uint32]time.Duration{},
 		newCache: newCache, cachesByAddress: map[string]*cacheConn{}, affinities: map[uint32]*affinity{},
 	}
 }
@@ -49,10 +51,8 @@ func newRouter(loop event.Loop, seeds []string, directCellCount int, newCache fu
 // locateKey sets the cell and the key hash of o.
 func (r *router) locateKey(o *Operation, bucket, key string) {
 	r.keyBuffer = keys.Append(r.keyBuffer[:0], bucket, key)
-	o.cell, o.keyHash = r.spans.FindCellID(r.keyBuffer), keys.Hash(r.keyBuffer)
-	if o.cell == 0 || !r.home.isDirect(o.cell) {
-		o.cell, o.message.IsIndirect = r.home.id, o.cell != 0
-	}
+	o.keyHash = keys.Hash(r.keyBuffer)
+	o.cell, o.message.IsIndirect = r.home.redirectCell(r.group.findCellID(r.keyBuffer))
 }
 
 // spreadHotKey records the read o, and gives it a random rank if its key is hot.
@@ -95,10 +95,11 @@ func (r *router) getCache(address string) *cacheConn {
 }
 
 func (r *router) applyUpdate(update *wire.RoutingUpdate) {
-	r.spans.AddSpans(update.GetSpans())
+	r.group.addSpans(update.GetSpans())
 	if r.cells.UpdateCells(update.GetCells()...) {
 		r.home.chooseCell(r.cells.Cells())
 		r.removeUnlistedCaches()
+		r.onChange()
 	}
 }
 

@@ -137,6 +137,7 @@ func (w *routingWatcher) refreshSeeds() {
 		w.isRediscovering = false
 		if err == nil {
 			w.router.seeds, w.hasFreshSeeds = seeds, true
+			w.router.onChange()
 		} else if w.loop.Now() >= w.nextWarningAt {
 			w.nextWarningAt = w.loop.Now() + warningInterval
 			w.logger.Warn("no endpoint leads to the cluster", "error", err)

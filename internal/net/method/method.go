@@ -82,6 +82,8 @@ type Typed[Request any] struct {
 	*Method
 	Wrap   func(*Request) *wire.Message
 	Unwrap func(*wire.Message) *Request
+	// GetRequestTarget is Method.GetTarget without a message.
+	GetRequestTarget func(*Request) Target
 }
 
 // All lists the methods in the order of their definition.
@@ -97,6 +99,13 @@ func Find(message *wire.Message) *Method {
 		}
 	}
 	return nil
+}
+
+var typedByRequest = map[reflect.Type]any{}
+
+// FindTyped returns the method of Request. It panics if there is none.
+func FindTyped[Request any]() Typed[Request] {
+	return typedByRequest[reflect.TypeFor[Request]()].(Typed[Request])
 }
 
 // definition is the typed form of a Method. Only reset, hasVersion5Field and getWriteIdentity may be nil.
@@ -147,5 +156,7 @@ func define[Request any, Pointer requestPointer[Request]](d definition[Request])
 		m.GetWriteIdentity = func(message *wire.Message) WriteIdentity { return d.getWriteIdentity(d.unwrap(message)) }
 	}
 	All = append(All, m)
-	return Typed[Request]{m, d.wrap, d.unwrap}
+	typed := Typed[Request]{m, d.wrap, d.unwrap, d.getTarget}
+	typedByRequest[reflect.TypeFor[Request]()] = typed
+	return typed
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
-	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/server/admin"
 	"github.com/zephyrline/zephyr/internal/server/httpapi"
@@ -19,10 +18,7 @@ const (
 type cacheService struct{ *cache.Cache }
 
 func openCacheService(env *environment) (service, error) {
-	loops := make([]event.Loop, len(env.loops))
-	for index, loop := range env.loops {
-		loops[index] = loop
-	}
+	loops := env.getEventLoops()
 	_, poolBytes := env.config.getPoolBytes()
 	started, err := cache.New(loops, cache.Config{
 		Node: env.description, JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID,

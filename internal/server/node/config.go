@@ -109,6 +109,8 @@ func (c *Config) Validate() error {
 	switch {
 	case c.isProxy() && len(c.Proxy.Endpoints) == 0:
 		return errors.New("--endpoints is required")
+	case c.Proxy.ThreadCount < 0 || c.Proxy.ThreadCount > maxThreadCount:
+		return fmt.Errorf("--threads is %d, expected 1 to %d", c.Proxy.ThreadCount, maxThreadCount)
 	case c.Cell < 1 || c.Cell > routing.MaxCell:
 		return fmt.Errorf("--cell is %d, expected 1 to %d", c.Cell, routing.MaxCell)
 	case c.DataDirectory == "" && !c.servesClients():

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,14 @@ type environment struct {
 	apiBackend httpapi.Backend
 	// proxyClient is set for a proxy.
 	proxyClient clientcore.Config
+}
+
+func (e *environment) getEventLoops() []event.Loop {
+	loops := make([]event.Loop, len(e.loops))
+	for index, loop := range e.loops {
+		loops[index] = loop
+	}
+	return loops
 }
 
 // node is a running store, witness, cache or proxy.
@@ -142,6 +151,7 @@ func (n *node) startLoops() error {
 	}
 	if n.config.isProxy() { // It dials as a client does.
 		config.Address, config.IsClientOnly = "", true
+		loopCount = cmp.Or(n.config.Proxy.ThreadCount, clientcore.GetDefaultLoopCount())
 	}
 	for range loopCount {
 		loop, err := transport.NewLoop(config)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/proxy"
 	"github.com/zephyrline/zephyr/internal/server/httpapi"
@@ -21,6 +20,8 @@ const (
 type ProxyConfig struct {
 	// Endpoints are the HTTP addresses of some caches. They are required.
 	Endpoints []string
+	// ThreadCount is the number of event loops.
+	ThreadCount int
 }
 
 func (c *Config) isProxy() bool { return c.Role == wire.NodeRole_NODE_ROLE_PROXY }
@@ -45,15 +46,13 @@ type proxyService struct{ *proxy.Proxy }
 
 func openProxyService(env *environment) (service, error) {
 	env.proxyClient.Logger = env.logger
-	started := proxy.New(env.loops[0], proxy.Config{
+	started := proxy.New(env.getEventLoops(), proxy.Config{
 		Address: env.description.Address, Client: env.proxyClient, BudgetBytes: env.config.getBudgetBytes().clients, Metrics: env.metrics,
 	})
 	env.apiBackend = started
 	httpapi.Register(env.routes, started)
 	return proxyService{started}, nil
 }
-
-func (s proxyService) Handlers() []event.Handler { return []event.Handler{s.Proxy} }
 
 // Drain has nothing to hand off: a Go client repeats its calls at the caches when its connection closes.
 func (s proxyService) Drain(done func()) { done() }
