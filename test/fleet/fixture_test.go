@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
@@ -40,6 +42,8 @@ type fleetConfig struct {
 	maxDirectCells                     int
 	// maxInFlightCost is that of cache.Config.
 	maxInFlightCost int
+	// isOpenLoop makes a client whose loop is late catch up with its arrivals, and count that delay as latency.
+	isOpenLoop bool
 }
 
 // fleet is open-loop clients, and cells of three caches, one per zone.
@@ -67,6 +71,8 @@ type client struct {
 	process *simloop.Process
 	// firstSuccessAt is on the clock of process, which starts with the client. It is 0 until then.
 	firstSuccessAt time.Duration
+	// nextArrivalAt is on the clock of the world. It is 0 without isOpenLoop.
+	nextArrivalAt time.Duration
 }
 
 // period counts the operations that have ended in some time.
@@ -74,8 +80,10 @@ type period struct {
 	successCount, failureCount int
 	// routeLookupCount counts the requests of caches that serve another cell's keys themselves.
 	routeLookupCount int
-	getLatencies     []time.Duration
-	lastFailure      string
+	// attemptCount and pingCount count what the caches have received.
+	attemptCount, pingCount int
+	getLatencies            []time.Duration
+	lastFailure             string
 }
 
 func (p period) getPercentile(percent int) time.Duration {
@@ -129,11 +137,25 @@ func (f *fleet) startCache(record *wire.Cell, zone int) *cache.Cache {
 	require.NoError(f.t, err)
 	for index, loop := range process.GetLoops() {
 		loop.PaceIntake(batching.CacheIntake)
-		loop.Listen(rpc.Serve(started.Handlers()[index]))
+		loop.Listen(countingHandler{rpc.Serve(started.Handlers()[index]), f})
 	}
 	process.SetMachine(f.machine)
 	f.caches = append(f.caches, process)
 	return started
+}
+
+type countingHandler struct {
+	event.Handler
+	fleet *fleet
+}
+
+func (h countingHandler) HandleMessage(conn event.Conn, message *wire.Message) {
+	if message.GetPing() != nil {
+		h.fleet.period.pingCount++
+	} else if method.Find(message) != nil {
+		h.fleet.period.attemptCount++
+	}
+	h.Handler.HandleMessage(conn, message)
 }
 
 // startClients starts all clients at once, with the same three seeds. Like a caller of client.Dial,
@@ -142,16 +164,23 @@ func (f *fleet) startClients(machine simloop.Machine) {
 	for index := range f.clientCount {
 		process := f.world.StartProcess(fmt.Sprint("client-", index))
 		process.SetMachine(machine)
-		config := clientcore.Config{ClusterID: clusterID, CacheAddresses: f.records[0].CacheAddresses, MaxDirectCells: f.maxDirectCells}
-		c := &client{Client: clientcore.New(process, config), process: process}
-		f.clients = append(f.clients, c)
-		event.Every(process, 10*time.Millisecond, func() bool {
-			if c.IsReady() {
-				f.sendLoad(c)
-			}
-			return !c.IsReady()
-		})
+		f.startClient(process, f.getClientConfig())
 	}
+}
+
+func (f *fleet) getClientConfig() clientcore.Config {
+	return clientcore.Config{ClusterID: clusterID, CacheAddresses: f.records[0].CacheAddresses, MaxDirectCells: f.maxDirectCells}
+}
+
+func (f *fleet) startClient(process *simloop.Process, config clientcore.Config) {
+	c := &client{Client: clientcore.New(process, config), process: process}
+	f.clients = append(f.clients, c)
+	event.Every(process, 10*time.Millisecond, func() bool {
+		if c.IsReady() {
+			f.sendLoad(c)
+		}
+		return !c.IsReady()
+	})
 }
 
 // sendLoad starts operations for ever, in the mix of workloads/main.json. Half go to 1% of the ranges.
@@ -165,7 +194,7 @@ func (f *fleet) sendLoad(c *client) {
 		cellIndex = random.IntN(f.cellCount)
 	}
 	bucket := formatBucket(random.IntN(rangesPerCell)*f.cellCount + cellIndex)
-	key, startedAt := fmt.Sprintf("photos/2027/%016x.jpg", random.Uint64()), f.world.Now()
+	key, startedAt := fmt.Sprintf("photos/2027/%016x.jpg", random.Uint64()), cmp.Or(c.nextArrivalAt, f.world.Now())
 	switch permille := random.IntN(1000); {
 	case permille < 14:
 		c.List(&zephyrv1.ListRequest{Bucket: bucket, Prefix: "photos/"}, 0, func(_ *wire.ListReply, failure *wire.Error) { f.recordResult(c, failure) })
@@ -179,6 +208,13 @@ func (f *fleet) sendLoad(c *client) {
 		})
 	}
 	gap := random.ExpFloat64() * float64(time.Second) * float64(f.clientCount) / float64(f.rate+f.floodRate)
+	if f.isOpenLoop {
+		if c.nextArrivalAt = startedAt + time.Duration(gap); c.nextArrivalAt <= f.world.Now() {
+			f.sendLoad(c)
+			return
+		}
+		gap = float64(c.nextArrivalAt - f.world.Now())
+	}
 	c.process.After(time.Duration(gap), func() { f.sendLoad(c) })
 }
 

@@ -28,6 +28,8 @@ const (
 )
 
 type segment struct {
+	// mayBeLost lets the segment leave a Machine in a datagram.
+	mayBeLost bool
 	kind      segmentKind
 	frame     []byte
 	sentAt    time.Duration
@@ -103,12 +105,16 @@ func (c *conn) sendMessage(message *wire.Message) {
 	if c.isClosed {
 		return
 	}
-	if faults := c.loop.process.world.datagrams; faults != nil && message.MayBeLost && c.remote != nil {
+	faults := c.loop.process.world.datagrams
+	mayBeLost := faults != nil && message.MayBeLost && c.remote != nil
+	if mayBeLost && !c.hasMachine() {
 		c.sendDatagram(encodeFrame(message), faults)
 		return
 	}
-	c.appendSegment(segment{kind: segmentMessage, frame: encodeFrame(message)})
+	c.appendSegment(segment{kind: segmentMessage, frame: encodeFrame(message), mayBeLost: mayBeLost})
 }
+
+func (c *conn) hasMachine() bool { return c.loop.process.machine != nil || c.getRemoteMachine() != nil }
 
 func (c *conn) TryDatagrams() bool { return c.loop.process.world.datagrams != nil }
 
@@ -160,8 +166,10 @@ func (c *conn) flush() {
 	if len(c.unflushed) == 0 {
 		return
 	}
-	if c.loop.process.machine != nil || c.getRemoteMachine() != nil {
-		c.sendPacket()
+	if c.hasMachine() {
+		if !c.trySendDatagramPacket() {
+			c.sendPacket()
+		}
 		return
 	}
 	if transmitter := &c.link.transmitter; transmitter.isImmediate(&c.flow) {
@@ -177,7 +185,10 @@ func (c *conn) flush() {
 // propagate delivers transmitted segments after the latency of the link.
 func (c *conn) propagate(segments ...segment) {
 	w := c.loop.process.world
-	delay := w.Draw(w.latency) + c.link.delay
+	delay := c.link.delay
+	if !c.isLoopback() {
+		delay += w.Draw(w.latency)
+	}
 	if len(c.inFlight) == 0 {
 		w.After(delay, c.deliverSegments)
 	}

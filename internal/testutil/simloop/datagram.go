@@ -1,5 +1,14 @@
 package simloop
 
+import "time"
+
+const (
+	// Package transport sends the output of an iteration as up to two datagrams, and anything larger in the stream.
+	maxDatagramOutputBytes = 2 * 1400
+	// A Machine drops a datagram that would wait longer than maxDatagramWait for its network thread.
+	maxDatagramWait = 250 * time.Millisecond
+)
+
 // DatagramFaults says what happens to the messages that may be lost.
 type DatagramFaults struct {
 	LossProbability float64
@@ -11,20 +20,57 @@ type DatagramFaults struct {
 // whatever it loses.
 func (w *World) EnableDatagrams(faults DatagramFaults) { w.datagrams = &faults }
 
+// trySendDatagramPacket passes the unflushed segments through the machines of both ends without regard to the
+// window, if all of them may be lost and they are small.
+func (c *conn) trySendDatagramPacket() bool {
+	segments, byteCount := c.unflushed, 0
+	for _, s := range segments {
+		if byteCount += len(s.frame); !s.mayBeLost || byteCount > maxDatagramOutputBytes {
+			return false
+		}
+	}
+	c.unflushed = nil
+	c.inFlightBytes -= byteCount
+	w, sender, receiver := c.loop.process.world, c.loop.process.machine, c.getRemoteMachine()
+	if sender.dropsDatagram() {
+		return true
+	}
+	sender.handlePacket(receiver, byteCount, false, func() {
+		if receiver.dropsDatagram() {
+			return
+		}
+		receiver.receivePacket(sender, byteCount, false, func() {
+			if w.Rand().Float64() >= w.datagrams.LossProbability {
+				c.propagateDatagram(segments, w.datagrams)
+			}
+		})
+	})
+	return true
+}
+
+func (m *machine) dropsDatagram() bool {
+	return m != nil && m.network.busyUntil-m.network.world.now > maxDatagramWait
+}
+
+func (c *conn) propagateDatagram(segments []segment, faults *DatagramFaults) {
+	w := c.loop.process.world
+	w.After(w.Draw(w.latency)+c.link.delay+w.Draw(faults.ExtraDelay), func() {
+		for _, s := range segments {
+			if c.remote != nil && !c.remote.isClosed && !c.link.isBlocked {
+				w.deliverFrame(c, s.frame, s.sentAt)
+			}
+		}
+	})
+}
+
 // sendDatagram bypasses the order of the connection. A partition loses the datagram.
 func (c *conn) sendDatagram(frame []byte, faults *DatagramFaults) {
 	w := c.loop.process.world
 	if w.Rand().Float64() < faults.LossProbability {
 		return
 	}
-	sentAt := w.now
-	propagate := func() {
-		w.After(w.Draw(w.latency)+c.link.delay+w.Draw(faults.ExtraDelay), func() {
-			if c.remote != nil && !c.remote.isClosed && !c.link.isBlocked {
-				w.deliverFrame(c, frame, sentAt)
-			}
-		})
-	}
+	segments := []segment{{frame: frame, sentAt: w.now}}
+	propagate := func() { c.propagateDatagram(segments, faults) }
 	switch l := c.link; {
 	case l.transmitter.isImmediate(&l.datagramFlow):
 		propagate()

@@ -17,10 +17,18 @@ const (
 )
 
 // Machine gives a process costs in virtual time. One thread of the machine handles all its packets, and
-// each loop has a core. Datagrams have no cost.
+// each loop has a core.
 type Machine struct {
 	// PacketTime and KibibyteTime are the network thread's time for what it sends or receives.
 	PacketTime, KibibyteTime time.Duration
+	// PeerTime is added for a packet of another machine that has had none in the last PeerWindow. A tunnel, for
+	// example, shares its work only among the packets of one peer.
+	PeerTime, PeerWindow time.Duration
+	// LoopbackTime replaces all those for a packet between two processes of the machine.
+	LoopbackTime time.Duration
+	// The host takes StealShare of each core while it has work, in slices with a mean of StealSlice.
+	StealShare float64
+	StealSlice time.Duration
 	// IterationTime and MessageTime are a loop's time for an iteration, and for each message that it handles.
 	IterationTime, MessageTime time.Duration
 	// HandshakeTime is the processor time of one end of a handshake, divided by the cores that share it.
@@ -31,7 +39,7 @@ type Machine struct {
 	DialDelay Interval
 }
 
-// Traffic counts what a process with a Machine has received.
+// Traffic counts what a Machine has received from others.
 type Traffic struct {
 	PacketCount, ByteCount, HandshakeCount int
 }
@@ -39,12 +47,21 @@ type Traffic struct {
 // processor runs jobs in order of arrival.
 type processor struct {
 	world     *World
+	costs     *Machine
 	busyUntil time.Duration
+	// timeToSteal is the work that remains until the host takes the next slice.
+	timeToSteal time.Duration
 }
 
 // runJob calls done once the earlier jobs and one of the given duration have finished.
 func (p *processor) runJob(duration time.Duration, done func()) {
 	p.busyUntil = max(p.busyUntil, p.world.now) + duration
+	if share, slice := p.costs.StealShare, float64(p.costs.StealSlice); share > 0 {
+		for p.timeToSteal -= duration; p.timeToSteal < 0; {
+			p.busyUntil += time.Duration(p.world.Rand().ExpFloat64() * slice)
+			p.timeToSteal += time.Duration(p.world.Rand().ExpFloat64() * slice * (1 - share) / share)
+		}
+	}
 	p.world.After(p.busyUntil-p.world.now, done)
 }
 
@@ -52,6 +69,8 @@ type machine struct {
 	Machine
 	network, handshakes *processor
 	traffic             Traffic
+	// lastPacketAt is when the network thread has handled, or will handle, the latest packet of each peer.
+	lastPacketAt map[*machine]time.Duration
 	// acceptQueue has the handshakes that have not started. startedCount others are running.
 	acceptQueue  []pendingHandshake
 	startedCount int
@@ -68,17 +87,27 @@ func (p *Process) SetMachine(costs Machine) {
 		p.machine.Machine = costs
 		return
 	}
-	network := &processor{world: p.world}
-	getCore := func() *processor {
-		if costs.IsSingleCore {
-			return network
-		}
-		return &processor{world: p.world}
-	}
-	p.machine = &machine{Machine: costs, network: network, handshakes: getCore()}
+	m := &machine{Machine: costs, lastPacketAt: map[*machine]time.Duration{}}
+	m.network = &processor{world: p.world, costs: &m.Machine}
+	m.handshakes = m.allocateCore()
+	p.attachMachine(m)
+}
+
+// ShareMachine puts the process on the machine of other. Its loops must exist already.
+func (p *Process) ShareMachine(other *Process) { p.attachMachine(other.machine) }
+
+func (p *Process) attachMachine(m *machine) {
+	p.machine = m
 	for _, loop := range p.loops {
-		loop.core = getCore()
+		loop.core = m.allocateCore()
 	}
+}
+
+func (m *machine) allocateCore() *processor {
+	if m.IsSingleCore {
+		return m.network
+	}
+	return &processor{world: m.network.world, costs: &m.Machine}
 }
 
 // GetTraffic returns the totals since SetMachine.
@@ -87,13 +116,22 @@ func (p *Process) GetTraffic() Traffic { return p.machine.traffic }
 // CountConnections returns the number of open connections, in both directions.
 func (p *Process) CountConnections() int { return len(p.conns) }
 
-// handlePacket calls done at once if m is nil.
-func (m *machine) handlePacket(byteCount int, isHandshake bool, done func()) {
+// handlePacket calls done at once if m is nil. peer is the machine at the other end, or nil.
+func (m *machine) handlePacket(peer *machine, byteCount int, isHandshake bool, done func()) {
 	if m == nil {
 		done()
 		return
 	}
 	duration := m.PacketTime + m.KibibyteTime*time.Duration(byteCount)/1024
+	if peer == m {
+		duration = m.LoopbackTime
+	} else if peer != nil && m.PeerTime > 0 {
+		startAt := max(m.network.busyUntil, m.network.world.now)
+		if lastPacketAt, isKnown := m.lastPacketAt[peer]; !isKnown || startAt-lastPacketAt > m.PeerWindow {
+			duration += m.PeerTime
+		}
+		m.lastPacketAt[peer] = startAt
+	}
 	if !isHandshake {
 		m.network.runJob(duration, done)
 		return
@@ -101,15 +139,15 @@ func (m *machine) handlePacket(byteCount int, isHandshake bool, done func()) {
 	m.network.runJob(duration+handshakePacketCount*m.PacketTime, func() { m.handshakes.runJob(m.HandshakeTime, done) })
 }
 
-func (m *machine) receivePacket(byteCount int, isHandshake bool, done func()) {
-	if m != nil {
+func (m *machine) receivePacket(peer *machine, byteCount int, isHandshake bool, done func()) {
+	if m != nil && peer != m {
 		m.traffic.PacketCount++
 		m.traffic.ByteCount += byteCount
 		if isHandshake {
 			m.traffic.HandshakeCount++
 		}
 	}
-	m.handlePacket(byteCount, isHandshake, done)
+	m.handlePacket(peer, byteCount, isHandshake, done)
 }
 
 // acceptHandshake calls run once the handshake of dialer has its turn, or at once if m is nil.
@@ -160,6 +198,12 @@ func (c *conn) getRemoteMachine() *machine {
 	return target.machine
 }
 
+// isLoopback reports whether both ends are on one machine.
+func (c *conn) isLoopback() bool {
+	own := c.loop.process.machine
+	return own != nil && own == c.getRemoteMachine()
+}
+
 // sendPacket passes the unflushed segments through the machines of both ends, unless the window is full.
 // A handshake fills it.
 func (c *conn) sendPacket() {
@@ -177,7 +221,7 @@ func (c *conn) sendPacket() {
 	c.unflushed = nil
 	c.queuedPacketCount += weight
 	receive := func(done func()) {
-		c.getRemoteMachine().receivePacket(byteCount, isHandshake, func() {
+		c.getRemoteMachine().receivePacket(sender, byteCount, isHandshake, func() {
 			c.propagate(segments...)
 			c.queuedPacketCount -= weight
 			c.flush()
@@ -185,7 +229,7 @@ func (c *conn) sendPacket() {
 		})
 	}
 	send := func() {
-		sender.handlePacket(byteCount, isHandshake, func() {
+		sender.handlePacket(c.getRemoteMachine(), byteCount, isHandshake, func() {
 			if isHandshake {
 				c.getRemoteMachine().acceptHandshake(c, receive)
 			} else {
@@ -193,7 +237,7 @@ func (c *conn) sendPacket() {
 			}
 		})
 	}
-	if isHandshake && sender != nil {
+	if isHandshake && sender != nil && !c.isLoopback() {
 		w.After(w.Draw(sender.DialDelay)+2*handshakeRoundTrips*w.Draw(w.latency), send)
 	} else {
 		send()
