@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // A TLS connection can have a datagram path beside its stream, for small messages whose caller
@@ -37,12 +39,14 @@ const (
 	// maxSequenceNumber keeps both directions together within the AES-GCM limit of RFC 9001, appendix B.1.
 	maxSequenceNumber = 1 << 27
 
-	// A dialer whose calls have got no datagram in reply for maxDatagramSilence probes before it sends more.
-	maxDatagramSilence = 100 * time.Millisecond
-	probeInterval      = time.Second
+	probeInterval = time.Second
 	// lossPenalty is how long an end sends no datagram after it has missed one.
 	lossPenalty = 500 * time.Millisecond
 )
+
+// silencePolicy says how long a dialer's calls may get no datagram in reply until it probes before it sends more.
+// The limit follows the usual silence, because the stream would only add packets to the load of a slow peer.
+var silencePolicy = rpc.HedgePolicy{MinDelay: 100 * time.Millisecond, MaxDelay: probeInterval, DeviationFactor: 8}
 
 var (
 	errDatagramKeyExhausted = errors.New("the datagram key has reached its usage limit")
@@ -72,7 +76,9 @@ type datagramPath struct {
 	penaltyEnd time.Duration
 	// unansweredSince is when a dialer first allowed a call with MayBeLost after its last receipt, or 0.
 	unansweredSince time.Duration
-	nextProbeAt     time.Duration
+	// silence has the times from unansweredSince to the next receipt.
+	silence     rpc.LatencyEstimator
+	nextProbeAt time.Duration
 }
 
 func newDatagramPath(state *tls.ConnectionState, id pathID) (datagramPath, error) {
@@ -85,12 +91,29 @@ func newDatagramPath(state *tls.ConnectionState, id pathID) (datagramPath, error
 		return datagramPath{}, err
 	}
 	aead, err := cipher.NewGCM(block)
-	return datagramPath{cipher: aead, id: id}, err
+	return datagramPath{cipher: aead, id: id, silence: rpc.NewLatencyEstimator(&silencePolicy)}, err
 }
 
 func (p *datagramPath) isUsable(now time.Duration) bool {
 	return p.receivedNumber > 0 && now >= p.penaltyEnd &&
-		(p.unansweredSince == 0 || now-p.unansweredSince < maxDatagramSilence)
+		(p.unansweredSince == 0 || now-p.unansweredSince < p.silence.GetHedgeDelay())
+}
+
+// tryStartCall reports whether a dialer may send a call with MayBeLost.
+func (p *datagramPath) tryStartCall(now time.Duration) bool {
+	if !p.isUsable(now) {
+		return false
+	}
+	// The reply may be a datagram even if the call ends up in the stream.
+	p.unansweredSince = cmp.Or(p.unansweredSince, now)
+	return true
+}
+
+func (p *datagramPath) recordReceipt(number uint32, now time.Duration) {
+	if p.unansweredSince != 0 {
+		p.silence.Record(now - p.unansweredSince)
+	}
+	p.receivedNumber, p.unansweredSince, p.nextProbeAt = number, 0, 0
 }
 
 // datagramNonce is scratch space. On the stack it would escape through cipher.AEAD.
@@ -108,9 +131,7 @@ func (n *datagramNonce) build(header []byte, isFromDialer bool) []byte {
 // TryDatagrams implements event.Conn.
 func (c *conn) TryDatagrams() bool {
 	path, now := &c.datagrams, c.set.loop.now
-	if path.isUsable(now) {
-		// The reply may be a datagram even if the call ends up in the stream.
-		path.unansweredSince = cmp.Or(path.unansweredSince, now)
+	if path.tryStartCall(now) {
 		return true
 	}
 	if path.cipher != nil && now >= max(path.nextProbeAt, path.penaltyEnd) {
@@ -217,7 +238,7 @@ func (c *conn) receiveDatagram(datagram []byte, source *socketAddress) {
 		c.set.loop.config.Metrics.missedDatagrams.Add(float64(missedCount))
 		path.penaltyEnd = now + lossPenalty
 	}
-	path.receivedNumber, path.unansweredSince, path.nextProbeAt = number, 0, 0
+	path.recordReceipt(number, now)
 	c.set.counts.reads++
 	if c.isInbound {
 		path.peer = *source
