@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -27,7 +28,9 @@ type fakeCache struct {
 	loop     *transport.Loop
 	// discovery is the cache that endpoint describes. It starts as this one.
 	discovery atomic.Pointer[fakeCache]
-	listener  *transport.Listener
+	// routing is what a watcher gets. Without it there is no cell.
+	routing  atomic.Pointer[wire.RoutingUpdate]
+	listener *transport.Listener
 	// respond returns the reply to a request, or nil to leave it unanswered.
 	respond func(request *wire.Message) *wire.Message
 	close   func()
@@ -66,7 +69,7 @@ func (c *fakeCache) closeNativePort() {
 
 func (c *fakeCache) HandleMessage(conn event.Conn, request *wire.Message) {
 	if request.GetWatchRouting() != nil {
-		conn.Send(&wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: &wire.RoutingUpdate{IsComplete: true}}})
+		conn.Send(&wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: cmp.Or(c.routing.Load(), &wire.RoutingUpdate{IsComplete: true})}})
 	} else if reply := c.respond(request); reply != nil {
 		rpc.Reply(conn, request, reply)
 	}

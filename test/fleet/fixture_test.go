@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -169,7 +170,9 @@ func (f *fleet) startClients(machine simloop.Machine) {
 }
 
 func (f *fleet) getClientConfig() clientcore.Config {
-	return clientcore.Config{ClusterID: clusterID, CacheAddresses: f.records[0].CacheAddresses, MaxDirectCells: f.maxDirectCells}
+	return clientcore.Config{
+		ClusterID: clusterID, CacheAddresses: f.records[0].CacheAddresses, MaxDirectCells: f.maxDirectCells, Logger: slog.New(slog.DiscardHandler),
+	}
 }
 
 func (f *fleet) startClient(process *simloop.Process, config clientcore.Config) {

@@ -23,9 +23,9 @@ const (
 // batcher holds first attempts briefly, so that several share one write and one read at the cache.
 //
 // Holding pays only if another request can arrive meanwhile. That needs a busy connection, and a
-// caller that is not already waiting. When the outstanding operations reach their recent peak,
-// probably every caller is waiting, so nothing is held. A sequential caller, or a fixed number of
-// them, is always at its peak, whereas independent arrivals rarely are.
+// caller that is not already waiting. A sequential caller, or a fixed number of them, reaches the same
+// peak of outstanding operations in each window, and then every caller is waiting, so nothing is held.
+// Independent arrivals rarely repeat a peak without passing it.
 // journal/client-batching.md has the measurements.
 type batcher struct {
 	loop event.Loop
@@ -97,7 +97,7 @@ func (b *batcher) recordConcurrency(outstandingCount int) (isAtPeak bool) {
 		b.peak, b.windowEnd = 0, now+concurrencyWindow
 	}
 	b.peak = max(b.peak, outstandingCount)
-	return outstandingCount >= max(b.peak, b.previousPeak)
+	return outstandingCount == b.peak && (b.peak == b.previousPeak || b.previousPeak == 0)
 }
 
 func (b *batcher) hold(cache *cacheConn, o *Operation, delay time.Duration) {

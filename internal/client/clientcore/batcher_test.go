@@ -61,6 +61,23 @@ func TestBatchDelayFollowsTheReadLatency(t *testing.T) {
 	require.Less(t, len(writeTimes), requestCount/2)
 }
 
+func TestIndependentArrivalsRarelyCountAsWaitingCallers(t *testing.T) {
+	const arrivalCount, meanGap, latency = 20_000, 500 * time.Microsecond, 20 * time.Millisecond
+	world := simloop.NewWorld(1)
+	b := batcher{loop: world.StartProcess("client")}
+	var outstandingCount, flushCount int
+	for range arrivalCount {
+		outstandingCount++
+		if b.recordConcurrency(outstandingCount) {
+			flushCount++
+		}
+		world.After(latency, func() { outstandingCount-- })
+		world.RunFor(time.Duration(world.Rand().ExpFloat64() * float64(meanGap)))
+	}
+	t.Logf("%d of %d arrivals flush all batches", flushCount, arrivalCount)
+	require.Less(t, flushCount, arrivalCount/50)
+}
+
 func TestIdleConnectionHasNoDelay(t *testing.T) {
 	_, maxDelay := measureBatching(t, Config{}, 20*time.Millisecond)
 	require.Less(t, maxDelay, schedulingTolerance)

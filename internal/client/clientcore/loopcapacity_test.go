@@ -1,6 +1,7 @@
 package clientcore_test
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 
@@ -8,55 +9,84 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
-// BenchmarkOneLoop measures the most Gets that one client carries on one loop, over TLS, to the echo server
-// of BenchmarkEcho. Each reply starts the next request.
-func BenchmarkOneLoop(b *testing.B) {
+// BenchmarkLoops measures the most Gets that one client carries, over TLS, to two cells with one cache of BenchmarkEcho each.
+func BenchmarkLoops(b *testing.B) {
 	for _, concurrency := range []int{64, 1024} {
-		b.Run("concurrency="+strconv.Itoa(concurrency), func(b *testing.B) { measureOneLoop(b, concurrency) })
+		for _, loopCount := range []int{1, 2} {
+			b.Run(fmt.Sprintf("concurrency=%d/loops=%d", concurrency, loopCount), func(b *testing.B) { measureLoops(b, concurrency, loopCount) })
+		}
 	}
 }
 
-func measureOneLoop(b *testing.B, concurrency int) {
+func measureLoops(b *testing.B, concurrency, loopCount int) {
 	credentials, directory := issueEchoCredentials(b)
 	addresses, _ := startEchoServer(b, directory, 0)
-	loop, err := transport.NewLoop(transport.LoopConfig{Credentials: credentials})
-	require.NoError(b, err)
-	defer loop.Close()
+	var loops []event.Loop
+	for range loopCount {
+		loop, err := transport.NewLoop(transport.LoopConfig{Credentials: credentials})
+		require.NoError(b, err)
+		defer loop.Close()
+		loops = append(loops, loop)
+	}
+	var group *clientcore.Group
+	loops[0].(*transport.Loop).Run(func() {
+		group = clientcore.NewGroup(loops, clientcore.Config{CacheAddresses: addresses})
+		group.ApplyRouting(&wire.RoutingUpdate{
+			Spans: []*wire.Span{
+				{StartKey: []byte(keys.UserStart), EndKey: []byte("m"), Cell: 1, Generation: 1},
+				{StartKey: []byte("m"), EndKey: []byte(keys.UserEnd), Cell: 2, Generation: 1},
+			},
+			Cells: []*wire.Cell{{Id: 1, Version: 1, CacheAddresses: addresses[:1]}, {Id: 2, Version: 1, CacheAddresses: addresses[1:]}},
+		})
+	})
 
-	var client *clientcore.Client
+	buckets, startCPU := []string{"clips-0123", "web-000123"}, readProcessCPU()
+	failureCounts := make(chan int, len(buckets))
+	b.ResetTimer()
+	for _, bucket := range buckets {
+		index := group.PickMember(method.Target{Bucket: bucket})
+		loops[index].Post(func() {
+			runGets(group.Members[index], bucket, b.N/len(buckets)+1, concurrency/len(buckets), failureCounts)
+		})
+	}
+	for range buckets {
+		require.Zero(b, <-failureCounts)
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "gets/s")
+	b.ReportMetric(float64(readProcessCPU()-startCPU)/1e3/float64(b.N), "client-µs/op")
+}
+
+// runGets keeps concurrency Gets outstanding, and sends the number of failures after getCount have finished.
+func runGets(client *clientcore.Client, bucket string, getCount, concurrency int, failureCounts chan<- int) {
 	var startGet func()
-	startedCount, finishedCount, failureCount, finished := 0, 0, 0, make(chan struct{})
+	var startedCount, finishedCount, failureCount int
 	finishGet := func(_ *wire.GetReply, failure *wire.Error) {
 		if failure != nil {
 			failureCount++
 		}
-		if finishedCount++; finishedCount == b.N {
-			close(finished)
+		finishedCount++
+		if finishedCount == getCount {
+			failureCounts <- failureCount
 		}
 		startGet()
 	}
 	startGet = func() {
-		if startedCount++; startedCount <= b.N {
-			client.Get(&zephyrv1.GetRequest{Bucket: "web-000123", Key: "media/4f/0a1b2c3d-4e5f-6071-" + strconv.Itoa(startedCount)}, 0, finishGet)
+		if startedCount < getCount {
+			startedCount++
+			client.Get(&zephyrv1.GetRequest{Bucket: bucket, Key: "media/4f/0a1b2c3d-4e5f-6071-" + strconv.Itoa(startedCount)}, 0, finishGet)
 		}
 	}
-	startCPU := readProcessCPU()
-	b.ResetTimer()
-	loop.Run(func() {
-		client = clientcore.New(loop, clientcore.Config{CacheAddresses: addresses})
-		for range concurrency {
-			startGet()
-		}
-	})
-	<-finished
-	require.Zero(b, failureCount)
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "gets/s")
-	b.ReportMetric(float64(readProcessCPU()-startCPU)/1e3/float64(b.N), "client-µs/op")
+	for range concurrency {
+		startGet()
+	}
 }
 
 func issueEchoCredentials(b *testing.B) (client *certs.Credentials, directory string) {

@@ -62,6 +62,9 @@ type conn struct {
 	// heldMessages wait for the next Send, or for their timer.
 	heldMessages []*wire.Message
 
+	// lossPenaltyEnd is when the connection sends datagrams again after a Machine has dropped one.
+	lossPenaltyEnd time.Duration
+
 	unflushed []segment
 	// queuedPacketCount counts the flushed packets that wait for the Machine of either end.
 	queuedPacketCount int
@@ -116,7 +119,9 @@ func (c *conn) sendMessage(message *wire.Message) {
 
 func (c *conn) hasMachine() bool { return c.loop.process.machine != nil || c.getRemoteMachine() != nil }
 
-func (c *conn) TryDatagrams() bool { return c.loop.process.world.datagrams != nil }
+func (c *conn) TryDatagrams() bool {
+	return c.loop.process.world.datagrams != nil && c.loop.process.world.now >= c.lossPenaltyEnd
+}
 
 func (c *conn) GetPathRoundTrip() time.Duration { return c.pathRoundTrip }
 

@@ -5,8 +5,8 @@ import "time"
 const (
 	// Package transport sends the output of an iteration as up to two datagrams, and anything larger in the stream.
 	maxDatagramOutputBytes = 2 * 1400
-	// A Machine drops a datagram that would wait longer than maxDatagramWait for its network thread.
-	maxDatagramWait = 250 * time.Millisecond
+	// It also uses only the stream for lossPenalty after a missed datagram. Here both ends learn of that at once.
+	lossPenalty = 500 * time.Millisecond
 )
 
 // DatagramFaults says what happens to the messages that may be lost.
@@ -17,12 +17,15 @@ type DatagramFaults struct {
 }
 
 // EnableDatagrams gives all connections a datagram path. Unlike a real one, it stays in use
-// whatever it loses.
+// whatever faults loses.
 func (w *World) EnableDatagrams(faults DatagramFaults) { w.datagrams = &faults }
 
 // trySendDatagramPacket passes the unflushed segments through the machines of both ends without regard to the
 // window, if all of them may be lost and they are small.
 func (c *conn) trySendDatagramPacket() bool {
+	if !c.TryDatagrams() {
+		return false
+	}
 	segments, byteCount := c.unflushed, 0
 	for _, s := range segments {
 		if byteCount += len(s.frame); !s.mayBeLost || byteCount > maxDatagramOutputBytes {
@@ -32,11 +35,11 @@ func (c *conn) trySendDatagramPacket() bool {
 	c.unflushed = nil
 	c.inFlightBytes -= byteCount
 	w, sender, receiver := c.loop.process.world, c.loop.process.machine, c.getRemoteMachine()
-	if sender.dropsDatagram() {
+	if c.tryDropDatagram(sender) {
 		return true
 	}
 	sender.handlePacket(receiver, byteCount, false, func() {
-		if receiver.dropsDatagram() {
+		if c.tryDropDatagram(receiver) {
 			return
 		}
 		receiver.receivePacket(sender, byteCount, false, func() {
@@ -48,8 +51,14 @@ func (c *conn) trySendDatagramPacket() bool {
 	return true
 }
 
-func (m *machine) dropsDatagram() bool {
-	return m != nil && m.network.busyUntil-m.network.world.now > maxDatagramWait
+// tryDropDatagram reports whether the queue of m, which may be nil, is too long for a datagram of c.
+func (c *conn) tryDropDatagram(m *machine) bool {
+	now := c.loop.process.world.now
+	if m == nil || m.MaxDatagramWait == 0 || m.network.busyUntil-now <= m.MaxDatagramWait {
+		return false
+	}
+	c.lossPenaltyEnd, c.remote.lossPenaltyEnd = now+lossPenalty, now+lossPenalty
+	return true
 }
 
 func (c *conn) propagateDatagram(segments []segment, faults *DatagramFaults) {

@@ -26,6 +26,8 @@ type Machine struct {
 	PeerTime, PeerWindow time.Duration
 	// LoopbackTime replaces all those for a packet between two processes of the machine.
 	LoopbackTime time.Duration
+	// MaxDatagramWait, unless it is 0, is the wait for the network thread beyond which a datagram is dropped.
+	MaxDatagramWait time.Duration
 	// The host takes StealShare of each core while it has work, in slices with a mean of StealSlice.
 	StealShare float64
 	StealSlice time.Duration
