@@ -70,6 +70,8 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [The cost of the public Go client, and its collapse under large calls](go-client.md)
 - [Batching within one client](client-batching.md)
 - [Datagrams on the client edge](datagrams.md)
+- [One client for a machine: the proxy](proxy.md)
+- [One client on several loops](client-loops.md)
 - [The cost of gRPC and HTTP/JSON](http-interfaces.md)
 - [Limits on what a client can make a node hold](client-limits.md)
 - [The garbage queue, and the gateway without a sweep](garbage-queue.md)
@@ -87,6 +89,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [What limits a fleet](fleet-scaling.md)
 - [Routing state in a large fleet](fleet-routing.md)
 - [A simulated fleet](fleet-simulation.md)
+- [Packets, peers and timers in the shapes of real fleets](fleet-shapes.md)
 - [Where a get waits between machines](fleet-hops.md)
 - [Two billion keys](two-billion-keys.md)
 - [Pacing between machines](fleet-pacing.md)

@@ -12,7 +12,7 @@ carries one request every 1.7 ms, so batching only what happens to coincide achi
    read returns in less than the gap between requests, so it would seldom hold anything.
 3. **Hold if the rate is high and the outstanding count is below its recent peak.** Chosen. A fixed
    number of sequential callers is always at its peak and never waits, which the simulation tests
-   check for 1 and 8 callers. Independent arrivals are rarely at the peak.
+   check for 1 and 8 callers. Independent arrivals are rarely at the peak. ([Not rarely enough](fleet-shapes.md#changes).)
 
 ## Measurements
 `BenchmarkEcho`, three alternating rounds on a shared and noisy machine (see event-loop.md).

@@ -41,7 +41,7 @@ func TestBadUsageNamesTheCause(t *testing.T) {
 		"dev --port 70000":                     "port is 70000",
 		"init --stores a:1,b:1":                "3 or 5 stores",
 		"certs --roles client --hosts h":       "--hosts applies only to the node certificate",
-		"certs --roles root":                   "expected node, client or admin",
+		"certs --roles root":                   "expected node, client, admin or proxy",
 		"store":                                "--data-dir is required",
 		"store --data-dir d --cell 0":          "--cell is 0",
 		"store --dead-timeout 1s --data-dir d": "revokes healthy witnesses",

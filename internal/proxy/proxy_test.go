@@ -98,6 +98,7 @@ func TestLoopsDivideTheCellsAndShareOneConnectionPerCache(t *testing.T) {
 	}
 	for index := range 8 { // Each caller's connection goes to a random loop.
 		f.client = clientcore.New(f.world.StartProcess(fmt.Sprint("caller-", index)), clientcore.Config{CacheAddresses: []string{"a"}, ProxyAddress: "proxy"})
+		require.True(t, f.world.RunUntil(f.client.IsReady, time.Second))
 		low, high := runGets()
 		assert.Equal(t, []string{"a1", "b2"}, []string{*low, *high})
 	}

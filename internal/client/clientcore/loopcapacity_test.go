@@ -19,7 +19,7 @@ import (
 
 // BenchmarkLoops measures the most Gets that one client carries, over TLS, to two cells with one cache of BenchmarkEcho each.
 func BenchmarkLoops(b *testing.B) {
-	for _, concurrency := range []int{64, 1024} {
+	for _, concurrency := range []int{64, 1024, 8192} {
 		for _, loopCount := range []int{1, 2} {
 			b.Run(fmt.Sprintf("concurrency=%d/loops=%d", concurrency, loopCount), func(b *testing.B) { measureLoops(b, concurrency, loopCount) })
 		}
@@ -28,7 +28,7 @@ func BenchmarkLoops(b *testing.B) {
 
 func measureLoops(b *testing.B, concurrency, loopCount int) {
 	credentials, directory := issueEchoCredentials(b)
-	addresses, _ := startEchoServer(b, directory, 0)
+	addresses, readServerCPU := startEchoServer(b, directory, 0)
 	var loops []event.Loop
 	for range loopCount {
 		loop, err := transport.NewLoop(transport.LoopConfig{Credentials: credentials})
@@ -48,7 +48,7 @@ func measureLoops(b *testing.B, concurrency, loopCount int) {
 		})
 	})
 
-	buckets, startCPU := []string{"clips-0123", "web-000123"}, readProcessCPU()
+	buckets, startCPU, serverStartCPU := []string{"clips-0123", "web-000123"}, readProcessCPU(), readServerCPU()
 	failureCounts := make(chan int, len(buckets))
 	b.ResetTimer()
 	for _, bucket := range buckets {
@@ -62,6 +62,7 @@ func measureLoops(b *testing.B, concurrency, loopCount int) {
 	}
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "gets/s")
 	b.ReportMetric(float64(readProcessCPU()-startCPU)/1e3/float64(b.N), "client-µs/op")
+	b.ReportMetric(float64(readServerCPU()-serverStartCPU)/1e3/float64(b.N), "server-µs/op")
 }
 
 // runGets keeps concurrency Gets outstanding, and sends the number of failures after getCount have finished.

@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
@@ -100,6 +101,18 @@ func TestClientBecomesReadyWithoutItsProxy(t *testing.T) {
 	f.caches["proxy"].Pause()
 	f.client = New(f.world.StartProcess("front-end"), Config{CacheAddresses: []string{"a"}, ProxyAddress: "proxy"})
 	assert.True(t, f.world.RunUntil(f.client.IsReady, 2*proxyStartTimeout))
+}
+
+func TestCacheOfVersion4IsNotUsedAsAProxy(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.startCache("proxy")
+	f.caches["proxy"].SetBinaryVersion(clusterversion.V4)
+	f.client = New(f.world.StartProcess("front-end"), Config{CacheAddresses: []string{"a"}, ProxyAddress: "proxy"})
+	f.waitUntil(f.client.IsReady)
+	f.startPut(1, 0)
+	f.waitForResults(1)
+	assert.Empty(t, f.failures)
+	assert.Zero(t, f.takeCounts()["proxy"])
 }
 
 func TestCallRepeatsAWriteWithOneIdentity(t *testing.T) {

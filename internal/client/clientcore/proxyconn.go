@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -36,7 +37,7 @@ func startProxyConn(client *Client, address string, logger *slog.Logger) *proxyC
 	peer := rpc.NewPeer(client.loop, address)
 	p := &proxyConn{client: client, logger: logger, peer: peer, health: rpc.NewHealthTracker(peer, &hedgePolicy)}
 	peer.TryPing(func(reply *wire.Message) {
-		if reply.GetError() == nil {
+		if reply.GetError() == nil && p.checkUsability() {
 			client.watcher.setReady()
 		} else {
 			p.startBypass()
@@ -50,10 +51,15 @@ func startProxyConn(client *Client, address string, logger *slog.Logger) *proxyC
 	return p
 }
 
+// checkUsability may probe the proxy. A peer of version 4 is a cache at a wrong address, which would ignore new fields.
+func (p *proxyConn) checkUsability() bool {
+	return p.health.CheckHealth(p.client.loop.Now()) && p.peer.GetVersion() >= clusterversion.V5
+}
+
 // tryCall sends o to the proxy, unless that has failed.
 func (p *proxyConn) tryCall(o *Operation) bool {
 	now := p.client.loop.Now()
-	if !p.health.CheckHealth(now) {
+	if !p.checkUsability() {
 		p.startBypass()
 		return false
 	}
@@ -90,7 +96,7 @@ func (p *proxyConn) startBypass() {
 	if p.isBypassed || p.client.isClosed {
 		return
 	}
-	p.logger.Warn("the proxy does not respond, so calls go to the caches directly", "address", p.peer.Address(), "error", p.peer.GetLastError())
+	p.logger.Warn("the proxy is unavailable, so calls go to the caches directly", "address", p.peer.Address(), "error", p.peer.GetLastError())
 	p.isBypassed = true
 	p.client.watcher.start()
 	event.Every(p.client.loop, bypassCheckInterval, func() bool { return !p.client.isClosed && !p.tryEndBypass() })
@@ -99,7 +105,7 @@ func (p *proxyConn) startBypass() {
 // tryEndBypass closes the connections to the caches once the proxy has all outstanding operations.
 func (p *proxyConn) tryEndBypass() bool {
 	c := p.client
-	if !p.health.CheckHealth(c.loop.Now()) || !c.IsReady() || c.outstandingCount > p.inFlightCount {
+	if !p.checkUsability() || !c.IsReady() || c.outstandingCount > p.inFlightCount {
 		return false
 	}
 	p.logger.Info("calls go through the proxy again", "address", p.peer.Address())
