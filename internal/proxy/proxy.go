@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/method"
@@ -71,6 +72,10 @@ func (p *Proxy) Address() string { return p.address }
 
 // GetClusterID returns the only cluster that the proxy talks to.
 func (p *Proxy) GetClusterID() uint64 { return p.clusterID }
+
+// GetClusterVersion returns this release's version. The proxy's client checks each call against the cache that gets it,
+// and the operations of a Batch are calls of their own.
+func (p *Proxy) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
 
 // IsReady reports whether the proxy has the routing map. Until then, the caches at its endpoints forward its calls.
 func (p *Proxy) IsReady() bool { return p.group.Members[0].IsReady() }

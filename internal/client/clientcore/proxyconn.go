@@ -59,7 +59,7 @@ func (p *proxyConn) checkUsability() bool {
 // tryCall sends o to the proxy, unless that has failed.
 func (p *proxyConn) tryCall(o *Operation) bool {
 	now := p.client.loop.Now()
-	if !p.checkUsability() {
+	if !p.checkUsability() || o.minVersion > p.peer.GetVersion() {
 		p.startBypass()
 		return false
 	}

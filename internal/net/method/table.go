@@ -69,6 +69,7 @@ var (
 		validate:           keys.ValidateUpdate,
 		getTarget:          func(r *zephyrv1.UpdateRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
 		estimateReplyBytes: estimateObjectBytes[zephyrv1.UpdateRequest],
+		getWriteIdentity:   func(r *zephyrv1.UpdateRequest) WriteIdentity { return WriteIdentity{&r.RequestId, &r.FirstSentAt} },
 	})
 	ListGarbage = define(definition[zephyrv1.ListGarbageRequest]{
 		Properties: Properties{Kind: KindPage, Class: admission.ClassBackground, MinVersion: clusterversion.V4, IsQueueCall: true},
