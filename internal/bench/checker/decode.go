@@ -17,6 +17,8 @@ func decodeObject(account keyspace.Account, encoded []byte) (key []byte, seen ob
 			key = reader.Data
 		case keys.VersionField:
 			seen.version = reader.Integer
+		case keys.RevisionField: // gRPC and JSON send it after the version, from which only an Update makes it differ.
+			hasUnexpectedField = hasUnexpectedField || reader.Integer != seen.version
 		case keys.SizeField:
 			fields.Size = reader.Integer
 		case keys.ChecksumField:
