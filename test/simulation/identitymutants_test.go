@@ -21,6 +21,6 @@ var identityMutants = []mutant{
 	{"new-identity-misses-handshake", transportPackage, replace("net/transport:attach", "\tc.enforceBinding()\n", "")},
 	{"connection-without-clusters-survives", transportPackage, replace("base/event", "if b.Acceptor.ClusterID == 0 {", "if false {")},
 	{"page-token-of-any-cluster", "internal/cache/pagetoken", replace("cache/pagetoken", "issuerID != clusterID", "false")},
-	{"client-is-not-bound", "client", replace("client/clientcore", "loop.SetIdentity(event.Identity{ClusterID: config.ClusterID})", "")},
+	{"client-is-not-bound", "client", replace("client/clientcore", "event.Identity{ClusterID: config.ClusterID}", "event.Identity{}")},
 	{"client-discovers-once", "client", replace("client/clientcore", "\t\tw.refreshSeeds()\n", "")},
 }
