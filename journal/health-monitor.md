@@ -17,10 +17,12 @@ An independent model-run test delayed each fsync of a leader by 500 ms. The medi
 | Cache reachability | One function that read and changed the controller's state, with two timers | `DeriveVerdict` and `Exclusion` |
 | Links between stores | None | `DeriveVerdict` |
 | Ping and redial, hedge penalties, datagram silence | 3 | Unchanged: they act within a request, in clients too. |
-| Raft timers, blocked commit gate, stalled replication | 3 | Unchanged. The last reports to the `Monitor`. |
-| Controller's heartbeats, reverse pings, witness probes, foreign voter pings | 4 | Unchanged. The first two give the matrix its `IsWorking`. |
+| Raft timers | 1 | Unchanged. |
+| Blocked commit gate, stalled replication | Two timers, and a third that came with position holders | One rule, `transferIfCommitIsStalled`, with a timeout per cause |
+| Reverse pings, foreign voter pings | 2 | `Probe` |
+| Controller's heartbeats, witness probes | 2 | Unchanged. Heartbeats and `Probe` give the matrix its `IsWorking`. |
 
-So 14 mechanisms became 13, which now cover two more kinds of fault. Caches and witnesses have no `Monitor` yet. A later fix made [calls to a controller](bugs/status-and-remove-during-a-wait.md) ping a silent store, which is a fourteenth again.
+So 14 mechanisms became 11, which now cover two more kinds of fault. Caches and witnesses have no `Monitor` yet. A later fix made [calls to a controller](bugs/status-and-remove-during-a-wait.md) ping a silent store, which is a twelfth.
 
 ## Choices
 

@@ -12,7 +12,7 @@ var holderMutants = []mutant{
 	{"earlier-release-is-asked-for-protection", raftPackage, replace("store/raft", "n.needsProtection && follower.hasSentUnprotected", "n.needsProtection")},
 	{"own-sync-is-protected", scenariosPackage, replace("store/replica", " || message.Type == raft.MsgSynced", "")},
 	{"slow-voter-is-awaited", scenariosPackage, replace("store/replica", "\t\tl.startProtectionTimer()\n", "")},
-	{"unprotected-leader-keeps-range", scenariosPackage, replace("store/replica", "\tl.transferIfUnprotected()\n", "")},
+	{"unprotected-leader-keeps-range", scenariosPackage, replace("store/replica", "cause == stallHolders &&", "false &&")},
 	{"absence-among-protected-voters", scenariosPackage, replace("store/replica", " && r.hasVoterWithoutHolders()", "")},
 	{"holder-acknowledges-before-sync", scenariosPackage, replace("store", "s.log.runAfterSync(reply)", "reply()")},
 	{"checkpoint-omits-holders", "internal/store/raftlog", replace("store/raftlog", "if s.positionHolders != nil {", "if false {")},

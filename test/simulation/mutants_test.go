@@ -107,7 +107,7 @@ var mutants = []mutant{
 		replace("store:addToProposal", "d.FrozenFor != nil || ", ""), replace("store/apply", " d.FrozenFor != nil ||", ""))},
 	{"announcement-ignores-epoch", scenariosPackage, replace("store/replica", "r.log.findWitnesses(r.GetDescriptor(), epoch)", "r.GetDescriptor().Witnesses")},
 	{"gate-of-new-term-starts-at-log-end", scenariosPackage, replace("store/replica", "witnessedIndex: r.log.Commit", "witnessedIndex: r.log.GetLastIndex() - 1")},
-	{"blocked-leader-stays", scenariosPackage, replace("store/replica", "\tl.transferIfGateIsBlocked()\n", "")},
+	{"blocked-leader-stays", scenariosPackage, replace("store/replica", "cause == stallWitnesses &&", "false &&")},
 	{"system-range-takes-witnesses", scenariosPackage, replace("store/replica", "!routing.IsSystem(d) && len(witnesses)", "len(witnesses)")},
 	{"write-through-under-routed-tag", scenariosPackage, replace("cache", "w.fillEntry(result, tag, position)", "w.fillEntry(result, w.target.tag, position)")},
 	{"list-checks-only-first-range", scenariosPackage, replace("cache", "p.plan.routingHash) != nil {\n\t\tp.startCheck()\n", `p.plan.routingHash) != nil {

@@ -8,6 +8,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/settings"
+	"github.com/zephyrline/zephyr/internal/health"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -23,24 +24,25 @@ type cellController struct {
 	// has been silent for the suspect timeout. Nothing is planned or removed before that.
 	hasAllReports bool
 
-	events        *eventLog
-	directory     *directory
-	members       *membership
-	caches        *cacheSet
-	feed          *feed
-	ranges        *rangeTable
-	coverage      *coverage
-	pins          *pinSet
-	uplink        *uplink
-	stores        *storeCaller
-	scheduler     *scheduler
-	operator      *operator
-	cleaner       *cleaner
-	verifier      *verifier
-	alarms        *alarmSet
-	recoveries    *recoverySet
-	migrations    *migrationLog
-	foreignVoters *foreignVoterMonitor
+	events     *eventLog
+	directory  *directory
+	members    *membership
+	caches     *cacheSet
+	feed       *feed
+	ranges     *rangeTable
+	coverage   *coverage
+	pins       *pinSet
+	uplink     *uplink
+	stores     *storeCaller
+	scheduler  *scheduler
+	operator   *operator
+	cleaner    *cleaner
+	verifier   *verifier
+	alarms     *alarmSet
+	recoveries *recoverySet
+	migrations *migrationLog
+	// foreignProbes has, by store ID, those of probeForeignVoters.
+	foreignProbes map[uint32]*health.Probe
 	restores      *restoreVersionPublisher
 }
 
@@ -49,7 +51,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.scheduler = newScheduler(c)
 	c.pins = &pinSet{cell: c, expiries: state.pins}
 	c.alarms = &alarmSet{cell: c, spans: state.alarms, legacyRangeIDs: state.inconsistentRangeIDs}
-	c.foreignVoters = &foreignVoterMonitor{cell: c, isUnreachable: map[uint32]bool{}, isPinging: map[uint32]bool{}}
+
 	c.ranges = newRangeTable(c)
 	c.coverage = newCoverage(c)
 	c.feed = newFeed(c)
@@ -84,7 +86,7 @@ func (c *cellController) tick() {
 		c.cleaner.tick()
 		c.recoveries.tick()
 		c.migrations.tick()
-		c.foreignVoters.tick()
+		c.probeForeignVoters()
 		c.scheduler.tick()
 		c.finishDrain()
 	}

@@ -32,11 +32,10 @@ type node struct {
 	lastSeenAt time.Duration
 	// hasConnected tells a reconnection from the first connection of the term.
 	hasConnected bool
-	// A heartbeat shows only that the node can dial. dialFault lasts while it answers no ping at its
-	// address, and diskFault while it reports a stalled disk.
-	dialFault, diskFault fault
-	isPinging            bool
-	nextPingAt           time.Duration
+	// probe exists because a heartbeat shows only that the node can dial.
+	probe health.Probe
+	// diskFault lasts while the node reports a stalled disk.
+	diskFault fault
 	// isUnverified means that the node has joined in this term, and has not answered a ping yet.
 	isUnverified bool
 
@@ -126,7 +125,7 @@ func (n *node) recordReport(report *wire.StoreReport, now time.Duration) {
 }
 
 func (n *node) getDowntime(now time.Duration) time.Duration {
-	return max(now-n.lastSeenAt, n.dialFault.getDuration(now), n.diskFault.getDuration(now))
+	return max(now-n.lastSeenAt, n.probe.GetDowntime(now), n.diskFault.getDuration(now))
 }
 
 func (m *membership) computeState(n *node) placement.State {

@@ -225,7 +225,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		if left := t.findLeftOfLostBoundary(d); left != nil {
 			summary.OriginalID = left.NextRangeId
 		}
-		summarizeReports(summary, record.route, t.cell.members.find, t.cell.foreignVoters.isUnreachable)
+		summarizeReports(summary, record.route, t.cell.members.find, t.cell.foreignProbes)
 	}
 	if operation := record.operation; operation != nil {
 		summary.IsBusy, summary.Target, summary.IsCopying = true, operation.target, operation.isCopying

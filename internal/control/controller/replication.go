@@ -6,6 +6,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/health"
 )
 
 // reportedReplica is a store's last report of one replica. The zero value means that it has none.
@@ -17,8 +18,8 @@ type reportedReplica struct {
 }
 
 // summarizeReports sets the fields of summary that follow from the reports of the range's stores.
-// isUnreachable, which may be nil, marks stores of other cells.
-func summarizeReports(summary *placement.Range, route *wire.Route, findNode func(id uint32) *node, isUnreachable map[uint32]bool) {
+// foreignProbes, which may be nil, rates stores of other cells.
+func summarizeReports(summary *placement.Range, route *wire.Route, findNode func(id uint32) *node, foreignProbes map[uint32]*health.Probe) {
 	d := route.Range
 	var leading reportedReplica
 	if leader := findNode(route.LeaderStoreId); leader != nil {
@@ -32,7 +33,7 @@ func summarizeReports(summary *placement.Range, route *wire.Route, findNode func
 			summary.AbsentStores = append(summary.AbsentStores, id)
 		}
 		if isJoint && routing.IsVoter(replica) && replica.Role != wire.ReplicaRole_REPLICA_ROLE_INCOMING {
-			if summary.OldStores = append(summary.OldStores, id); routing.GetIssuingCell(id) != d.Cell && !isUnreachable[id] {
+			if summary.OldStores = append(summary.OldStores, id); routing.GetIssuingCell(id) != d.Cell && (foreignProbes[id] == nil || !foreignProbes[id].IsDown()) {
 				summary.ForeignStores = append(summary.ForeignStores, id)
 			}
 		}

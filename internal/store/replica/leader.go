@@ -49,18 +49,15 @@ type Leader struct {
 	destroyedIDs []uint32
 	// applyBacklogs has, by replica ID, the unapplied entries in each follower's last response, if they
 	// exceeded maxSuccessorBacklog.
-	applyBacklogs      map[uint32]uint64
-	blockedGate        blockedGateTimer
-	stalledReplication replicationTimer
-	// unprotectedCommit times an entry that waits while the store cannot protect it.
-	unprotectedCommit replicationTimer
-	protection        protectionTimer
+	applyBacklogs map[uint32]uint64
+	commitTimer   commitTimer
+	protection    protectionTimer
 }
 
 func (r *Replica) startLeadership() {
 	l := &Leader{
 		replica: r, term: r.log.Term, witnessedIndex: r.log.Commit, seenCommit: r.log.Commit,
-		blockedGate: blockedGateTimer{limitTicks: blockedGateTicks},
+		commitTimer: commitTimer{gateLimitTicks: blockedGateTicks},
 	}
 	r.leader = l
 	r.outbox.add(StartLeadership{Leader: l, CommitIndex: l.witnessedIndex, IsFailover: r.election.cause == causeFailover})
@@ -156,9 +153,7 @@ func (l *Leader) handleApplied() {
 
 func (l *Leader) tick(hasWaitingRequests bool) {
 	r := l.replica
-	l.transferIfGateIsBlocked()
-	l.resignIfReplicationIsStalled()
-	l.transferIfUnprotected()
+	l.transferIfCommitIsStalled()
 	l.updateAbsences()
 	l.fillReservedPosition()
 	l.publishSkip()

@@ -63,22 +63,6 @@ func (l *Leader) HandleProtectionTimer() Actions {
 	return r.getActions()
 }
 
-// transferIfUnprotected passes the leadership on if the store reaches neither every voter nor its position holders.
-// The other voters may reach both each other and theirs. One that does not reach its holders ignores the request.
-func (l *Leader) transferIfUnprotected() {
-	r, timer := l.replica, &l.unprotectedCommit
-	if commit := r.log.Commit; commit != timer.commitIndex || commit == r.log.GetLastIndex() || r.env.CanProtect() {
-		*timer = replicationTimer{commitIndex: commit}
-		return
-	}
-	timer.ticks++
-	if timer.ticks%unprotectedTicks == 0 && !r.areAllMembersLive() {
-		if successor := l.findBestFollower(func(*wire.Replica) bool { return true }); successor != nil {
-			r.raft.SendTimeoutNow(successor.Id)
-		}
-	}
-}
-
 // hasVoterWithoutHolders reports whether a live voter would need evidence from all others after a boot.
 func (r *Replica) hasVoterWithoutHolders() bool {
 	return slices.ContainsFunc(r.GetDescriptor().Replicas, func(member *wire.Replica) bool {

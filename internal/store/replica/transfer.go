@@ -21,16 +21,27 @@ const (
 	maxSuccessorBacklog = 48
 )
 
-// blockedGateTimer counts the ticks for which the commit gate stays at witnessedIndex. limitTicks backs off.
-type blockedGateTimer struct {
-	witnessedIndex    uint64
-	ticks, limitTicks int
-}
+// stallCause says why a leader's next entry does not commit, if another leader could commit it.
+type stallCause uint8
 
-// replicationTimer counts the ticks for which no quorum has the entry after commitIndex.
-type replicationTimer struct {
+const (
+	stallNone stallCause = iota
+	// stallFollowers means that followers answer heartbeats and receive no entries, as behind a link that drops large packets.
+	stallFollowers
+	// stallWitnesses means that a follower reaches the witnesses, and this store does not.
+	stallWitnesses
+	// stallHolders means that the store reaches neither every voter nor its position holders. The other voters may
+	// reach both each other and theirs. One that does not reach its holders ignores the request.
+	stallHolders
+)
+
+// commitTimer counts the ticks for which the commit index stays at commitIndex for one cause.
+type commitTimer struct {
 	commitIndex uint64
+	cause       stallCause
 	ticks       int
+	// gateLimitTicks applies to stallWitnesses, and backs off.
+	gateLimitTicks int
 }
 
 // TransferTo starts to pass the leadership to successor, unless a transfer is in progress.
@@ -43,42 +54,49 @@ func (l *Leader) TransferTo(successor *wire.Replica) Actions {
 	return r.getActions()
 }
 
-// transferIfGateIsBlocked passes leadership to a follower that reaches the witnesses when this
-// store does not. An orderly transfer would wait for the last entry to commit.
-func (l *Leader) transferIfGateIsBlocked() {
-	r, timer := l.replica, &l.blockedGate
-	var successor *wire.Replica
-	if l.witnessedIndex < r.log.GetLastIndex() && l.witnessedIndex == timer.witnessedIndex && !r.needsDeadVoter() {
-		successor = l.findBestFollower(l.reachesWitnessQuorum)
+// transferIfCommitIsStalled passes the leadership on without commit progress. An orderly transfer would wait for the last entry to commit.
+func (l *Leader) transferIfCommitIsStalled() {
+	r, timer := l.replica, &l.commitTimer
+	cause, successor := l.findStallCause()
+	if cause != timer.cause || r.log.Commit != timer.commitIndex || successor == nil {
+		timer.commitIndex, timer.cause, timer.ticks = r.log.Commit, cause, 0
 	}
-	timer.witnessedIndex = l.witnessedIndex
 	if successor == nil {
-		timer.ticks = 0
 		return
 	}
 	timer.ticks++
-	if timer.ticks >= timer.limitTicks {
-		timer.ticks, timer.limitTicks = 0, min(2*timer.limitTicks, 16*blockedGateTicks)
+	switch {
+	case cause == stallFollowers && timer.ticks >= stalledReplicationTicks:
+		timer.ticks = 0
+		r.env.OnReplicationStall()
+		r.raft.RequestTakeover(successor.Id)
+	case cause == stallWitnesses && timer.ticks >= timer.gateLimitTicks:
+		timer.ticks, timer.gateLimitTicks = 0, min(2*timer.gateLimitTicks, 16*blockedGateTicks)
+		r.raft.SendTimeoutNow(successor.Id)
+	case cause == stallHolders && timer.ticks >= unprotectedTicks:
+		timer.ticks = 0
 		r.raft.SendTimeoutNow(successor.Id)
 	}
 }
 
-// resignIfReplicationIsStalled lets the followers elect one of them if they answer heartbeats and
-// receive no entries, as behind a link that drops large packets.
-func (l *Leader) resignIfReplicationIsStalled() {
-	r, timer := l.replica, &l.stalledReplication
-	if commit := r.log.Commit; commit != timer.commitIndex || commit == r.log.GetLastIndex() || !l.isAwaitingLiveFollowers() {
-		*timer = replicationTimer{commitIndex: commit}
-		return
+// findStallCause also returns the follower that should lead instead, or nil.
+func (l *Leader) findStallCause() (stallCause, *wire.Replica) {
+	r := l.replica
+	if r.log.Commit == r.log.GetLastIndex() {
+		return stallNone, nil
 	}
-	timer.ticks++
-	if timer.ticks >= stalledReplicationTicks {
-		timer.ticks = 0
-		if successor := l.findBestFollower(func(member *wire.Replica) bool { return !r.env.Peers.IsDegraded(member.Store.Id) }); successor != nil {
-			r.env.OnReplicationStall()
-			r.raft.RequestTakeover(successor.Id)
+	if l.isAwaitingLiveFollowers() {
+		return stallFollowers, l.findBestFollower(func(member *wire.Replica) bool { return !r.env.Peers.IsDegraded(member.Store.Id) })
+	}
+	if l.witnessedIndex <= r.log.Commit && !r.needsDeadVoter() {
+		if successor := l.findBestFollower(l.reachesWitnessQuorum); successor != nil {
+			return stallWitnesses, successor
 		}
 	}
+	if !r.env.CanProtect() && !r.areAllMembersLive() {
+		return stallHolders, l.findBestFollower(func(*wire.Replica) bool { return true })
+	}
+	return stallNone, nil
 }
 
 // isAwaitingLiveFollowers reports whether no quorum has an uncommitted entry, although the followers that
