@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -106,31 +105,6 @@ func (d deployment) runCommand(arguments ...string) string {
 	output, err := command.CombinedOutput()
 	require.NoError(d.t, err, "%s", output)
 	return string(output)
-}
-
-// startUnit runs the ExecStart line of a role's unit until the test ends.
-func (d deployment) startUnit(role, host, stores string) {
-	variables := map[string]string{}
-	for _, assignment := range findMatches(`(?m)^(\w+=.*)$`, readFile(d.t, "systemd/zephyr.env")) {
-		name, value, _ := strings.Cut(assignment, "=")
-		variables[name] = value
-	}
-	variables["ZEPHYR_HOST"], variables["ZEPHYR_MACHINE"], variables["ZEPHYR_JOIN"] = host, host, stores
-
-	unit := strings.ReplaceAll(readFile(d.t, "systemd/zephyr-"+role+".service"), "\\\n", " ")
-	line := os.Expand(findMatches(`ExecStart=\S+ (.*)`, unit)[0], func(name string) string {
-		require.Contains(d.t, variables, name)
-		return variables[name]
-	})
-	arguments := strings.Fields(strings.ReplaceAll(line, "=/", "="+host+"/") + " --memory=256MiB")
-	command := exec.Command(d.getPath("zephyr"), arguments...)
-	command.Dir, command.Stderr = d.directory, d.t.Output()
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(d.t, command.Start())
-	d.t.Cleanup(func() {
-		require.NoError(d.t, command.Process.Kill())
-		require.ErrorContains(d.t, command.Wait(), "killed")
-	})
 }
 
 func fetchURL(t require.TestingT, httpClient *http.Client, url string) string {

@@ -36,6 +36,9 @@ type container struct {
 	}
 	LivenessProbe  probe `yaml:"livenessProbe"`
 	ReadinessProbe probe `yaml:"readinessProbe"`
+	Lifecycle      struct {
+		PreStop struct{ Exec struct{ Command []string } } `yaml:"preStop"`
+	}
 }
 
 type probe struct {
@@ -105,12 +108,20 @@ func (k *kubernetes) publishNames() {
 }
 
 func (k *kubernetes) startPod(pod *pod, address string) {
-	replacer := strings.NewReplacer("$(POD_NAME)", pod.name, "$(NODE_NAME)", "host-"+address, "$(ZONE)", "",
+	replacer := strings.NewReplacer("$(POD_NAME)", pod.name, "$(ZEPHYR_MACHINE)", "host-"+address, "$(ZONE)", "",
 		"0.0.0.0", address, "=/certs", "=certs", "=/data", "="+pod.name)
 	arguments := strings.Fields(replacer.Replace(strings.Join(pod.Args, " ")) + " --memory=256MiB")
 	pod.address, pod.command = address, k.newCommand(arguments...)
 	pod.command.Stderr = k.t.Output()
 	require.NoError(k.t, pod.command.Start())
+}
+
+func (k *kubernetes) runPreStopHook(pod *pod) string {
+	command := k.newCommand(append(pod.Lifecycle.PreStop.Exec.Command[1:], "--certs-dir=certs", "--wait="+waitTimeout.String())...)
+	command.Env = append(command.Env, "ZEPHYR_MACHINE=host-"+pod.address)
+	output, err := command.CombinedOutput()
+	require.NoError(k.t, err, "%s", output)
+	return string(output)
 }
 
 func (k *kubernetes) killPod(pod *pod) {
@@ -170,6 +181,15 @@ func TestPodsSurviveLateAndChangingDNSRecords(t *testing.T) {
 	_, job := readManifest(t, "init")
 	k.waitForCommand(append(job.Args, "--certs-dir=certs")...)
 	requireService("first")
+
+	// Each hook waits for the pod before it, which returns on another machine.
+	for index, pod := range []*pod{k.pods[0], k.pods[3], k.pods[1]} {
+		require.Contains(t, k.runPreStopHook(pod), pod.name)
+		k.killPod(pod)
+		k.startPod(pod, getAddress(2*len(k.pods)+index))
+		k.publishNames()
+	}
+	requireService("restarted")
 
 	// The running pods must resolve the names again.
 	for index, pod := range k.pods {

@@ -72,6 +72,10 @@ func printCell(writer io.Writer, cell *zephyrv1.CellStatus) (err error) {
 	if len(catchingUpNames) > 0 {
 		fmt.Fprintf(writer, "CATCHING UP: %s\n", strings.Join(catchingUpNames, ", "))
 	}
+	for _, maintenance := range cell.Maintenances {
+		fmt.Fprintf(writer, "MAINTENANCE: %s, for at most %v\n",
+			formatMachineOrZone(maintenance.Machine, maintenance.Zone), time.Duration(maintenance.RemainingSeconds)*time.Second)
+	}
 	for _, awaited := range cell.AwaitedStores {
 		fmt.Fprintf(writer, "WAITING: %s\n", escapeMessage(awaited.Advice))
 	}
@@ -113,17 +117,22 @@ func printRangeCounts(writer io.Writer, cell *zephyrv1.CellStatus) {
 
 func printNodes(writer io.Writer, cell *zephyrv1.CellStatus) error {
 	rows := newTable(writer)
-	rows.addRow("NAME", "ROLE", "STATE", "ADDRESS", "ZONE", "RANGES", "LEADERS", "STORED", "READS/S", "WRITES/S", "SHED/S", "HIT RATE", "RELEASE")
+	rows.addRow("NAME", "ROLE", "STATE", "ADDRESS", "ZONE", "RANGES", "LEADERS", "STORED", "READS/S", "WRITES/S", "SHED/S", "HIT RATE", "RELEASE", "HOLDERS")
 	lacksLoad, lacksRanges := cell.Error != "", cell.MayLackRanges && cell.RangeCount+cell.SystemRangeCount == 0
 	for _, node := range cell.Nodes {
-		var hitRate any = "-"
+		var hitRate, holders any = "-", "-"
+		if len(node.PositionHolders) > 0 {
+			holders = fmt.Sprintf("%d/%d", node.WorkingHolderCount, len(node.PositionHolders))
+		} else if node.Role == "store" {
+			holders = maskIf(lacksLoad, "-")
+		}
 		if node.Role == "cache" {
 			hitRate = maskIf(lacksLoad, fmt.Sprintf("%.0f%%", 100*node.CacheHitRate))
 		}
 		rows.addRow(node.Name, node.Role, node.State, node.Address, cmp.Or(node.Zone, "-"),
 			maskIf(lacksRanges, node.RangeCount), maskIf(lacksRanges, node.LeaderCount), maskIf(lacksLoad, formatByteCount(node.StoredBytes)),
 			maskIf(lacksLoad, roundRate(node.ReadsPerSecond)), maskIf(lacksLoad, roundRate(node.WritesPerSecond)),
-			maskIf(lacksLoad, roundRate(node.ShedPerSecond)), hitRate, formatVersion(node.Release.GetSupportedVersion()))
+			maskIf(lacksLoad, roundRate(node.ShedPerSecond)), hitRate, formatVersion(node.Release.GetSupportedVersion()), holders)
 	}
 	return rows.Flush()
 }

@@ -7,7 +7,7 @@ spec:
   replicas: 3
   # No pod is ready before the cluster is initialized, so none may wait for another.
   podManagementPolicy: Parallel
-  # A ready store may not have caught up, so the operator restarts one pod at a time.
+  # The preStop hook needs a finalized cluster, so the operator restarts the pods.
   updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: zephyr, app.kubernetes.io/component: store}
@@ -15,21 +15,23 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: zephyr, app.kubernetes.io/component: store}
     spec:
-      # The hand-off after SIGTERM takes at most 10 s.
-      terminationGracePeriodSeconds: 60
+      # This covers the preStop hook and the hand-off after SIGTERM.
+      terminationGracePeriodSeconds: 660
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
-              labelSelector:
-                matchLabels: {app.kubernetes.io/name: zephyr, app.kubernetes.io/component: store}
       topologySpreadConstraints:
+        # Stores share a machine only once every machine has one.
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          minDomains: 3
+          nodeTaintsPolicy: Honor
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: zephyr, app.kubernetes.io/component: store}
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
@@ -42,7 +44,7 @@ spec:
             - store
             - --data-dir=/data/store
             - --name=$(POD_NAME)
-            - --machine=$(NODE_NAME)
+            - --machine=$(ZEPHYR_MACHINE)
             - --zone=$(ZONE)
             - --listen=0.0.0.0:7411
             - --http-listen=0.0.0.0:7410
@@ -57,7 +59,7 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            - name: NODE_NAME
+            - name: ZEPHYR_MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - name: ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
@@ -80,6 +82,18 @@ spec:
             httpGet: {scheme: HTTPS, port: https, path: /readyz}
             periodSeconds: 5
             timeoutSeconds: 3
+          # It waits until the cell can spare this machine, and hands off its work.
+          lifecycle:
+            preStop:
+              exec:
+                command:
+                  - /zephyr
+                  - maintenance
+                  - start
+                  - --until-restart
+                  - --wait=10m
+                  - --join=store-0.nodes.zephyr.svc:7411,store-1.nodes.zephyr.svc:7411,store-2.nodes.zephyr.svc:7411
+                  - --certs-dir=/certs
           resources:
             requests: {cpu: 8, memory: 12Gi}
             limits: {memory: 12Gi}

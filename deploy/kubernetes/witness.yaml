@@ -14,8 +14,8 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: zephyr, app.kubernetes.io/component: witness}
     spec:
-      # The hand-off after SIGTERM takes at most 10 s.
-      terminationGracePeriodSeconds: 30
+      # This covers the preStop hook and the hand-off after SIGTERM.
+      terminationGracePeriodSeconds: 660
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true
@@ -41,7 +41,7 @@ spec:
             - witness
             - --data-dir=/data/witness
             - --name=$(POD_NAME)
-            - --machine=$(NODE_NAME)
+            - --machine=$(ZEPHYR_MACHINE)
             - --zone=$(ZONE)
             - --listen=0.0.0.0:7421
             - --http-listen=0.0.0.0:7420
@@ -53,7 +53,7 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            - name: NODE_NAME
+            - name: ZEPHYR_MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - name: ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
@@ -68,6 +68,18 @@ spec:
             httpGet: {scheme: HTTPS, port: https, path: /readyz}
             periodSeconds: 5
             timeoutSeconds: 3
+          # It waits until the cell can spare this machine, and hands off its work.
+          lifecycle:
+            preStop:
+              exec:
+                command:
+                  - /zephyr
+                  - maintenance
+                  - start
+                  - --until-restart
+                  - --wait=10m
+                  - --join=store-0.nodes.zephyr.svc:7411,store-1.nodes.zephyr.svc:7411,store-2.nodes.zephyr.svc:7411
+                  - --certs-dir=/certs
           resources:
             requests: {cpu: 1, memory: 1536Mi}
             limits: {memory: 1536Mi}

@@ -23,8 +23,18 @@ func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report.RedirectedCacheAddresses = s.controllers.redirectedCaches.Pop(s.controllers.redirectedCaches.Len())
 	report.HasDivergedReplica, report.Health = s.hasDivergedReplica, s.monitor.NewReport(s.peers.IsRetained)
 	report.PositionHolderIds, report.IsDiskProven = s.protection.ListHolderIDs(), s.protection.IsDiskProven()
-	report.SilentHolderIds = s.protection.ListSilentHolderIDs()
+	report.SilentHolderIds, report.LaggingStoreIds = s.protection.ListSilentHolderIDs(), s.listLaggingStoreIDs()
 	heartbeat.Store = report
+}
+
+// listLaggingStoreIDs skips the quiescent leaders, whose live followers have the whole log.
+func (s *Store) listLaggingStoreIDs() (storeIDs []uint32) {
+	for _, r := range s.scheduler.ticking {
+		if r.leader != nil {
+			storeIDs = r.leader.AppendLaggingStoreIDs(storeIDs)
+		}
+	}
+	return storeIDs
 }
 
 // isRefusedLearner reports whether a snapshot with descriptor d would give a draining store a replica.

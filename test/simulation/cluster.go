@@ -52,7 +52,9 @@ type Options struct {
 	// InitialVersion is clusterversion.Latest by default. See [Cluster.FinalizeUpgrade].
 	InitialVersion clusterversion.Version
 	// ZoneCount is the number of zones, "a" and so on, over which each role's nodes alternate. By default they have none.
-	ZoneCount     int
+	ZoneCount int
+	// MachineCount is the number of machines, "m1" and so on, over which each role's nodes alternate. By default each has its own.
+	MachineCount  int
 	LoopsPerCache int
 	// CacheIntake defaults to that of a real cache.
 	CacheIntake batching.Stage
@@ -258,12 +260,15 @@ func (c *Cluster) requireSuccess(reply *wire.Message) {
 func (c *Cluster) addNodes(cell uint32, role wire.NodeRole, count int) {
 	for i := range count {
 		name := c.namePrefix + fmt.Sprintf("%s-%d%c", member.FormatRole(role), cell, 'a'+i)
-		zone := ""
+		zone, machine := "", name
+		if c.options.MachineCount > 0 {
+			machine = fmt.Sprint("m", 1+i%c.options.MachineCount)
+		}
 		if c.options.ZoneCount > 0 {
 			zone = string(rune('a' + i%c.options.ZoneCount))
 		}
 		c.Nodes = append(c.Nodes, &Node{
-			Node:    &wire.Node{Role: role, Cell: cell, Name: name, Address: name, Machine: name, Zone: zone},
+			Node:    &wire.Node{Role: role, Cell: cell, Name: name, Address: name, Machine: machine, Zone: zone},
 			cluster: c, logger: c.newLogger(name), disk: &disk{memory: vfs.NewCrashableMem()},
 		})
 	}

@@ -71,6 +71,11 @@ func (o *Operator) SetDraining(node *Node, isDraining bool, done func(reply *wir
 	o.controllers.Call(&wire.Control{Cell: node.Cell, Body: &wire.Control_Drain{Drain: request}}, operatorTimeout, done)
 }
 
+// SetMaintenance starts or ends a maintenance in cell.
+func (o *Operator) SetMaintenance(cell uint32, request *zephyrv1.MaintenanceRequest, done func(reply *wire.Message)) {
+	o.controllers.Call(&wire.Control{Cell: cell, Body: &wire.Control_Maintenance{Maintenance: request}}, operatorTimeout, done)
+}
+
 func (o *Operator) callLeader(route *wire.Route, request *wire.StoreRequest, done func(reply *wire.Message)) {
 	leader := cmp.Or(routing.FindReplicaOnStore(route.Range, route.LeaderStoreId), route.Range.Replicas[0])
 	request.RangeId = route.Range.RangeId

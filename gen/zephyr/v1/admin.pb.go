@@ -145,8 +145,9 @@ type CellStatus struct {
 	OutdatedRangeCount uint32 `protobuf:"varint,90,opt,name=outdated_range_count,json=outdatedRangeCount,proto3" json:"outdated_range_count,omitempty"`
 	// Ranges that the loss of one machine or zone would stop, because it has too many of their working
 	// voters or witnesses. The cell's only machine and its only zone do not count.
-	AtRiskRangeCount uint32            `protobuf:"varint,80,opt,name=at_risk_range_count,json=atRiskRangeCount,proto3" json:"at_risk_range_count,omitempty"`
-	CriticalDomains  []*CriticalDomain `protobuf:"bytes,81,rep,name=critical_domains,json=criticalDomains,proto3" json:"critical_domains,omitempty"`
+	AtRiskRangeCount uint32               `protobuf:"varint,80,opt,name=at_risk_range_count,json=atRiskRangeCount,proto3" json:"at_risk_range_count,omitempty"`
+	CriticalDomains  []*CriticalDomain    `protobuf:"bytes,81,rep,name=critical_domains,json=criticalDomains,proto3" json:"critical_domains,omitempty"`
+	Maintenances     []*MaintenanceStatus `protobuf:"bytes,210,rep,name=maintenances,proto3" json:"maintenances,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -331,6 +332,13 @@ func (x *CellStatus) GetAtRiskRangeCount() uint32 {
 func (x *CellStatus) GetCriticalDomains() []*CriticalDomain {
 	if x != nil {
 		return x.CriticalDomains
+	}
+	return nil
+}
+
+func (x *CellStatus) GetMaintenances() []*MaintenanceStatus {
+	if x != nil {
+		return x.Maintenances
 	}
 	return nil
 }
@@ -532,6 +540,11 @@ type NodeStatus struct {
 	IsUp bool `protobuf:"varint,16,opt,name=is_up,json=isUp,proto3" json:"is_up,omitempty"`
 	// The store is running and reachable, and not up only because it has just started or reconnected.
 	IsCatchingUp bool `protobuf:"varint,200,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	// The node's machine or zone is in maintenance.
+	IsInMaintenance bool `protobuf:"varint,210,opt,name=is_in_maintenance,json=isInMaintenance,proto3" json:"is_in_maintenance,omitempty"`
+	// Of a store: the names of its position holders, and how many of them work and answer it.
+	PositionHolders    []string `protobuf:"bytes,211,rep,name=position_holders,json=positionHolders,proto3" json:"position_holders,omitempty"`
+	WorkingHolderCount uint32   `protobuf:"varint,212,opt,name=working_holder_count,json=workingHolderCount,proto3" json:"working_holder_count,omitempty"`
 	// The rest is for caches. Errors are "unavailable" and "deadline_exceeded".
 	ErrorsPerSecond float64 `protobuf:"fixed64,17,opt,name=errors_per_second,json=errorsPerSecond,proto3" json:"errors_per_second,omitempty"`
 	// The point reads on which cache_hit_rate is based.
@@ -692,6 +705,27 @@ func (x *NodeStatus) GetIsCatchingUp() bool {
 		return x.IsCatchingUp
 	}
 	return false
+}
+
+func (x *NodeStatus) GetIsInMaintenance() bool {
+	if x != nil {
+		return x.IsInMaintenance
+	}
+	return false
+}
+
+func (x *NodeStatus) GetPositionHolders() []string {
+	if x != nil {
+		return x.PositionHolders
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetWorkingHolderCount() uint32 {
+	if x != nil {
+		return x.WorkingHolderCount
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetErrorsPerSecond() float64 {
@@ -2053,10 +2087,10 @@ var File_zephyr_v1_admin_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\"\x12\n" +
+	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\x92\b\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xd5\b\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -2085,7 +2119,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0edeparted_nodes\x18( \x03(\v2\x15.zephyr.v1.NodeStatusR\rdepartedNodes\x120\n" +
 	"\x14outdated_range_count\x18Z \x01(\rR\x12outdatedRangeCount\x12-\n" +
 	"\x13at_risk_range_count\x18P \x01(\rR\x10atRiskRangeCount\x12D\n" +
-	"\x10critical_domains\x18Q \x03(\v2\x19.zephyr.v1.CriticalDomainR\x0fcriticalDomains\"^\n" +
+	"\x10critical_domains\x18Q \x03(\v2\x19.zephyr.v1.CriticalDomainR\x0fcriticalDomains\x12A\n" +
+	"\fmaintenances\x18\xd2\x01 \x03(\v2\x1c.zephyr.v1.MaintenanceStatusR\fmaintenances\"^\n" +
 	"\x0eCriticalDomain\x12\x17\n" +
 	"\ais_zone\x18\x01 \x01(\bR\x06isZone\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2100,7 +2135,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"rangeCount\x12\x12\n" +
 	"\x04veto\x18\x06 \x01(\tR\x04veto\x126\n" +
 	"\x17skipped_in_milliseconds\x18\a \x01(\rR\x15skippedInMilliseconds\x12\x16\n" +
-	"\x06advice\x18\b \x01(\tR\x06advice\"\xf6\x05\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\"\x82\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2121,7 +2156,10 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0ecache_hit_rate\x18\x0e \x01(\x01R\fcacheHitRate\x12&\n" +
 	"\x0fshed_per_second\x18\x0f \x01(\x01R\rshedPerSecond\x12\x13\n" +
 	"\x05is_up\x18\x10 \x01(\bR\x04isUp\x12%\n" +
-	"\x0eis_catching_up\x18\xc8\x01 \x01(\bR\fisCatchingUp\x12*\n" +
+	"\x0eis_catching_up\x18\xc8\x01 \x01(\bR\fisCatchingUp\x12+\n" +
+	"\x11is_in_maintenance\x18\xd2\x01 \x01(\bR\x0fisInMaintenance\x12*\n" +
+	"\x10position_holders\x18\xd3\x01 \x03(\tR\x0fpositionHolders\x121\n" +
+	"\x14working_holder_count\x18\xd4\x01 \x01(\rR\x12workingHolderCount\x12*\n" +
 	"\x11errors_per_second\x18\x11 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
 	"\x12lookups_per_second\x18\x12 \x01(\x01R\x10lookupsPerSecond\x120\n" +
 	"\baccounts\x18\x13 \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
@@ -2230,14 +2268,15 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x1b\n" +
 	"\tleader_id\x18\x03 \x01(\rR\bleaderId\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress2\xc8\a\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress2\x96\b\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.zephyr.v1.GetStatusRequest\x1a\x1c.zephyr.v1.GetStatusResponse\x12I\n" +
 	"\n" +
 	"ListRanges\x12\x1c.zephyr.v1.ListRangesRequest\x1a\x1d.zephyr.v1.ListRangesResponse\x12:\n" +
 	"\x05Split\x12\x17.zephyr.v1.SplitRequest\x1a\x18.zephyr.v1.SplitResponse\x12:\n" +
 	"\x05Drain\x12\x17.zephyr.v1.DrainRequest\x1a\x18.zephyr.v1.DrainResponse\x12=\n" +
-	"\x06Remove\x12\x18.zephyr.v1.RemoveRequest\x1a\x19.zephyr.v1.RemoveResponse\x12=\n" +
+	"\x06Remove\x12\x18.zephyr.v1.RemoveRequest\x1a\x19.zephyr.v1.RemoveResponse\x12L\n" +
+	"\vMaintenance\x12\x1d.zephyr.v1.MaintenanceRequest\x1a\x1e.zephyr.v1.MaintenanceResponse\x12=\n" +
 	"\x06Verify\x12\x18.zephyr.v1.VerifyRequest\x1a\x19.zephyr.v1.VerifyResponse\x12I\n" +
 	"\n" +
 	"ExportPart\x12\x1c.zephyr.v1.ExportPartRequest\x1a\x1d.zephyr.v1.ExportPartResponse\x12@\n" +
@@ -2287,17 +2326,20 @@ var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*RecoverResponse)(nil),          // 22: zephyr.v1.RecoverResponse
 	(*LocateKeyRequest)(nil),         // 23: zephyr.v1.LocateKeyRequest
 	(*LocateKeyResponse)(nil),        // 24: zephyr.v1.LocateKeyResponse
-	(*Release)(nil),                  // 25: zephyr.v1.Release
-	(*ExportPartRequest)(nil),        // 26: zephyr.v1.ExportPartRequest
-	(*GetUpgradeStatusRequest)(nil),  // 27: zephyr.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),   // 28: zephyr.v1.FinalizeUpgradeRequest
-	(*ListSettingsRequest)(nil),      // 29: zephyr.v1.ListSettingsRequest
-	(*ChangeSettingRequest)(nil),     // 30: zephyr.v1.ChangeSettingRequest
-	(*ExportPartResponse)(nil),       // 31: zephyr.v1.ExportPartResponse
-	(*GetUpgradeStatusResponse)(nil), // 32: zephyr.v1.GetUpgradeStatusResponse
-	(*FinalizeUpgradeResponse)(nil),  // 33: zephyr.v1.FinalizeUpgradeResponse
-	(*ListSettingsResponse)(nil),     // 34: zephyr.v1.ListSettingsResponse
-	(*ChangeSettingResponse)(nil),    // 35: zephyr.v1.ChangeSettingResponse
+	(*MaintenanceStatus)(nil),        // 25: zephyr.v1.MaintenanceStatus
+	(*Release)(nil),                  // 26: zephyr.v1.Release
+	(*MaintenanceRequest)(nil),       // 27: zephyr.v1.MaintenanceRequest
+	(*ExportPartRequest)(nil),        // 28: zephyr.v1.ExportPartRequest
+	(*GetUpgradeStatusRequest)(nil),  // 29: zephyr.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),   // 30: zephyr.v1.FinalizeUpgradeRequest
+	(*ListSettingsRequest)(nil),      // 31: zephyr.v1.ListSettingsRequest
+	(*ChangeSettingRequest)(nil),     // 32: zephyr.v1.ChangeSettingRequest
+	(*MaintenanceResponse)(nil),      // 33: zephyr.v1.MaintenanceResponse
+	(*ExportPartResponse)(nil),       // 34: zephyr.v1.ExportPartResponse
+	(*GetUpgradeStatusResponse)(nil), // 35: zephyr.v1.GetUpgradeStatusResponse
+	(*FinalizeUpgradeResponse)(nil),  // 36: zephyr.v1.FinalizeUpgradeResponse
+	(*ListSettingsResponse)(nil),     // 37: zephyr.v1.ListSettingsResponse
+	(*ChangeSettingResponse)(nil),    // 38: zephyr.v1.ChangeSettingResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
@@ -2306,44 +2348,47 @@ var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	4,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
 	5,  // 4: zephyr.v1.CellStatus.departed_nodes:type_name -> zephyr.v1.NodeStatus
 	3,  // 5: zephyr.v1.CellStatus.critical_domains:type_name -> zephyr.v1.CriticalDomain
-	6,  // 6: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
-	6,  // 7: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
-	25, // 8: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
-	11, // 9: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	10, // 10: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
-	11, // 11: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
-	20, // 12: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	0,  // 13: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	8,  // 14: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	12, // 15: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	14, // 16: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	16, // 17: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	18, // 18: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	26, // 19: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
-	21, // 20: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	23, // 21: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
-	27, // 22: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
-	28, // 23: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
-	29, // 24: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
-	30, // 25: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
-	1,  // 26: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	9,  // 27: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	13, // 28: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	15, // 29: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	17, // 30: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	19, // 31: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	31, // 32: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	22, // 33: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	24, // 34: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
-	32, // 35: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
-	33, // 36: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
-	34, // 37: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
-	35, // 38: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
-	26, // [26:39] is the sub-list for method output_type
-	13, // [13:26] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	25, // 6: zephyr.v1.CellStatus.maintenances:type_name -> zephyr.v1.MaintenanceStatus
+	6,  // 7: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
+	6,  // 8: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
+	26, // 9: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
+	11, // 10: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	10, // 11: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
+	11, // 12: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
+	20, // 13: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	0,  // 14: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	8,  // 15: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	12, // 16: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	14, // 17: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	16, // 18: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	27, // 19: zephyr.v1.AdminService.Maintenance:input_type -> zephyr.v1.MaintenanceRequest
+	18, // 20: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	28, // 21: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	21, // 22: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	23, // 23: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
+	29, // 24: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
+	30, // 25: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
+	31, // 26: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
+	32, // 27: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
+	1,  // 28: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	9,  // 29: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	13, // 30: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	15, // 31: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	17, // 32: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	33, // 33: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
+	19, // 34: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	34, // 35: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	22, // 36: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	24, // 37: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	35, // 38: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
+	36, // 39: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
+	37, // 40: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
+	38, // 41: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
+	28, // [28:42] is the sub-list for method output_type
+	14, // [14:28] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }
@@ -2352,6 +2397,7 @@ func file_zephyr_v1_admin_proto_init() {
 		return
 	}
 	file_zephyr_v1_backup_proto_init()
+	file_zephyr_v1_maintenance_proto_init()
 	file_zephyr_v1_settings_proto_init()
 	file_zephyr_v1_upgrade_proto_init()
 	file_zephyr_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}

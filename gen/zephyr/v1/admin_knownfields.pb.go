@@ -72,6 +72,11 @@ func (m *CellStatus) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.Maintenances {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

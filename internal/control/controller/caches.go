@@ -102,13 +102,13 @@ func (s *cacheSet) isDraining(cache *cacheNode) bool {
 	return s.cell.members.findDrainOrder(cache.node.Address).GetIsDraining()
 }
 
-// getServingAddresses returns the caches for clients. Draining and cut-off ones count only if there is no other.
+// getServingAddresses returns the caches for clients. Those that drain, are in maintenance or are cut off count only if there is no other.
 func (s *cacheSet) getServingAddresses() []string {
 	var serving, draining []string
 	for _, cache := range s.caches {
 		switch {
 		case !s.isServing(cache):
-		case s.isDraining(cache) || cache.exclusion.IsActive():
+		case s.isDraining(cache) || s.cell.maintenance.covers(cache.node) || cache.exclusion.IsActive():
 			draining = append(draining, cache.node.Address)
 		default:
 			serving = append(serving, cache.node.Address)

@@ -24,23 +24,24 @@ type cellController struct {
 	// has been silent for the suspect timeout. Nothing is planned or removed before that.
 	hasAllReports bool
 
-	events     *eventLog
-	directory  *directory
-	members    *membership
-	caches     *cacheSet
-	feed       *feed
-	ranges     *rangeTable
-	coverage   *coverage
-	pins       *pinSet
-	uplink     *uplink
-	stores     *storeCaller
-	scheduler  *scheduler
-	operator   *operator
-	cleaner    *cleaner
-	verifier   *verifier
-	alarms     *alarmSet
-	recoveries *recoverySet
-	migrations *migrationLog
+	events      *eventLog
+	directory   *directory
+	members     *membership
+	caches      *cacheSet
+	feed        *feed
+	ranges      *rangeTable
+	coverage    *coverage
+	pins        *pinSet
+	uplink      *uplink
+	stores      *storeCaller
+	scheduler   *scheduler
+	operator    *operator
+	cleaner     *cleaner
+	verifier    *verifier
+	alarms      *alarmSet
+	recoveries  *recoverySet
+	migrations  *migrationLog
+	maintenance *maintenanceSet
 	// foreignProbes has, by store ID, those of probeForeignVoters.
 	foreignProbes map[uint32]*health.Probe
 	restores      *restoreVersionPublisher
@@ -49,6 +50,7 @@ type cellController struct {
 func newCellController(env *environment, state *persistentState) *cellController {
 	c := &cellController{environment: env, events: &eventLog{environment: env}, directory: state.directory}
 	c.scheduler = newScheduler(c)
+	c.maintenance = newMaintenanceSet(c, state.maintenance)
 	c.pins = &pinSet{cell: c, expiries: state.pins}
 	c.alarms = &alarmSet{cell: c, spans: state.alarms, legacyRangeIDs: state.inconsistentRangeIDs}
 
@@ -77,6 +79,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 
 func (c *cellController) tick() {
 	c.uptime += tickInterval
+	c.maintenance.tick()
 	c.members.tick()
 	c.caches.tick()
 	c.checkReports()
@@ -148,6 +151,8 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 		handleSplit(c, r, body.Split)
 	case *wire.Control_Drain:
 		handleDrain(c, r, body.Drain)
+	case *wire.Control_Maintenance:
+		c.maintenance.handleRequest(r, body.Maintenance)
 	case *wire.Control_RetireNode:
 		handleRetireNode(c, r, body.RetireNode.GetNodeId())
 	case *wire.Control_DeclareCellLost:

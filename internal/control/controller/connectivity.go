@@ -157,13 +157,9 @@ func (c *cellController) applyStoreVerdict(store *node, verdict health.StoreVerd
 // listUnobservedStores returns the stores that do not work, and belong to a user range without a working majority.
 // They may serve it among themselves, so only a cache can tell whether they are running.
 func (m *membership) listUnobservedStores() (stores []*wire.Member) {
-	isWorking := func(id uint32) bool {
-		n := m.find(id)
-		return n != nil && n.isWorking()
-	}
 	for _, n := range m.nodes {
 		if n.isStore() && !n.isWorking() && slices.ContainsFunc(m.cell.ranges.summaries, func(summary *placement.Range) bool {
-			return !summary.IsSystem && slices.Contains(summary.Stores, n.Id) && placement.AssessRange(summary, len(summary.Stores), isWorking).IsUnavailable
+			return !summary.IsSystem && slices.Contains(summary.Stores, n.Id) && placement.AssessRange(summary, len(summary.Stores), m.isWorking).IsUnavailable
 		}) {
 			stores = append(stores, n.getMember())
 		}

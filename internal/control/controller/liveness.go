@@ -36,6 +36,11 @@ type node struct {
 	probe health.Probe
 	// diskFault lasts while the node reports a stalled disk.
 	diskFault fault
+	// startedAt is Heartbeat.started_unix_nanoseconds, or 0 before the first heartbeat.
+	startedAt int64
+	// Until repairHeldUntil, which follows the end of a maintenance, silence does not cost the node its ID or its ranges.
+	repairHeldUntil time.Duration
+	isInMaintenance bool
 	// isUnverified means that the node has joined in this term, and has not answered a ping yet.
 	isUnverified bool
 
@@ -78,9 +83,11 @@ type node struct {
 	// cacheExclusion follows verdict.IsMissedByCaches.
 	cacheExclusion health.Exclusion
 	load           storeLoad
-	// isRepairDelayed means that the store is down with its whole zone, or was until a dead timeout before zoneRecoveryEndsAt.
+	// isRepairDelayed means that the store is in maintenance or down with its whole zone, or was until recently.
 	isRepairDelayed    bool
 	zoneRecoveryEndsAt time.Duration
+	// These are from the last report.
+	holderIDs, silentHolderIDs, laggingStoreIDs []uint32
 	// lastActiveAt is when the store last reported a change.
 	lastActiveAt time.Duration
 }
@@ -119,6 +126,7 @@ func (n *node) recordReport(report *wire.StoreReport, now time.Duration) {
 	n.diskFault.update(report.IsStalled, now)
 	n.spaceFault.update(report.IsDiskFull, now)
 	n.recordHealth(report.Health, now)
+	n.holderIDs, n.silentHolderIDs, n.laggingStoreIDs = report.PositionHolderIds, report.SilentHolderIds, report.LaggingStoreIds
 	n.reserveBytes, n.hasDivergedReplica = report.DiskReserveBytes, report.HasDivergedReplica
 	n.isStopping, n.isRecovering, n.shedPerSecond = report.IsStopping, report.IsRecovering, report.ShedPerSecond
 	n.capacityBytes, n.availableBytes, n.isBulkLoading = report.DiskCapacityBytes, report.DiskAvailableBytes, report.IsBulkLoading
@@ -168,7 +176,9 @@ func (m *membership) tick() {
 	m.finishConfirmedRevocations()
 	m.retryBlockedRevocations()
 	for _, n := range slices.Clone(m.nodes) {
+		m.updateRepairDelay(n)
 		switch silence := c.uptime - n.lastSeenAt; {
+		case c.uptime < n.repairHeldUntil:
 		case !n.isStore() && silence >= c.config.DeadTimeout/2:
 			m.retire(n, "it is silent")
 		case silence >= c.config.DeadTimeout && (n.IsDraining || m.isReplaced(n) || silence >= retireTimeoutFactor*c.config.DeadTimeout) &&
@@ -178,9 +188,6 @@ func (m *membership) tick() {
 		}
 		m.updateState(n)
 		m.updateFullness(n)
-		if n.isStore() {
-			m.updateRepairDelay(n)
-		}
 	}
 }
 
@@ -191,6 +198,12 @@ func (m *membership) updateFullness(n *node) {
 		}
 		m.cell.scheduler.requestPlan()
 	}
+}
+
+// isWorking is false for an ID that is no member.
+func (m *membership) isWorking(id uint32) bool {
+	n := m.find(id)
+	return n != nil && n.isWorking()
 }
 
 func (m *membership) isSendingHeartbeats(n *node) bool {
@@ -229,7 +242,7 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, ReserveBytes: n.reserveBytes, IsFull: n.isFull,
 			CPUCount: n.load.cpuCount, IsSaturated: n.load.isSaturated, IsOverloadLasting: n.load.isOverloadLasting,
 			IsBulkLoading: n.isBulkLoading, IsUnfitToLead: m.isUnfitToLead(n.Id), IsCutOffFromCaches: n.cacheExclusion.IsActive(),
-			UnreachableStores: n.verdict.UnreachableStoreIDs,
+			UnreachableStores: n.verdict.UnreachableStoreIDs, IsInMaintenance: n.isInMaintenance && !n.IsDraining,
 		}
 		if n.isStore() {
 			stores = append(stores, summary)

@@ -127,6 +127,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 			n.Node = heartbeat.Node
 			m.save()
 		}
+		n.startedAt = heartbeat.StartedUnixNanoseconds
 		m.probeMember(n)
 		if n.isStore() {
 			m.handleStoreHeartbeat(r, n, heartbeat.Store)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -91,4 +92,22 @@ func chooseHolders(store *node, nodes []*node, currentIDs []uint32) (chosen []*n
 	}
 	slices.SortFunc(chosen, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
 	return chosen
+}
+
+// countAvailableHolders returns how many position holders of store answer it and satisfy isAvailable.
+func (n *node) countAvailableHolders(isAvailable func(id uint32) bool) (holderCount int) {
+	for _, id := range n.holderIDs {
+		if isAvailable(id) && !slices.Contains(n.silentHolderIDs, id) {
+			holderCount++
+		}
+	}
+	return holderCount
+}
+
+// describeHolders returns the fields of NodeStatus about the position holders of store.
+func (m *membership) describeHolders(store *node) (names []string, workingCount uint32) {
+	for _, id := range store.holderIDs {
+		names = append(names, m.getName(&wire.Member{Id: id, Address: fmt.Sprintf("retired store %d", id)}))
+	}
+	return names, uint32(store.countAvailableHolders(m.isWorking))
 }

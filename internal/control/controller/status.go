@@ -20,6 +20,7 @@ func handleGetStatus(c *cellController, r request) {
 	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
 	status.IsDraining, status.DepartedNodes = !c.isInService(), c.members.listDepartedNodes(status.Nodes)
 	status.BlockedRevocations = append(c.members.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
+	status.Maintenances = c.maintenance.describe()
 	status.OutdatedRangeCount = c.countOutdatedRanges()
 	status.StoreFaults = c.members.describeStoreFaults()
 	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete()
@@ -76,6 +77,8 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	for _, n := range c.members.nodes {
 		status := newMemberStatus(n, c.scheduler.assessment.Nodes[n.Id], memberTarget{c, n}.getProgress().IsFinished)
 		status.IsCatchingUp = n.isStore() && !n.isWorking() && c.members.isSendingHeartbeats(n) && !n.isStopping && n.describeFault() == ""
+		status.IsInMaintenance = n.isInMaintenance
+		status.PositionHolders, status.WorkingHolderCount = c.members.describeHolders(n)
 		statuses = append(statuses, status)
 	}
 	// Stores come before witnesses.
@@ -91,6 +94,7 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 		status.ReadsPerSecond, status.WritesPerSecond = report.GetReadsPerSecond(), report.GetWritesPerSecond()
 		status.CacheHitRate, status.ShedPerSecond = report.GetHitRate(), report.GetShedPerSecond()
 		status.ErrorsPerSecond, status.LookupsPerSecond = report.GetErrorsPerSecond(), report.GetLookupsPerSecond()
+		status.IsInMaintenance = c.maintenance.covers(cache.node)
 		status.Accounts, status.Buckets = report.GetAccounts(), report.GetBuckets()
 		statuses = append(statuses, status)
 	}

@@ -23,6 +23,7 @@ const (
 
 	// A cell.
 	membershipKey      = "membership"    // wire.MembershipRecord
+	maintenanceKey     = "maintenance"   // wire.MaintenanceRecord, from cluster version 5 on
 	pinPrefix          = "pin/"          // + key of a manual split: a Unix time in seconds, which is never read
 	inconsistentPrefix = "inconsistent/" // + range ID: an alarm of disk formats 1 to 3
 	alarmPrefix        = "alarm/"        // + start key: wire.Span, whose replicas differ
@@ -88,6 +89,7 @@ type persistentState struct {
 
 	// membership is nil for a cell's first controller.
 	membership           *wire.MembershipRecord
+	maintenance          *wire.MaintenanceRecord
 	pins                 map[string]time.Duration
 	inconsistentRangeIDs []uint64 // ascending
 	alarms               []*wire.Span
@@ -139,6 +141,9 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 	case membershipKey:
 		s.membership = &wire.MembershipRecord{}
 		err = proto.Unmarshal(record.Value, s.membership)
+	case maintenanceKey:
+		s.maintenance = &wire.MaintenanceRecord{}
+		err = proto.Unmarshal(record.Value, s.maintenance)
 	case pinPrefix:
 		s.pins[suffix] = 0
 	case inconsistentPrefix:

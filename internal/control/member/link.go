@@ -61,6 +61,8 @@ type Link struct {
 	loop   event.Loop
 	config LinkConfig
 	logger *slog.Logger
+	// startedAt is Heartbeat.started_unix_nanoseconds.
+	startedAt int64
 	// cacheIdentity replaces config.Identity if that is nil.
 	cacheIdentity *wire.Identity
 	// candidateClusterID is the cluster that a node without one tries to join in this round of its search, or 0.
@@ -95,7 +97,7 @@ type Link struct {
 // NewLink returns a link that sends its first heartbeat in a later iteration.
 func NewLink(loop event.Loop, config LinkConfig) *Link {
 	l := &Link{loop: loop, config: config, logger: cmp.Or(config.Logger, slog.Default()), peers: map[string]*rpc.Peer{}}
-	l.surveyPeers = rpc.NewPool(loop)
+	l.surveyPeers, l.startedAt = rpc.NewPool(loop), loop.WallTime().UnixNano()
 	if config.Identity == nil {
 		// A cache's link to a second cell keeps the cluster that the first has found.
 		l.cacheIdentity = &wire.Identity{Incarnation: max(1, loop.Rand().Uint64()), ClusterId: loop.GetIdentity().ClusterID}
@@ -210,7 +212,7 @@ func (l *Link) sendHeartbeat() {
 	}
 	l.bindLoop() // The identity may have been reset.
 	heartbeat := &wire.Heartbeat{Node: DescribeNode(l.loop, l.config.Node), Incarnation: identity.Incarnation, ClusterId: clusterID, NodeId: identity.NodeId}
-	heartbeat.SettingsRevision = identity.Settings.GetRevision()
+	heartbeat.SettingsRevision, heartbeat.StartedUnixNanoseconds = identity.Settings.GetRevision(), l.startedAt
 	if l.config.FillHeartbeat != nil {
 		l.config.FillHeartbeat(heartbeat, l.reportedIncarnation != identity.Incarnation)
 	}

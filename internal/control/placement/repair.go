@@ -42,7 +42,7 @@ func (p *planner) repairReplicas() {
 
 func (p *planner) needsHandOff(r *Range) bool {
 	leader := p.getNode(r.Leader)
-	return r.IsSystem && leader.IsCutOffFromCaches || !r.IsSystem && leader.IsUnfitToLead ||
+	return leader.IsInMaintenance && leader.State == Draining || r.IsSystem && leader.IsCutOffFromCaches || !r.IsSystem && leader.IsUnfitToLead ||
 		!leader.reachesAll(r.Stores) && p.pickLeaderReaching(r, r.Stores, r.Stores) != 0
 }
 
@@ -76,7 +76,7 @@ func (p *planner) getUrgency(r *Range) int {
 
 func (p *planner) needsReplacement(id uint32) bool {
 	n := p.getNode(id)
-	return n.State == Dead || n.State == Draining || n.State == Live && n.IsFull
+	return n.State == Dead || n.State == Draining && !n.IsInMaintenance || n.State == Live && n.IsFull
 }
 
 func (p *planner) repairRange(r *Range) {

@@ -18,7 +18,7 @@ const (
 	Dead State = iota
 	// Suspect nodes keep what they have and receive nothing.
 	Suspect
-	// Draining nodes work and are replaced.
+	// Draining nodes work, receive nothing, and are replaced unless they are in maintenance.
 	Draining
 	// Live nodes receive work.
 	Live
@@ -51,6 +51,8 @@ type Node struct {
 	IsUnfitToLead bool
 	// IsCutOffFromCaches implies IsUnfitToLead, and means that the store must run no controller either.
 	IsCutOffFromCaches bool
+	// IsInMaintenance means that the node keeps its ranges and leads none. Its State is not Live.
+	IsInMaintenance bool
 	// UnreachableStores holds the working stores to which this one has no link.
 	UnreachableStores []uint32
 }

@@ -73,7 +73,7 @@ func (c caller) awaitReply(
 		return nil, connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
 	case reply := <-replies:
 		if failure := reply.GetError(); failure != nil {
-			return nil, convertError(failure)
+			return nil, ConvertError(failure)
 		}
 		return reply, nil
 	}
@@ -87,7 +87,8 @@ func limitTimeout(ctx context.Context, timeout time.Duration, fraction float64) 
 	return timeout
 }
 
-func convertError(failure *wire.Error) error {
+// ConvertError returns the *connect.Error for the failure of a native call.
+func ConvertError(failure *wire.Error) error {
 	code := connect.CodeUnavailable
 	switch failure.Code {
 	case wire.Code_CODE_RANGE_MISMATCH:

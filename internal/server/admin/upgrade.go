@@ -22,7 +22,7 @@ func (s *service) requireClusterVersion(required clusterversion.Version, feature
 	versions := make(chan clusterversion.Version, 1)
 	s.loop.Post(func() { versions <- s.loop.GetIdentity().ClusterVersion })
 	if refusal := clusterversion.Require(<-versions, required, feature); refusal != nil {
-		return convertError(refusal)
+		return ConvertError(refusal)
 	}
 	return nil
 }

@@ -43,6 +43,9 @@ const (
 	AdminServiceDrainProcedure = "/zephyr.v1.AdminService/Drain"
 	// AdminServiceRemoveProcedure is the fully-qualified name of the AdminService's Remove RPC.
 	AdminServiceRemoveProcedure = "/zephyr.v1.AdminService/Remove"
+	// AdminServiceMaintenanceProcedure is the fully-qualified name of the AdminService's Maintenance
+	// RPC.
+	AdminServiceMaintenanceProcedure = "/zephyr.v1.AdminService/Maintenance"
 	// AdminServiceVerifyProcedure is the fully-qualified name of the AdminService's Verify RPC.
 	AdminServiceVerifyProcedure = "/zephyr.v1.AdminService/Verify"
 	// AdminServiceExportPartProcedure is the fully-qualified name of the AdminService's ExportPart RPC.
@@ -76,6 +79,8 @@ type AdminServiceClient interface {
 	// Remove declares a store, a witness or a cell lost for good. It is idempotent, and refuses what
 	// is alive. For a store it needs no controller.
 	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
+	// Maintenance prepares the stop of a machine or zone, if every range stays available without it, or ends that.
+	Maintenance(context.Context, *connect.Request[v1.MaintenanceRequest]) (*connect.Response[v1.MaintenanceResponse], error)
 	// Verify compares the checksums of one range's replicas.
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
 	// ExportPart makes a store write one part of a backup.
@@ -132,6 +137,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceRemoveProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("Remove")),
+			connect.WithClientOptions(opts...),
+		),
+		maintenance: connect.NewClient[v1.MaintenanceRequest, v1.MaintenanceResponse](
+			httpClient,
+			baseURL+AdminServiceMaintenanceProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Maintenance")),
 			connect.WithClientOptions(opts...),
 		),
 		verify: connect.NewClient[v1.VerifyRequest, v1.VerifyResponse](
@@ -192,6 +203,7 @@ type adminServiceClient struct {
 	split            *connect.Client[v1.SplitRequest, v1.SplitResponse]
 	drain            *connect.Client[v1.DrainRequest, v1.DrainResponse]
 	remove           *connect.Client[v1.RemoveRequest, v1.RemoveResponse]
+	maintenance      *connect.Client[v1.MaintenanceRequest, v1.MaintenanceResponse]
 	verify           *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
 	exportPart       *connect.Client[v1.ExportPartRequest, v1.ExportPartResponse]
 	recover          *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
@@ -225,6 +237,11 @@ func (c *adminServiceClient) Drain(ctx context.Context, req *connect.Request[v1.
 // Remove calls zephyr.v1.AdminService.Remove.
 func (c *adminServiceClient) Remove(ctx context.Context, req *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
 	return c.remove.CallUnary(ctx, req)
+}
+
+// Maintenance calls zephyr.v1.AdminService.Maintenance.
+func (c *adminServiceClient) Maintenance(ctx context.Context, req *connect.Request[v1.MaintenanceRequest]) (*connect.Response[v1.MaintenanceResponse], error) {
+	return c.maintenance.CallUnary(ctx, req)
 }
 
 // Verify calls zephyr.v1.AdminService.Verify.
@@ -278,6 +295,8 @@ type AdminServiceHandler interface {
 	// Remove declares a store, a witness or a cell lost for good. It is idempotent, and refuses what
 	// is alive. For a store it needs no controller.
 	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
+	// Maintenance prepares the stop of a machine or zone, if every range stays available without it, or ends that.
+	Maintenance(context.Context, *connect.Request[v1.MaintenanceRequest]) (*connect.Response[v1.MaintenanceResponse], error)
 	// Verify compares the checksums of one range's replicas.
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
 	// ExportPart makes a store write one part of a backup.
@@ -330,6 +349,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceRemoveProcedure,
 		svc.Remove,
 		connect.WithSchema(adminServiceMethods.ByName("Remove")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceMaintenanceHandler := connect.NewUnaryHandler(
+		AdminServiceMaintenanceProcedure,
+		svc.Maintenance,
+		connect.WithSchema(adminServiceMethods.ByName("Maintenance")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceVerifyHandler := connect.NewUnaryHandler(
@@ -392,6 +417,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceDrainHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveProcedure:
 			adminServiceRemoveHandler.ServeHTTP(w, r)
+		case AdminServiceMaintenanceProcedure:
+			adminServiceMaintenanceHandler.ServeHTTP(w, r)
 		case AdminServiceVerifyProcedure:
 			adminServiceVerifyHandler.ServeHTTP(w, r)
 		case AdminServiceExportPartProcedure:
@@ -435,6 +462,10 @@ func (UnimplementedAdminServiceHandler) Drain(context.Context, *connect.Request[
 
 func (UnimplementedAdminServiceHandler) Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Remove is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Maintenance(context.Context, *connect.Request[v1.MaintenanceRequest]) (*connect.Response[v1.MaintenanceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Maintenance is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error) {

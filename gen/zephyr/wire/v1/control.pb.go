@@ -222,6 +222,7 @@ type Control struct {
 	//	*Control_FinalizeUpgrade
 	//	*Control_GetSettings
 	//	*Control_ChangeSetting
+	//	*Control_Maintenance
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -469,6 +470,15 @@ func (x *Control) GetChangeSetting() *v1.ChangeSettingRequest {
 	return nil
 }
 
+func (x *Control) GetMaintenance() *v1.MaintenanceRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Control_Maintenance); ok {
+			return x.Maintenance
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -571,6 +581,10 @@ type Control_ChangeSetting struct {
 	ChangeSetting *v1.ChangeSettingRequest `protobuf:"bytes,92,opt,name=change_setting,json=changeSetting,proto3,oneof"`
 }
 
+type Control_Maintenance struct {
+	Maintenance *v1.MaintenanceRequest `protobuf:"bytes,210,opt,name=maintenance,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -614,6 +628,8 @@ func (*Control_FinalizeUpgrade) isControl_Body() {}
 func (*Control_GetSettings) isControl_Body() {}
 
 func (*Control_ChangeSetting) isControl_Body() {}
+
+func (*Control_Maintenance) isControl_Body() {}
 
 // FinalizeUpgrade makes the root controller raise the cluster version. It is idempotent.
 type FinalizeUpgrade struct {
@@ -733,6 +749,7 @@ type ControlResponse struct {
 	//	*ControlResponse_LookupSpans
 	//	*ControlResponse_ListRecoveries
 	//	*ControlResponse_Settings
+	//	*ControlResponse_Maintenance
 	Body          isControlResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -910,6 +927,15 @@ func (x *ControlResponse) GetSettings() *Settings {
 	return nil
 }
 
+func (x *ControlResponse) GetMaintenance() *v1.MaintenanceResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_Maintenance); ok {
+			return x.Maintenance
+		}
+	}
+	return nil
+}
+
 type isControlResponse_Body interface {
 	isControlResponse_Body()
 }
@@ -975,6 +1001,10 @@ type ControlResponse_Settings struct {
 	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3,oneof"`
 }
 
+type ControlResponse_Maintenance struct {
+	Maintenance *v1.MaintenanceResponse `protobuf:"bytes,210,opt,name=maintenance,proto3,oneof"`
+}
+
 func (*ControlResponse_Heartbeat) isControlResponse_Body() {}
 
 func (*ControlResponse_GetStatus) isControlResponse_Body() {}
@@ -1004,6 +1034,8 @@ func (*ControlResponse_LookupSpans) isControlResponse_Body() {}
 func (*ControlResponse_ListRecoveries) isControlResponse_Body() {}
 
 func (*ControlResponse_Settings) isControlResponse_Body() {}
+
+func (*ControlResponse_Maintenance) isControlResponse_Body() {}
 
 // Node is what an operator configures about a node.
 type Node struct {
@@ -1359,9 +1391,11 @@ type Heartbeat struct {
 	ReleasedWitnessId uint32 `protobuf:"varint,20,opt,name=released_witness_id,json=releasedWitnessId,proto3" json:"released_witness_id,omitempty"`
 	// For a witness: the version of the RecoveryFence that it has saved and enforces.
 	RecoveryFenceVersion uint64 `protobuf:"varint,40,opt,name=recovery_fence_version,json=recoveryFenceVersion,proto3" json:"recovery_fence_version,omitempty"`
-	SettingsRevision     uint64 `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The wall clock at the start of the node. It tells its runs apart.
+	StartedUnixNanoseconds int64  `protobuf:"varint,210,opt,name=started_unix_nanoseconds,json=startedUnixNanoseconds,proto3" json:"started_unix_nanoseconds,omitempty"`
+	SettingsRevision       uint64 `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1460,6 +1494,13 @@ func (x *Heartbeat) GetReleasedWitnessId() uint32 {
 func (x *Heartbeat) GetRecoveryFenceVersion() uint64 {
 	if x != nil {
 		return x.RecoveryFenceVersion
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetStartedUnixNanoseconds() int64 {
+	if x != nil {
+		return x.StartedUnixNanoseconds
 	}
 	return 0
 }
@@ -1984,9 +2025,11 @@ type StoreReport struct {
 	// A replica, which may be in quarantined data, has committed entries that its range has lost.
 	HasDivergedReplica bool `protobuf:"varint,80,opt,name=has_diverged_replica,json=hasDivergedReplica,proto3" json:"has_diverged_replica,omitempty"`
 	// Unset from version 4.
-	Health        *HealthReport `protobuf:"bytes,200,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Health *HealthReport `protobuf:"bytes,200,opt,name=health,proto3" json:"health,omitempty"`
+	// The running stores that are far behind in a range which this one leads.
+	LaggingStoreIds []uint32 `protobuf:"varint,210,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -2225,6 +2268,13 @@ func (x *StoreReport) GetHasDivergedReplica() bool {
 func (x *StoreReport) GetHealth() *HealthReport {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *StoreReport) GetLaggingStoreIds() []uint32 {
+	if x != nil {
+		return x.LaggingStoreIds
 	}
 	return nil
 }
@@ -3779,6 +3829,166 @@ func (x *RecoveryRecord) GetUninformedCells() []uint32 {
 	return nil
 }
 
+// MaintenanceRecord has the maintenances of a cell that are in effect.
+type MaintenanceRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Windows       []*MaintenanceWindow   `protobuf:"bytes,1,rep,name=windows,proto3" json:"windows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintenanceRecord) Reset() {
+	*x = MaintenanceRecord{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceRecord) ProtoMessage() {}
+
+func (x *MaintenanceRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceRecord.ProtoReflect.Descriptor instead.
+func (*MaintenanceRecord) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *MaintenanceRecord) GetWindows() []*MaintenanceWindow {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+type MaintenanceWindow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last request that has started or renewed the maintenance, and the controller's wall clock at that time.
+	Request                *v1.MaintenanceRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	RenewedUnixNanoseconds int64                  `protobuf:"varint,2,opt,name=renewed_unix_nanoseconds,json=renewedUnixNanoseconds,proto3" json:"renewed_unix_nanoseconds,omitempty"`
+	// The stores and witnesses that it covered then.
+	Runs          []*NodeRun `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintenanceWindow) Reset() {
+	*x = MaintenanceWindow{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceWindow) ProtoMessage() {}
+
+func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
+func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *MaintenanceWindow) GetRequest() *v1.MaintenanceRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *MaintenanceWindow) GetRenewedUnixNanoseconds() int64 {
+	if x != nil {
+		return x.RenewedUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *MaintenanceWindow) GetRuns() []*NodeRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// NodeRun identifies a process by Heartbeat.started_unix_nanoseconds, which is 0 if unknown.
+type NodeRun struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Address                string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	StartedUnixNanoseconds int64                  `protobuf:"varint,2,opt,name=started_unix_nanoseconds,json=startedUnixNanoseconds,proto3" json:"started_unix_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *NodeRun) Reset() {
+	*x = NodeRun{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeRun) ProtoMessage() {}
+
+func (x *NodeRun) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeRun.ProtoReflect.Descriptor instead.
+func (*NodeRun) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *NodeRun) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeRun) GetStartedUnixNanoseconds() int64 {
+	if x != nil {
+		return x.StartedUnixNanoseconds
+	}
+	return 0
+}
+
 // DrainOrder is the last order of an operator for an address. It outlasts the node's ID.
 type DrainOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3795,7 +4005,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +4017,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +4030,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -3869,7 +4079,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +4091,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +4104,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -3957,7 +4167,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4179,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4192,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -4047,7 +4257,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4269,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4282,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -4100,7 +4310,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\x96\v\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xda\v\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -4131,13 +4341,14 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11confirm_migration\x18G \x01(\v2\x14.zephyr.wire.v1.SpanH\x00R\x10confirmMigration\x12L\n" +
 	"\x10finalize_upgrade\x18Z \x01(\v2\x1f.zephyr.wire.v1.FinalizeUpgradeH\x00R\x0ffinalizeUpgrade\x12@\n" +
 	"\fget_settings\x18[ \x01(\v2\x1b.zephyr.wire.v1.GetSettingsH\x00R\vgetSettings\x12H\n" +
-	"\x0echange_setting\x18\\ \x01(\v2\x1f.zephyr.v1.ChangeSettingRequestH\x00R\rchangeSettingB\x06\n" +
+	"\x0echange_setting\x18\\ \x01(\v2\x1f.zephyr.v1.ChangeSettingRequestH\x00R\rchangeSetting\x12B\n" +
+	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1d.zephyr.v1.MaintenanceRequestH\x00R\vmaintenanceB\x06\n" +
 	"\x04body\"P\n" +
 	"\x0fFinalizeUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rchecked_cells\x18\x02 \x03(\rR\fcheckedCells\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xc4\a\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x89\b\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -4159,7 +4370,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\rroster_change\x18\x14 \x01(\v2\x1c.zephyr.wire.v1.RosterChangeH\x00R\frosterChange\x12B\n" +
 	"\flookup_spans\x18\x0e \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateH\x00R\vlookupSpans\x12G\n" +
 	"\x0flist_recoveries\x18\x10 \x01(\v2\x1c.zephyr.wire.v1.RecoveryListH\x00R\x0elistRecoveries\x126\n" +
-	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsH\x00R\bsettingsB\x06\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsH\x00R\bsettings\x12C\n" +
+	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1e.zephyr.v1.MaintenanceResponseH\x00R\vmaintenanceB\x06\n" +
 	"\x04body\"\xb6\x02\n" +
 	"\x04Node\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -4191,7 +4403,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x17store_durable_positions\x18\f \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x15storeDurablePositions\x12D\n" +
 	"\x0erecovery_fence\x18( \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x120\n" +
 	"\x14drain_roster_version\x18) \x01(\x04R\x12drainRosterVersion\x124\n" +
-	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"\xf7\x03\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"\xb2\x04\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -4203,7 +4415,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x18confirmed_roster_version\x18\a \x01(\x04R\x16confirmedRosterVersion\x123\n" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
-	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\x12+\n" +
+	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\x129\n" +
+	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
 	"\fRosterChange\"\x85\n" +
 	"\n" +
@@ -4245,7 +4458,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa9\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd6\n" +
 	"\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
@@ -4282,7 +4495,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0frestore_version\x18@ \x01(\x04R\x0erestoreVersion\x126\n" +
 	"\x17awaited_restore_version\x18F \x01(\x04R\x15awaitedRestoreVersion\x120\n" +
 	"\x14has_diverged_replica\x18P \x01(\bR\x12hasDivergedReplica\x125\n" +
-	"\x06health\x18\xc8\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\"\xae\x01\n" +
+	"\x06health\x18\xc8\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\x12+\n" +
+	"\x11lagging_store_ids\x18\xd2\x01 \x03(\rR\x0flaggingStoreIds\"\xae\x01\n" +
 	"\fHealthReport\x120\n" +
 	"\x05links\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LinkHealthR\x05links\x122\n" +
 	"\x06faults\x18\x02 \x03(\x0e2\x1a.zephyr.wire.v1.StoreFaultR\x06faults\x128\n" +
@@ -4422,7 +4636,16 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x1a.zephyr.v1.RecoverResponseR\bresponse\x12#\n" +
 	"\rfence_version\x18\x04 \x01(\x04R\ffenceVersion\x127\n" +
 	"\tnew_range\x18\x05 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bnewRange\x12)\n" +
-	"\x10uninformed_cells\x18\x06 \x03(\rR\x0funinformedCells\"\x85\x01\n" +
+	"\x10uninformed_cells\x18\x06 \x03(\rR\x0funinformedCells\"P\n" +
+	"\x11MaintenanceRecord\x12;\n" +
+	"\awindows\x18\x01 \x03(\v2!.zephyr.wire.v1.MaintenanceWindowR\awindows\"\xb3\x01\n" +
+	"\x11MaintenanceWindow\x127\n" +
+	"\arequest\x18\x01 \x01(\v2\x1d.zephyr.v1.MaintenanceRequestR\arequest\x128\n" +
+	"\x18renewed_unix_nanoseconds\x18\x02 \x01(\x03R\x16renewedUnixNanoseconds\x12+\n" +
+	"\x04runs\x18\x03 \x03(\v2\x17.zephyr.wire.v1.NodeRunR\x04runs\"]\n" +
+	"\aNodeRun\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x128\n" +
+	"\x18started_unix_nanoseconds\x18\x02 \x01(\x03R\x16startedUnixNanoseconds\"\x85\x01\n" +
 	"\n" +
 	"DrainOrder\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
@@ -4487,7 +4710,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                   // 0: zephyr.wire.v1.NodeRole
 	(HealthStatus)(0),               // 1: zephyr.wire.v1.HealthStatus
@@ -4525,49 +4748,54 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*MembershipRecord)(nil),        // 33: zephyr.wire.v1.MembershipRecord
 	(*RecoveryFence)(nil),           // 34: zephyr.wire.v1.RecoveryFence
 	(*RecoveryRecord)(nil),          // 35: zephyr.wire.v1.RecoveryRecord
-	(*DrainOrder)(nil),              // 36: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),      // 37: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),            // 38: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),         // 39: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),     // 40: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),         // 41: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),         // 42: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),        // 43: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),       // 44: zephyr.v1.RecoverRequest
-	(*Span)(nil),                    // 45: zephyr.wire.v1.Span
-	(*GetSettings)(nil),             // 46: zephyr.wire.v1.GetSettings
-	(*v1.ChangeSettingRequest)(nil), // 47: zephyr.v1.ChangeSettingRequest
-	(*v1.GetStatusResponse)(nil),    // 48: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),        // 49: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),        // 50: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),       // 51: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),      // 52: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),             // 53: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                   // 54: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),           // 55: zephyr.wire.v1.RoutingUpdate
-	(*Settings)(nil),                // 56: zephyr.wire.v1.Settings
-	(*v1.Release)(nil),              // 57: zephyr.v1.Release
-	(*Bootstrap)(nil),               // 58: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil),    // 59: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),                  // 60: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 61: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 62: zephyr.wire.v1.PositionHolders
-	(*v1.NamedLoad)(nil),            // 63: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 64: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 65: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),              // 66: zephyr.wire.v1.Descriptor
-	(CellState)(0),                  // 67: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 68: zephyr.wire.v1.Recover
+	(*MaintenanceRecord)(nil),       // 36: zephyr.wire.v1.MaintenanceRecord
+	(*MaintenanceWindow)(nil),       // 37: zephyr.wire.v1.MaintenanceWindow
+	(*NodeRun)(nil),                 // 38: zephyr.wire.v1.NodeRun
+	(*DrainOrder)(nil),              // 39: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),      // 40: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),            // 41: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),         // 42: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),     // 43: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),         // 44: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),         // 45: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),        // 46: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),       // 47: zephyr.v1.RecoverRequest
+	(*Span)(nil),                    // 48: zephyr.wire.v1.Span
+	(*GetSettings)(nil),             // 49: zephyr.wire.v1.GetSettings
+	(*v1.ChangeSettingRequest)(nil), // 50: zephyr.v1.ChangeSettingRequest
+	(*v1.MaintenanceRequest)(nil),   // 51: zephyr.v1.MaintenanceRequest
+	(*v1.GetStatusResponse)(nil),    // 52: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 53: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 54: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 55: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 56: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 57: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 58: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 59: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 60: zephyr.wire.v1.Settings
+	(*v1.MaintenanceResponse)(nil),  // 61: zephyr.v1.MaintenanceResponse
+	(*v1.Release)(nil),              // 62: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 63: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 64: zephyr.wire.v1.StoreDurablePosition
+	(*Roster)(nil),                  // 65: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 66: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 67: zephyr.wire.v1.PositionHolders
+	(*v1.NamedLoad)(nil),            // 68: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 69: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 70: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),              // 71: zephyr.wire.v1.Descriptor
+	(CellState)(0),                  // 72: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 73: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	10, // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	40, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	43, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
 	21, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
 	23, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	41, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	42, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	43, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	44, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	44, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	45, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	46, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	47, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
 	29, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
 	32, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
 	27, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
@@ -4576,89 +4804,94 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	5,  // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
 	13, // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
 	26, // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
-	45, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
-	45, // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
+	48, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
+	48, // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
 	4,  // 18: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
-	46, // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
-	47, // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
-	12, // 21: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	48, // 22: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	22, // 23: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	24, // 24: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	49, // 25: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	50, // 26: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	51, // 27: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	52, // 28: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	30, // 29: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	53, // 30: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	54, // 31: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	11, // 32: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	55, // 33: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	14, // 34: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	56, // 35: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
-	0,  // 36: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	57, // 37: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
-	8,  // 38: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	0,  // 39: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	58, // 40: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	59, // 41: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	34, // 42: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	56, // 43: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
-	7,  // 44: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	16, // 45: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	20, // 46: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	60, // 47: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	31, // 48: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	15, // 49: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	7,  // 50: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	34, // 51: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	61, // 52: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	61, // 53: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	62, // 54: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	56, // 55: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	45, // 56: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	54, // 57: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	19, // 58: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	17, // 59: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	18, // 60: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,  // 61: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,  // 62: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	63, // 63: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	63, // 64: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	64, // 65: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	65, // 66: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	66, // 67: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	64, // 68: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	31, // 69: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	45, // 70: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	55, // 71: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	31, // 72: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	31, // 73: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	66, // 74: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	31, // 75: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	56, // 76: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	19, // 77: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	31, // 78: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	31, // 79: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	38, // 80: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	37, // 81: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	36, // 82: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	67, // 83: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	34, // 84: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	38, // 85: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	45, // 86: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	66, // 87: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	68, // 88: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	52, // 89: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	66, // 90: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	61, // 91: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	8,  // 92: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	7,  // 93: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	49, // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
+	50, // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
+	51, // 21: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
+	12, // 22: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	52, // 23: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	22, // 24: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	24, // 25: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	53, // 26: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	54, // 27: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	55, // 28: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	56, // 29: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	30, // 30: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	57, // 31: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	58, // 32: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	11, // 33: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	59, // 34: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	14, // 35: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	60, // 36: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	61, // 37: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
+	0,  // 38: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	62, // 39: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	8,  // 40: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	0,  // 41: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	63, // 42: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	64, // 43: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	34, // 44: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	60, // 45: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	7,  // 46: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	16, // 47: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	20, // 48: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	65, // 49: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	31, // 50: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	15, // 51: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	7,  // 52: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	34, // 53: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	66, // 54: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	66, // 55: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
+	67, // 56: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	60, // 57: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	48, // 58: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	58, // 59: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	19, // 60: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	17, // 61: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	18, // 62: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,  // 63: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,  // 64: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	68, // 65: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	68, // 66: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	69, // 67: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	70, // 68: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	71, // 69: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	69, // 70: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	31, // 71: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	48, // 72: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	59, // 73: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	31, // 74: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	31, // 75: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	71, // 76: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	31, // 77: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	60, // 78: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	19, // 79: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	31, // 80: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	31, // 81: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	41, // 82: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	40, // 83: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	39, // 84: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	72, // 85: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	34, // 86: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	41, // 87: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	48, // 88: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	71, // 89: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	73, // 90: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	56, // 91: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	71, // 92: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	37, // 93: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	51, // 94: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	38, // 95: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	66, // 96: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	8,  // 97: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	7,  // 98: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -4693,6 +4926,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_FinalizeUpgrade)(nil),
 		(*Control_GetSettings)(nil),
 		(*Control_ChangeSetting)(nil),
+		(*Control_Maintenance)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[3].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
@@ -4710,6 +4944,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_LookupSpans)(nil),
 		(*ControlResponse_ListRecoveries)(nil),
 		(*ControlResponse_Settings)(nil),
+		(*ControlResponse_Maintenance)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
@@ -4718,7 +4953,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -121,6 +121,11 @@ func (m *Control) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Control_Maintenance); isSet {
+		if err := choice.Maintenance.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -232,6 +237,11 @@ func (m *ControlResponse) CheckKnownFields() error {
 	}
 	if choice, isSet := m.Body.(*ControlResponse_Settings); isSet {
 		if err := choice.Settings.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*ControlResponse_Maintenance); isSet {
+		if err := choice.Maintenance.CheckKnownFields(); err != nil {
 			return err
 		}
 	}
@@ -828,6 +838,58 @@ func (m *RecoveryRecord) CheckKnownFields() error {
 	}
 	if err := m.GetNewRange().CheckKnownFields(); err != nil {
 		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *MaintenanceRecord) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Windows {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *MaintenanceWindow) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetRequest().CheckKnownFields(); err != nil {
+		return err
+	}
+	for _, element := range m.Runs {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *NodeRun) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
 	}
 	return nil
 }

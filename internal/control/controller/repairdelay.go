@@ -10,17 +10,22 @@ import (
 // usually fails by its network or power, and returns with its disks before its data could be copied.
 const zoneTimeoutFactor = 10
 
-// updateRepairDelay sets isRepairDelayed for a store. The delay lasts while its zone is down, up to
-// zoneTimeoutFactor dead timeouts, and for one more after the zone's first store has returned.
-func (m *membership) updateRepairDelay(store *node) {
+// updateRepairDelay sets the fields of n that hold back its repair. A maintenance does so until a dead timeout after its
+// end. So does the outage of a store's zone, for up to zoneTimeoutFactor dead timeouts, until one after the first store's return.
+func (m *membership) updateRepairDelay(n *node) {
 	now, deadTimeout := m.cell.uptime, m.cell.config.DeadTimeout
-	isDelayed := now < store.zoneRecoveryEndsAt
-	if !store.isWorking() && m.isZoneDown(store.Node.Zone) {
-		store.zoneRecoveryEndsAt = now + deadTimeout
-		isDelayed = store.getDowntime(now) < zoneTimeoutFactor*deadTimeout
+	isDelayed := now < n.zoneRecoveryEndsAt
+	if n.isStore() && !n.isWorking() && m.isZoneDown(n.Node.Zone) {
+		n.zoneRecoveryEndsAt = now + deadTimeout
+		isDelayed = n.getDowntime(now) < zoneTimeoutFactor*deadTimeout
 	}
-	if isDelayed != store.isRepairDelayed {
-		store.isRepairDelayed = isDelayed
+	isInMaintenance := m.cell.maintenance.covers(n.Node)
+	if isInMaintenance && !n.IsDraining {
+		n.repairHeldUntil = now + deadTimeout
+	}
+	isDelayed = isDelayed || now < n.repairHeldUntil && !n.IsRevoking
+	if isDelayed != n.isRepairDelayed || isInMaintenance != n.isInMaintenance {
+		n.isRepairDelayed, n.isInMaintenance = isDelayed, isInMaintenance
 		m.cell.scheduler.requestPlan()
 	}
 }
@@ -45,8 +50,11 @@ func (m *membership) isZoneDown(zone string) bool {
 
 // getPlacementState returns the state by which placement treats n.
 func (n *node) getPlacementState() placement.State {
-	if n.state == placement.Dead && n.isRepairDelayed && !n.IsDraining {
+	switch {
+	case n.state == placement.Dead && n.isRepairDelayed && !n.IsDraining:
 		return placement.Suspect
+	case n.state == placement.Live && n.isInMaintenance:
+		return placement.Draining
 	}
 	return n.state
 }

@@ -1,0 +1,114 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+)
+
+// stopCheck decides whether a cell keeps serving without the nodes of a machine or zone.
+type stopCheck struct {
+	cell  *cellController
+	scope *zephyrv1.MaintenanceRequest
+	// laggingIDs has the stores that a working one reports as far behind.
+	laggingIDs []uint32
+}
+
+func newStopCheck(c *cellController, scope *zephyrv1.MaintenanceRequest) *stopCheck {
+	check := &stopCheck{cell: c, scope: scope}
+	for _, n := range c.members.nodes {
+		if n.isWorking() {
+			check.laggingIDs = append(check.laggingIDs, n.laggingStoreIDs...)
+		}
+	}
+	return check
+}
+
+// findObstacle returns why the nodes of the scope must keep running, or "". A range that is unavailable already
+// counts only if it has one of them.
+func (k *stopCheck) findObstacle() string {
+	c := k.cell
+	if !c.coverage.isComplete() {
+		return fmt.Sprintf("some ranges of cell %d have no reachable replica", c.term.Cell)
+	}
+	isAvailableAfter := func(id uint32) bool { return k.isAvailable(id) && !k.isStopped(id) }
+	for _, summary := range c.ranges.summaries {
+		hasStoppedMember := slices.ContainsFunc(slices.Concat(summary.Stores, summary.OldStores, summary.Witnesses), k.isStopped)
+		if shortage := k.findShortage(summary, isAvailableAfter); shortage != "" && (hasStoppedMember || k.findShortage(summary, k.isAvailable) == "") {
+			return fmt.Sprintf("without %s, range %d would lack %s", formatScope(k.scope), summary.ID, shortage)
+		}
+		if hasStoppedMember && len(summary.OldStores) > 0 {
+			return fmt.Sprintf("range %d is in the last step of a move", summary.ID)
+		}
+	}
+	isInScope := func(cache *cacheNode) bool { return isInScope(cache.node, k.scope) }
+	remains := func(cache *cacheNode) bool {
+		return c.caches.isServing(cache) && !cache.exclusion.IsActive() && !isInScope(cache) && !c.maintenance.covers(cache.node)
+	}
+	if slices.ContainsFunc(c.caches.caches, isInScope) && !slices.ContainsFunc(c.caches.caches, remains) {
+		return fmt.Sprintf("without %s, cell %d would have no cache", formatScope(k.scope), c.term.Cell)
+	}
+	return ""
+}
+
+func (k *stopCheck) isStopped(id uint32) bool {
+	n := k.cell.members.find(id)
+	return n != nil && isInScope(n.Node, k.scope)
+}
+
+// isAvailable reports whether the node works, has caught up, and is in no maintenance but that of the scope.
+func (k *stopCheck) isAvailable(id uint32) bool {
+	n := k.cell.members.find(id)
+	return n != nil && n.isWorking() && !slices.Contains(k.laggingIDs, id) && (!n.isInMaintenance || k.isStopped(id))
+}
+
+// findShortage returns the quorum that r lacks if it has only the nodes for which isAvailable holds, or "".
+func (k *stopCheck) findShortage(r *placement.Range, isAvailable func(id uint32) bool) string {
+	if len(r.Stores) == 0 { // It is still in another cell.
+		return ""
+	}
+	listMissing := func(ids []uint32) []uint32 { return slices.DeleteFunc(slices.Clone(ids), isAvailable) }
+	describe := func(quorum string, ids []uint32) string { return quorum + k.describeNodes(listMissing(ids)) }
+	switch health := placement.AssessRange(r, len(r.Stores), isAvailable); {
+	case len(r.Witnesses) > 0 && len(r.Witnesses)-len(listMissing(r.Witnesses)) < routing.WitnessQuorum:
+		return describe("two of its witnesses", r.Witnesses)
+	case health.IsUnavailable || health.IsWaitingForVoter:
+		return describe("a majority of its voters", r.Stores)
+	case r.IsCopying && r.Target != nil && 2*len(listMissing(r.Target.Stores)) > len(r.Target.Stores):
+		return describe("a majority of the voters to which it is moving", r.Target.Stores)
+	case len(listMissing(r.Stores)) == 0:
+		return ""
+	}
+	// Without every voter, only protected acknowledgements count.
+	for _, id := range r.Stores {
+		if n := k.cell.members.find(id); isAvailable(id) && len(n.holderIDs) > 0 && 2*n.countAvailableHolders(isAvailable) <= len(n.holderIDs) {
+			return describe("both a voter and three of the position holders of "+n.getName(), n.holderIDs)
+		}
+	}
+	return ""
+}
+
+// describeNodes returns a clause about those of ids that are outside the scope, or "" if there are none.
+func (k *stopCheck) describeNodes(ids []uint32) string {
+	var clauses []string
+	for _, id := range slices.DeleteFunc(ids, k.isStopped) {
+		state := "down"
+		switch n := k.cell.members.find(id); {
+		case n == nil:
+		case n.isInMaintenance:
+			state = "in maintenance"
+		case k.cell.members.isSendingHeartbeats(n):
+			state = "catching up"
+		}
+		clauses = append(clauses, k.cell.members.getName(&wire.Member{Id: id, Address: fmt.Sprintf("node %d", id)})+" is "+state)
+	}
+	if clauses == nil {
+		return ""
+	}
+	return ", because " + strings.Join(clauses, " and ")
+}
