@@ -64,12 +64,12 @@ type AckGarbageRequest struct {
 }
 
 // ListGarbage returns one page of the garbage queue, ordered by bucket, key and version. An entry is
-// listed, to every caller, until it is acknowledged.
+// listed, to every caller, until it is acknowledged, but not while an unacknowledged Change may refer to its bytes.
 func (c *Client) ListGarbage(ctx context.Context, request ListGarbageRequest) (*GarbagePage, error) {
 	call := listGarbageMethod.allocateCall()
 	call.request = zephyrv1.ListGarbageRequest{
 		Bucket: request.Bucket, Account: request.Account, MinAge: durationpb.New(request.MinAge),
-		MaxEntries: int32(max(min(request.MaxEntries, keys.MaxListKeys), -1<<31)), PageToken: request.PageToken,
+		MaxEntries: encodeMaxEntries(request.MaxEntries), PageToken: request.PageToken,
 	}
 	reply, err := listGarbageMethod.execute(ctx, c, call)
 	if err != nil {
@@ -97,14 +97,22 @@ func (c *Client) AckGarbage(ctx context.Context, request AckGarbageRequest) erro
 	for index, entry := range request.Entries {
 		versions[index] = &zephyrv1.ObjectVersion{Bucket: entry.Bucket, Key: entry.Object.Key, Version: entry.Object.Version}
 	}
-	if err := keys.ValidateAcknowledgements(versions); err != nil {
+	return acknowledgeInBatches(versions, func(batch []*zephyrv1.ObjectVersion) error {
+		call := ackGarbageMethod.allocateCall()
+		call.request = zephyrv1.AckGarbageRequest{Entries: batch, Account: request.Account}
+		_, err := ackGarbageMethod.execute(ctx, c, call)
+		return err
+	})
+}
+
+// acknowledgeInBatches validates all entries, and then passes them to acknowledge in order.
+func acknowledgeInBatches[Entry keys.Acknowledgement](entries []Entry, acknowledge func(batch []Entry) error) error {
+	if err := keys.ValidateAcknowledgements(entries); err != nil {
 		return &Error{Code: CodeInvalidArgument, Message: err.Error()}
 	}
 	removedCount := 0
-	for batch := range keys.BatchAcknowledgements(versions) {
-		call := ackGarbageMethod.allocateCall()
-		call.request = zephyrv1.AckGarbageRequest{Entries: batch, Account: request.Account}
-		if _, err := ackGarbageMethod.execute(ctx, c, call); err != nil {
+	for batch := range keys.BatchAcknowledgements(entries) {
+		if err := acknowledge(batch); err != nil {
 			// CodeResourceExhausted promises that nothing changed.
 			if failure, _ := errors.AsType[*Error](err); removedCount > 0 && failure.Code == CodeResourceExhausted {
 				failure.Code = CodeUnavailable
@@ -116,3 +124,6 @@ func (c *Client) AckGarbage(ctx context.Context, request AckGarbageRequest) erro
 	}
 	return nil
 }
+
+// encodeMaxEntries keeps a negative count negative, so that it is refused.
+func encodeMaxEntries(count int) int32 { return int32(max(min(count, keys.MaxListKeys), -1<<31)) }

@@ -70,6 +70,9 @@ type PutRequest struct {
 	// EnqueuePrevious adds that object to the garbage queue, atomically with the write, unless it has a
 	// Location and the write keeps it. See [Client.ListGarbage].
 	EnqueuePrevious bool
+	// ChangeLabel, of up to 256 bytes, adds a Change with this label to the change queue, atomically with
+	// the write. See [Client.ConsumeChanges].
+	ChangeLabel string
 
 	// RequestID, of up to 64 bytes, identifies the write: sending it again within 30 s of
 	// FirstSentAt returns the first result, and a later attempt is never applied. The client
@@ -96,6 +99,7 @@ type DeleteRequest struct {
 	IfChecksum, IfLocation *[]byte
 	ReturnPrevious         bool
 	EnqueuePrevious        bool
+	ChangeLabel            string
 
 	RequestID   string
 	FirstSentAt time.Time
@@ -149,7 +153,7 @@ func (r *PutRequest) encode(encoded *zephyrv1.PutRequest) {
 		Size: r.Size, Checksum: r.Checksum, Location: r.Location, UserMetadata: r.UserMetadata, Attributes: r.Attributes, ModifiedAt: encodeTime(r.ModifiedAt),
 		IfVersion: r.IfVersion, IfAbsent: r.IfAbsent,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
-		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
+		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
 	}
 }
 
@@ -180,7 +184,7 @@ func (r *DeleteRequest) encode(encoded *zephyrv1.DeleteRequest) {
 	*encoded = zephyrv1.DeleteRequest{
 		Bucket: r.Bucket, Key: r.Key, Account: r.Account, IfVersion: r.IfVersion,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
-		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
+		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
 	}
 }
 

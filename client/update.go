@@ -31,6 +31,7 @@ type UpdateRequest struct {
 	IfChecksum, IfLocation *[]byte
 	// EnqueuePrevious adds the object as it was before to the garbage queue, if the update changes its Location.
 	EnqueuePrevious bool
+	ChangeLabel     string
 
 	RequestID   string
 	FirstSentAt time.Time
@@ -53,7 +54,7 @@ func (r *UpdateRequest) encode(encoded *zephyrv1.UpdateRequest) {
 		Bucket: r.Bucket, Key: r.Key, Account: r.Account, Version: r.Version,
 		Location: encodeOptional(r.Location), Attributes: encodeOptional(r.Attributes), SetMetadata: r.SetMetadata, RemoveMetadata: r.RemoveMetadata,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
-		IfVersion: r.IfVersion, EnqueuePrevious: r.EnqueuePrevious, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
+		IfVersion: r.IfVersion, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
 	}
 }
 

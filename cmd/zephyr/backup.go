@@ -24,7 +24,7 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup --to URL",
 		Short: "Back up a running cluster",
-		Long: `Back up all objects and the garbage queue while the cluster serves. The backup has
+		Long: `Back up all objects and both queues while the cluster serves. The backup has
 every write that was acknowledged before the command started. Another backup to the
 same URL writes only the changes. Each store writes its own files, so all stores and
 this command must reach the URL.` + backupURLHelp,
@@ -120,8 +120,8 @@ func printBackupSummary(command *cobra.Command, verb string, summary *backupclie
 		kind = "partial backup"
 	}
 	fmt.Fprintf(writer, "%s %s %d of cluster %s, started at %s\n", verb, kind, summary.Number, summary.ClusterID, summary.StartedAt.Format(time.RFC3339))
-	fmt.Fprintf(writer, "%d objects and %d garbage records in %s, of which this backup added %s\n",
-		summary.ObjectCount, summary.GarbageCount, formatByteCount(summary.TotalBytes), formatByteCount(summary.WrittenBytes))
+	fmt.Fprintf(writer, "%d objects, %d garbage records and %d changes in %s, of which this backup added %s\n",
+		summary.ObjectCount, summary.GarbageCount, summary.ChangeCount, formatByteCount(summary.TotalBytes), formatByteCount(summary.WrittenBytes))
 	for _, span := range summary.OlderSpans {
 		fmt.Fprintln(writer, "from an earlier backup:", span)
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"time"
 
@@ -38,10 +37,8 @@ prints one object for all pages.`,
 	request := &zephyrv1.ListGarbageRequest{}
 	flags := command.Flags()
 	minAge := flags.Duration("min-age", 0, "leave out the objects that were replaced more recently")
-	flags.StringVar(&request.PageToken, "page-token", "", "continue at this next_page_token")
+	pages := addPageFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
-	var maxEntryCount int
-	flags.Var((*positiveCount)(&maxEntryCount), "max-entries", "stop after this many entries (default: no limit)")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if request.MinAge = durationpb.New(*minAge); len(arguments) > 0 {
@@ -50,26 +47,10 @@ prints one object for all pages.`,
 		if err := keys.ValidateListGarbage(request); err != nil {
 			return usageError{err}
 		}
-		combined := &zephyrv1.ListGarbageResponse{}
-		for entryCount := 0; maxEntryCount == 0 || entryCount < maxEntryCount; {
-			request.MaxEntries = int32(min(max(0, maxEntryCount-entryCount), keys.MaxListKeys))
-			page, err := callEndpoint(command.Context(), endpoint, endpoint.metadata.ListGarbage, request)
-			if err != nil {
-				return err
-			}
-			if entryCount += len(page.Entries); endpoint.isJSON {
-				combined.Entries = append(combined.Entries, page.Entries...)
-			} else if err := printGarbage(command.OutOrStdout(), page.Entries); err != nil {
-				return err
-			}
-			if request.PageToken = page.NextPageToken; request.PageToken == "" {
-				break
-			}
-		}
-		if combined.NextPageToken = request.PageToken; endpoint.isJSON {
-			return printJSON(command.OutOrStdout(), combined)
-		}
-		return nil
+		return printPages(command, endpoint, pages, func(pageToken string, maxEntries int32) (*zephyrv1.ListGarbageResponse, error) {
+			request.PageToken, request.MaxEntries = pageToken, maxEntries
+			return callEndpoint(command.Context(), endpoint, endpoint.metadata.ListGarbage, request)
+		}, (*zephyrv1.ListGarbageResponse).GetEntries, printGarbage)
 	}
 	return command
 }
@@ -98,16 +79,11 @@ func newAckGarbageCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		bucket, key, err := parseObjectName(arguments[0])
+		err := parseAcknowledgements(arguments, "VERSION", func(bucket, key string, version uint64) {
+			request.Entries = append(request.Entries, &zephyrv1.ObjectVersion{Bucket: bucket, Key: key, Version: version})
+		})
 		if err != nil {
 			return err
-		}
-		for _, text := range arguments[1:] {
-			version, err := strconv.ParseUint(text, 10, 64)
-			if err != nil || version == 0 {
-				return newUsageError("VERSION is %q, expected a positive integer", text)
-			}
-			request.Entries = append(request.Entries, &zephyrv1.ObjectVersion{Bucket: bucket, Key: key, Version: version})
 		}
 		response, err := callEndpoint(command.Context(), endpoint, endpoint.metadata.AckGarbage, request)
 		if err != nil || !endpoint.isJSON {

@@ -24,6 +24,7 @@ const (
 	attributesHelp      = "up to 256 bytes that a summary listing keeps"
 	returnPreviousHelp  = "also print the object as it was before"
 	enqueuePreviousHelp = "add the replaced object to the garbage queue"
+	changeLabelHelp     = "add the change to the change queue, with this `LABEL`"
 )
 
 func newGetCommand() *cobra.Command {
@@ -66,6 +67,7 @@ func newPutCommand() *cobra.Command {
 	rejectRepetition(command, "if-absent")
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, enqueuePreviousHelp)
+	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
 
@@ -103,6 +105,7 @@ func newDeleteCommand() *cobra.Command {
 	conditions := addConditionFlags(command, &request.IfExists)
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, enqueuePreviousHelp)
+	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
 

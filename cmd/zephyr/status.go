@@ -58,6 +58,7 @@ func printCell(writer io.Writer, cell *zephyrv1.CellStatus) (err error) {
 		fmt.Fprintln(writer, "DRAINING: the cell leaves the cluster once it is empty")
 	}
 	printRangeCounts(writer, cell)
+	printChangeQueue(writer, cell.ChangeQueue)
 	var downNames, catchingUpNames []string
 	for _, node := range slices.Concat(cell.Nodes, cell.DepartedNodes) {
 		if node.IsCatchingUp {

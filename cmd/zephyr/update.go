@@ -28,6 +28,7 @@ func newUpdateCommand() *cobra.Command {
 	conditions := addConditionFlags(command, &request.IfExists)
 	rejectRepetition(command, "version")
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, "add the replaced location to the garbage queue")
+	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
 

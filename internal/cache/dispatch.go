@@ -18,6 +18,9 @@ func (w *worker) registerHandlers() {
 	registerHandler(&w.handlers, method.List, w.startList)
 	registerHandler(&w.handlers, method.ListGarbage, w.startListGarbage)
 	registerHandler(&w.handlers, method.AckGarbage, w.startAckGarbage)
+	registerHandler(&w.handlers, method.ListChanges, w.startListChanges)
+	registerHandler(&w.handlers, method.AckChanges, w.startAckChanges)
+	registerHandler(&w.handlers, method.ListSpans, w.startListSpans)
 }
 
 func registerHandler[Body any](handlers *handlerTable, m method.Typed[Body], start func(request, *Body)) {

@@ -17,7 +17,7 @@ func TestGarbagePagesLeaveCapacityToOtherRequests(t *testing.T) {
 			t.Run(fmt.Sprintf("limit %d, %d collectors", limit, collectorCount), func(t *testing.T) {
 				h := newHarness(t, Config{MaxInFlightCost: limit})
 				version := h.warmKey("a")
-				h.holdMessages(func(message *wire.Message) bool { return message.GetReadRequest().GetScan().GetGarbage() != nil })
+				h.holdMessages(func(message *wire.Message) bool { return message.GetReadRequest().GetScan().GetQueue() != nil })
 				var pages []*call
 				for index := range collectorCount {
 					request := &zephyrv1.ListGarbageRequest{Bucket: testBucket, Account: fmt.Sprint("collector", index)}
@@ -38,7 +38,7 @@ func TestGarbagePagesLeaveCapacityToOtherRequests(t *testing.T) {
 func TestPagesOfManyCollectorsDoNotShedThatOfAQuietAccount(t *testing.T) {
 	h := newHarness(t, Config{MaxInFlightCost: 64})
 	h.warmKey("a")
-	release := h.holdMessages(func(message *wire.Message) bool { return message.GetReadRequest().GetScan().GetGarbage() != nil })
+	release := h.holdMessages(func(message *wire.Message) bool { return message.GetReadRequest().GetScan().GetQueue() != nil })
 	startPage := func(account string) *call {
 		request := &zephyrv1.ListGarbageRequest{Bucket: testBucket, Account: account}
 		return h.submitTo(h.cache, &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: request}})

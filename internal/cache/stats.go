@@ -55,15 +55,17 @@ const (
 	shedByStore
 	shedByMemory
 	shedByFullDisk
+	shedByFullChangeQueue
 )
 
 var shedReasons = [...]struct{ name, message string }{
-	shedByCache:      {"cache_limit", "the cache is overloaded, and the account has more than its share of the requests"},
-	shedByStall:      {"stalled_range", "too many requests of the account are waiting for the range"},
-	shedByStoreLimit: {"store_limit", "the range's stores or its cell are overloaded, and the account has more than its share of the requests"},
-	shedByStore:      {"store", "the store is overloaded"},
-	shedByMemory:     {"memory", "the connection has its share of the cache's memory in requests and unread replies"},
-	shedByFullDisk:   {"disk_full", "the disk of one of the range's stores is full: delete objects, without return_previous or enqueue_previous, or acknowledge garbage; both wait while earlier deletes are being compacted"},
+	shedByCache:           {"cache_limit", "the cache is overloaded, and the account has more than its share of the requests"},
+	shedByStall:           {"stalled_range", "too many requests of the account are waiting for the range"},
+	shedByStoreLimit:      {"store_limit", "the range's stores or its cell are overloaded, and the account has more than its share of the requests"},
+	shedByStore:           {"store", "the store is overloaded"},
+	shedByMemory:          {"memory", "the connection has its share of the cache's memory in requests and unread replies"},
+	shedByFullDisk:        {"disk_full", "the disk of one of the range's stores is full: delete objects, without return_previous, enqueue_previous or change_label, or acknowledge garbage or changes; both wait while earlier deletes are being compacted"},
+	shedByFullChangeQueue: {"change_queue_full", "the change queue is full, so writes with change_label are refused: acknowledge changes, or raise the setting max-change-backlog"},
 }
 
 // codeCount is the number of codes that a client can receive, success included.
@@ -81,7 +83,7 @@ func (c *counter) Add(delta uint64) { c.value += delta }
 
 func (c *counter) Load() uint64 { return atomic.LoadUint64(&c.value) }
 
-// stats holds one worker's counters. Only that worker writes them. Each entry of an AckGarbage counts as a request.
+// stats holds one worker's counters. Only that worker writes them. Each write of an acknowledgement counts as a request.
 type stats struct {
 	replies   [method.MaxCount][codeCount]counter
 	latencies [method.MaxCount]latencyHistogram

@@ -35,6 +35,8 @@ type worker struct {
 	admitter   *admitter
 	senders    admission.SenderCounter
 	isStopping bool
+	// spanListingCount counts the calls of ListSpans that wait for controllers.
+	spanListingCount int
 
 	getPool   pool[get]
 	writePool pool[write]

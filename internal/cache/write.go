@@ -32,7 +32,7 @@ type write struct {
 }
 
 func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
-	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, keys.GetBodySize(body)+len(body.IfLocation), body.ReturnPrevious); put != nil {
+	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, keys.GetBodySize(body)+len(body.IfLocation)+len(body.ChangeLabel), body.ReturnPrevious); put != nil {
 		put.identify(body.RequestId, body.FirstSentAt)
 		writeop.EncodePut(&put.encoded, body)
 		put.startEncoded()
@@ -40,7 +40,7 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 }
 
 func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
-	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, len(body.IfLocation), body.ReturnPrevious); deletion != nil {
+	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, len(body.IfLocation)+len(body.ChangeLabel), body.ReturnPrevious); deletion != nil {
 		deletion.identify(body.RequestId, body.FirstSentAt)
 		writeop.EncodeDelete(&deletion.encoded, body)
 		deletion.startEncoded()
@@ -186,9 +186,12 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 	case wire.Code_CODE_DEADLINE_EXCEEDED:
 		w.fail(result.Code, "first_sent_at is outside the 30 s retry window of the range's leader, by age or because a clock is wrong; this attempt was not applied")
 	case wire.Code_CODE_RESOURCE_EXHAUSTED:
-		if result.IsDiskFull {
+		switch {
+		case result.IsDiskFull:
 			w.handleShed(shedByFullDisk)
-		} else {
+		case result.IsChangeQueueFull:
+			w.handleShed(shedByFullChangeQueue)
+		default:
 			w.handleShed(shedByStore)
 		}
 	default:

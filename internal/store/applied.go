@@ -22,6 +22,8 @@ func (s *Store) finishApplyTask(task *applyTask, entries []jobEntry) {
 		for index := range entries {
 			if entry := &entries[index]; entry.proposal != nil && task.leader == r.leader {
 				s.proposer.finishWrites(task.leader, entry.Position, &entry.outcome)
+			} else if r.leader != nil {
+				s.load.changes.markUnknown(r.leader)
 			}
 		}
 		r.execute(r.HandleWritesApplied(last.outcome.State))
@@ -41,6 +43,9 @@ func (s *Store) finishAdminEntry(r *localReplica, command *wire.Command, outcome
 	r.execute(r.HandleAdminEntryApplied(outcome.State))
 	if command.GetImport().GetRestore() != nil {
 		s.reporter.markChanged(r.GetRangeID())
+	}
+	if r.leader != nil && (command.Change != nil || command.Import != nil) {
+		s.load.changes.markUnknown(r.leader)
 	}
 	if command.ComputesChecksum {
 		s.computeChecksum(r)

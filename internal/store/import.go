@@ -16,8 +16,8 @@ import (
 
 const maxImportReadBytes = 64 << 10
 
-// These are above every object and garbage entry. A committed key that the engine cannot flush would stop all replicas' stores.
-const maxImportedKeyBytes, maxImportedValueBytes = 2 * keys.MaxKeyBytes, keys.MaxValueBytes + keys.MaxObjectBytes
+// These are above every record. A committed key that the engine cannot flush would stop all replicas' stores.
+const maxImportedKeyBytes, maxImportedValueBytes = 2 * keys.MaxKeyBytes, keys.MaxChangeBytes
 
 // findImportSpan returns the span of the user range d that contains key.
 func findImportSpan(d *wire.Descriptor, key []byte) (_ storage.Span, isFound bool) {

@@ -16,6 +16,7 @@ type leadership struct {
 	writes      writeQueue
 	readIndex   readIndexQueue
 	load        rangeLoad
+	changes     changeBacklog
 }
 
 // execute carries out the result of an event of l.

@@ -44,6 +44,7 @@ type rangeLoad struct {
 type loadMonitor struct {
 	*resources
 	reporter *reporter
+	changes  changeMonitor
 
 	// totalUsage is the recent usage of all stores, or nil if it is unknown.
 	totalUsage *wire.CellUsage
@@ -58,13 +59,17 @@ type loadMonitor struct {
 	inherited, olderInherited map[uint64]rangeLoad
 }
 
-func newLoadMonitor(shared *resources, reporter *reporter) *loadMonitor {
-	return &loadMonitor{resources: shared, reporter: reporter, lastEvaluatedAt: shared.loop.Now(), inherited: map[uint64]rangeLoad{}}
+func newLoadMonitor(shared *resources, reporter *reporter, disk *diskMonitor) *loadMonitor {
+	return &loadMonitor{
+		resources: shared, reporter: reporter, changes: changeMonitor{resources: shared, reporter: reporter, disk: disk},
+		lastEvaluatedAt: shared.loop.Now(), inherited: map[uint64]rangeLoad{},
+	}
 }
 
 func (m *loadMonitor) startTracking(l *leadership) {
 	rangeID := l.replica.GetRangeID()
 	l.load.startedAt = m.loop.Now()
+	m.changes.markUnknown(l)
 	for _, shares := range []map[uint64]rangeLoad{m.inherited, m.olderInherited} {
 		if share, ok := shares[rangeID]; ok {
 			l.load.readsPerSecond, l.load.writesPerSecond, l.load.sizeBytes = share.readsPerSecond, share.writesPerSecond, share.sizeBytes
@@ -137,6 +142,7 @@ func (m *loadMonitor) tick() {
 	if m.tickCount%loadIntervalTicks != 0 {
 		return
 	}
+	m.changes.finishInterval()
 	elapsed := m.loop.Now() - m.lastEvaluatedAt
 	m.lastEvaluatedAt += elapsed
 	m.saturation.finishInterval(elapsed, m.loop.Now())

@@ -155,6 +155,8 @@ func (p *proposer) admitWrites(r *localReplica, batch *writeBatch) {
 		case batch.results[index] != nil:
 		case !hasSpaceFor(write, pressure):
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: true}
+		case writeop.HasChangeLabel(write) && r.leader.changes.report.GetIsFull():
+			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsChangeQueueFull: true}
 		case len(batch.admitted) == index:
 			batch.admitted = writes[: index+1 : index+1]
 		default:

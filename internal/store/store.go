@@ -10,8 +10,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/datadir"
 	"github.com/zephyrline/zephyr/internal/store/exporter"
-	"github.com/zephyrline/zephyr/internal/store/garbagemeter"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
+	"github.com/zephyrline/zephyr/internal/store/queuemeter"
 	"github.com/zephyrline/zephyr/internal/store/readpath"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
@@ -120,7 +120,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	// The request path.
 	rounds := &batching.Rounds{}
 	s.disk = newDiskMonitor(s.resources, s.peers, func() int { return s.compactor.countTombstoneBytes() })
-	s.load = newLoadMonitor(s.resources, s.reporter)
+	s.load = newLoadMonitor(s.resources, s.reporter, s.disk)
 	s.proposer = newProposer(s.resources, s.disk, s.load, rounds, s.isHealthy)
 	s.log = newLogWriter(s.resources, s.peers, rounds, data.Log, data.BootPosition)
 	s.applier = newApplier(s.resources, s.log, applyHandlers{
@@ -142,7 +142,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.repairer = &repairer{resources: s.resources, peers: s.peers, receiver: s.receiver, restartReplica: s.restartReplica}
 	s.uploads = staging.NewReceiver(stagingHost{s.replicas, s.calls, s.disk}, s.machine, s.workers, s.config.MemoryBytes)
 	s.exporter = exporter.New(s.loop, s.workers, s.machine, s.config.OpenBackupRepository, s.config.BackupPartBytes)
-	garbagemeter.Start(s.loop, s.workers, s.engine, s.config.Metrics)
+	queuemeter.Start(s.loop, s.workers, s.engine, s.config.Metrics)
 	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, readIndexBatcher: s.readIndexBatcher}
 
 	// What replicas need.

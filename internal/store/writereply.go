@@ -22,6 +22,9 @@ func (p *proposer) finishWrites(l *leadership, position routing.Position, outcom
 	q.proposals = slices.Delete(q.proposals, 0, 1)
 	for index, write := range entry.command.Writes {
 		p.inFlight.Set(write.RequestHashLow, false)
+		if write.Arguments != nil {
+			p.load.changes.recordApplied(l, write)
+		}
 		if extraCost := p.throttle.correctCharge(write, results[index]); extraCost > 0 {
 			p.waiting.Charge(getWriteWork(l.replica.GetRangeID(), write.Account, extraCost))
 		}

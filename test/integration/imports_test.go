@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"internal/bench/localcluster", "internal/client/importer"},
 	{"client", "internal/proxy", "internal/control/bootstrap", "internal/client/adminclient", "internal/client/bulkjob", "internal/server/httpapi", "internal/server/admin", "internal/server/statuspage"},
 	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
-	{"internal/store/snapshot", "internal/store/exporter", "internal/store/salvage", "internal/store/garbagemeter", "internal/store/staging"},
+	{"internal/store/snapshot", "internal/store/exporter", "internal/store/salvage", "internal/store/queuemeter", "internal/store/staging"},
 	{"internal/store/datadir", "internal/store/readpath"},
 	{"internal/store/replica", "internal/store/liveness", "internal/store/worker"},
 	{"internal/witness", "internal/control/placement", "internal/store/apply", "internal/store/upgrade", "internal/net/transport", "internal/testutil"},

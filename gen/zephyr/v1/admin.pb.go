@@ -148,8 +148,10 @@ type CellStatus struct {
 	AtRiskRangeCount uint32               `protobuf:"varint,80,opt,name=at_risk_range_count,json=atRiskRangeCount,proto3" json:"at_risk_range_count,omitempty"`
 	CriticalDomains  []*CriticalDomain    `protobuf:"bytes,81,rep,name=critical_domains,json=criticalDomains,proto3" json:"critical_domains,omitempty"`
 	Maintenances     []*MaintenanceStatus `protobuf:"bytes,210,rep,name=maintenances,proto3" json:"maintenances,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unset if no leader reports an unacknowledged change.
+	ChangeQueue   *ChangeQueueStatus `protobuf:"bytes,120,opt,name=change_queue,json=changeQueue,proto3" json:"change_queue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -343,6 +345,86 @@ func (x *CellStatus) GetMaintenances() []*MaintenanceStatus {
 	return nil
 }
 
+func (x *CellStatus) GetChangeQueue() *ChangeQueueStatus {
+	if x != nil {
+		return x.ChangeQueue
+	}
+	return nil
+}
+
+// ChangeQueueStatus sums up the unacknowledged changes of a cell.
+type ChangeQueueStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ranges that have any.
+	RangeCount uint32 `protobuf:"varint,1,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	// Of one replica. Estimated for a long queue.
+	SizeBytes uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The oldest change has at least this age.
+	AgeSeconds uint64 `protobuf:"varint,3,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// The ranges that refuse writes with change_label.
+	FullRangeCount uint32 `protobuf:"varint,4,opt,name=full_range_count,json=fullRangeCount,proto3" json:"full_range_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ChangeQueueStatus) Reset() {
+	*x = ChangeQueueStatus{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeQueueStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeQueueStatus) ProtoMessage() {}
+
+func (x *ChangeQueueStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeQueueStatus.ProtoReflect.Descriptor instead.
+func (*ChangeQueueStatus) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChangeQueueStatus) GetRangeCount() uint32 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *ChangeQueueStatus) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ChangeQueueStatus) GetAgeSeconds() uint64 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
+func (x *ChangeQueueStatus) GetFullRangeCount() uint32 {
+	if x != nil {
+		return x.FullRangeCount
+	}
+	return 0
+}
+
 // CriticalDomain is a machine or zone whose loss would stop ranges.
 type CriticalDomain struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +438,7 @@ type CriticalDomain struct {
 
 func (x *CriticalDomain) Reset() {
 	*x = CriticalDomain{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +450,7 @@ func (x *CriticalDomain) String() string {
 func (*CriticalDomain) ProtoMessage() {}
 
 func (x *CriticalDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +463,7 @@ func (x *CriticalDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CriticalDomain.ProtoReflect.Descriptor instead.
 func (*CriticalDomain) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CriticalDomain) GetIsZone() bool {
@@ -428,7 +510,7 @@ type AwaitedStore struct {
 
 func (x *AwaitedStore) Reset() {
 	*x = AwaitedStore{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +522,7 @@ func (x *AwaitedStore) String() string {
 func (*AwaitedStore) ProtoMessage() {}
 
 func (x *AwaitedStore) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +535,7 @@ func (x *AwaitedStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedStore.ProtoReflect.Descriptor instead.
 func (*AwaitedStore) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AwaitedStore) GetId() uint32 {
@@ -560,7 +642,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +654,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +667,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -774,7 +856,7 @@ type NamedLoad struct {
 
 func (x *NamedLoad) Reset() {
 	*x = NamedLoad{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +868,7 @@ func (x *NamedLoad) String() string {
 func (*NamedLoad) ProtoMessage() {}
 
 func (x *NamedLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +881,7 @@ func (x *NamedLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedLoad.ProtoReflect.Descriptor instead.
 func (*NamedLoad) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NamedLoad) GetName() string {
@@ -836,7 +918,7 @@ type CellEvent struct {
 
 func (x *CellEvent) Reset() {
 	*x = CellEvent{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +930,7 @@ func (x *CellEvent) String() string {
 func (*CellEvent) ProtoMessage() {}
 
 func (x *CellEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +943,7 @@ func (x *CellEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellEvent.ProtoReflect.Descriptor instead.
 func (*CellEvent) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CellEvent) GetUnixMilliseconds() int64 {
@@ -907,7 +989,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1001,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1014,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRangesRequest) GetIncludeSystem() bool {
@@ -977,7 +1059,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1071,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1084,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeStatus {
@@ -1037,7 +1119,7 @@ type IncompleteCell struct {
 
 func (x *IncompleteCell) Reset() {
 	*x = IncompleteCell{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1131,7 @@ func (x *IncompleteCell) String() string {
 func (*IncompleteCell) ProtoMessage() {}
 
 func (x *IncompleteCell) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1144,7 @@ func (x *IncompleteCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteCell.ProtoReflect.Descriptor instead.
 func (*IncompleteCell) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IncompleteCell) GetCell() uint32 {
@@ -1112,7 +1194,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1206,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1219,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeStatus) GetId() uint64 {
@@ -1274,7 +1356,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1368,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1381,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitRequest) GetBucket() string {
@@ -1340,7 +1422,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1434,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1447,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitResponse) GetRangeId() uint64 {
@@ -1394,7 +1476,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1488,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1501,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -1474,7 +1556,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1568,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1581,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainResponse) GetRemainingRangeCount() uint32 {
@@ -1549,7 +1631,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1643,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1656,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -1606,7 +1688,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1700,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1713,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveResponse) GetInformedStores() []string {
@@ -1665,7 +1747,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1759,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1772,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyRequest) GetCell() uint32 {
@@ -1720,7 +1802,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1814,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1827,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyResponse) GetIsConsistent() bool {
@@ -1782,7 +1864,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1876,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1889,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -1852,7 +1934,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1946,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1959,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverRequest) GetCell() uint32 {
@@ -1920,7 +2002,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2014,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2027,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverResponse) GetDescription() string {
@@ -1979,7 +2061,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2073,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2086,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocateKeyRequest) GetKey() []byte {
@@ -2027,7 +2109,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2121,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2134,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocateKeyResponse) GetClusterId() uint64 {
@@ -2090,7 +2172,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xd5\b\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\x96\t\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -2120,7 +2202,16 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x14outdated_range_count\x18Z \x01(\rR\x12outdatedRangeCount\x12-\n" +
 	"\x13at_risk_range_count\x18P \x01(\rR\x10atRiskRangeCount\x12D\n" +
 	"\x10critical_domains\x18Q \x03(\v2\x19.zephyr.v1.CriticalDomainR\x0fcriticalDomains\x12A\n" +
-	"\fmaintenances\x18\xd2\x01 \x03(\v2\x1c.zephyr.v1.MaintenanceStatusR\fmaintenances\"^\n" +
+	"\fmaintenances\x18\xd2\x01 \x03(\v2\x1c.zephyr.v1.MaintenanceStatusR\fmaintenances\x12?\n" +
+	"\fchange_queue\x18x \x01(\v2\x1c.zephyr.v1.ChangeQueueStatusR\vchangeQueue\"\x9e\x01\n" +
+	"\x11ChangeQueueStatus\x12\x1f\n" +
+	"\vrange_count\x18\x01 \x01(\rR\n" +
+	"rangeCount\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1f\n" +
+	"\vage_seconds\x18\x03 \x01(\x04R\n" +
+	"ageSeconds\x12(\n" +
+	"\x10full_range_count\x18\x04 \x01(\rR\x0efullRangeCount\"^\n" +
 	"\x0eCriticalDomain\x12\x17\n" +
 	"\ais_zone\x18\x01 \x01(\bR\x06isZone\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2299,96 +2390,98 @@ func file_zephyr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_admin_proto_rawDescData
 }
 
-var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: zephyr.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: zephyr.v1.GetStatusResponse
 	(*CellStatus)(nil),               // 2: zephyr.v1.CellStatus
-	(*CriticalDomain)(nil),           // 3: zephyr.v1.CriticalDomain
-	(*AwaitedStore)(nil),             // 4: zephyr.v1.AwaitedStore
-	(*NodeStatus)(nil),               // 5: zephyr.v1.NodeStatus
-	(*NamedLoad)(nil),                // 6: zephyr.v1.NamedLoad
-	(*CellEvent)(nil),                // 7: zephyr.v1.CellEvent
-	(*ListRangesRequest)(nil),        // 8: zephyr.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),       // 9: zephyr.v1.ListRangesResponse
-	(*IncompleteCell)(nil),           // 10: zephyr.v1.IncompleteCell
-	(*RangeStatus)(nil),              // 11: zephyr.v1.RangeStatus
-	(*SplitRequest)(nil),             // 12: zephyr.v1.SplitRequest
-	(*SplitResponse)(nil),            // 13: zephyr.v1.SplitResponse
-	(*DrainRequest)(nil),             // 14: zephyr.v1.DrainRequest
-	(*DrainResponse)(nil),            // 15: zephyr.v1.DrainResponse
-	(*RemoveRequest)(nil),            // 16: zephyr.v1.RemoveRequest
-	(*RemoveResponse)(nil),           // 17: zephyr.v1.RemoveResponse
-	(*VerifyRequest)(nil),            // 18: zephyr.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 19: zephyr.v1.VerifyResponse
-	(*ReplicaChecksum)(nil),          // 20: zephyr.v1.ReplicaChecksum
-	(*RecoverRequest)(nil),           // 21: zephyr.v1.RecoverRequest
-	(*RecoverResponse)(nil),          // 22: zephyr.v1.RecoverResponse
-	(*LocateKeyRequest)(nil),         // 23: zephyr.v1.LocateKeyRequest
-	(*LocateKeyResponse)(nil),        // 24: zephyr.v1.LocateKeyResponse
-	(*MaintenanceStatus)(nil),        // 25: zephyr.v1.MaintenanceStatus
-	(*Release)(nil),                  // 26: zephyr.v1.Release
-	(*MaintenanceRequest)(nil),       // 27: zephyr.v1.MaintenanceRequest
-	(*ExportPartRequest)(nil),        // 28: zephyr.v1.ExportPartRequest
-	(*GetUpgradeStatusRequest)(nil),  // 29: zephyr.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),   // 30: zephyr.v1.FinalizeUpgradeRequest
-	(*ListSettingsRequest)(nil),      // 31: zephyr.v1.ListSettingsRequest
-	(*ChangeSettingRequest)(nil),     // 32: zephyr.v1.ChangeSettingRequest
-	(*MaintenanceResponse)(nil),      // 33: zephyr.v1.MaintenanceResponse
-	(*ExportPartResponse)(nil),       // 34: zephyr.v1.ExportPartResponse
-	(*GetUpgradeStatusResponse)(nil), // 35: zephyr.v1.GetUpgradeStatusResponse
-	(*FinalizeUpgradeResponse)(nil),  // 36: zephyr.v1.FinalizeUpgradeResponse
-	(*ListSettingsResponse)(nil),     // 37: zephyr.v1.ListSettingsResponse
-	(*ChangeSettingResponse)(nil),    // 38: zephyr.v1.ChangeSettingResponse
+	(*ChangeQueueStatus)(nil),        // 3: zephyr.v1.ChangeQueueStatus
+	(*CriticalDomain)(nil),           // 4: zephyr.v1.CriticalDomain
+	(*AwaitedStore)(nil),             // 5: zephyr.v1.AwaitedStore
+	(*NodeStatus)(nil),               // 6: zephyr.v1.NodeStatus
+	(*NamedLoad)(nil),                // 7: zephyr.v1.NamedLoad
+	(*CellEvent)(nil),                // 8: zephyr.v1.CellEvent
+	(*ListRangesRequest)(nil),        // 9: zephyr.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),       // 10: zephyr.v1.ListRangesResponse
+	(*IncompleteCell)(nil),           // 11: zephyr.v1.IncompleteCell
+	(*RangeStatus)(nil),              // 12: zephyr.v1.RangeStatus
+	(*SplitRequest)(nil),             // 13: zephyr.v1.SplitRequest
+	(*SplitResponse)(nil),            // 14: zephyr.v1.SplitResponse
+	(*DrainRequest)(nil),             // 15: zephyr.v1.DrainRequest
+	(*DrainResponse)(nil),            // 16: zephyr.v1.DrainResponse
+	(*RemoveRequest)(nil),            // 17: zephyr.v1.RemoveRequest
+	(*RemoveResponse)(nil),           // 18: zephyr.v1.RemoveResponse
+	(*VerifyRequest)(nil),            // 19: zephyr.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 20: zephyr.v1.VerifyResponse
+	(*ReplicaChecksum)(nil),          // 21: zephyr.v1.ReplicaChecksum
+	(*RecoverRequest)(nil),           // 22: zephyr.v1.RecoverRequest
+	(*RecoverResponse)(nil),          // 23: zephyr.v1.RecoverResponse
+	(*LocateKeyRequest)(nil),         // 24: zephyr.v1.LocateKeyRequest
+	(*LocateKeyResponse)(nil),        // 25: zephyr.v1.LocateKeyResponse
+	(*MaintenanceStatus)(nil),        // 26: zephyr.v1.MaintenanceStatus
+	(*Release)(nil),                  // 27: zephyr.v1.Release
+	(*MaintenanceRequest)(nil),       // 28: zephyr.v1.MaintenanceRequest
+	(*ExportPartRequest)(nil),        // 29: zephyr.v1.ExportPartRequest
+	(*GetUpgradeStatusRequest)(nil),  // 30: zephyr.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),   // 31: zephyr.v1.FinalizeUpgradeRequest
+	(*ListSettingsRequest)(nil),      // 32: zephyr.v1.ListSettingsRequest
+	(*ChangeSettingRequest)(nil),     // 33: zephyr.v1.ChangeSettingRequest
+	(*MaintenanceResponse)(nil),      // 34: zephyr.v1.MaintenanceResponse
+	(*ExportPartResponse)(nil),       // 35: zephyr.v1.ExportPartResponse
+	(*GetUpgradeStatusResponse)(nil), // 36: zephyr.v1.GetUpgradeStatusResponse
+	(*FinalizeUpgradeResponse)(nil),  // 37: zephyr.v1.FinalizeUpgradeResponse
+	(*ListSettingsResponse)(nil),     // 38: zephyr.v1.ListSettingsResponse
+	(*ChangeSettingResponse)(nil),    // 39: zephyr.v1.ChangeSettingResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
-	5,  // 1: zephyr.v1.CellStatus.nodes:type_name -> zephyr.v1.NodeStatus
-	7,  // 2: zephyr.v1.CellStatus.events:type_name -> zephyr.v1.CellEvent
-	4,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
-	5,  // 4: zephyr.v1.CellStatus.departed_nodes:type_name -> zephyr.v1.NodeStatus
-	3,  // 5: zephyr.v1.CellStatus.critical_domains:type_name -> zephyr.v1.CriticalDomain
-	25, // 6: zephyr.v1.CellStatus.maintenances:type_name -> zephyr.v1.MaintenanceStatus
-	6,  // 7: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
-	6,  // 8: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
-	26, // 9: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
-	11, // 10: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	10, // 11: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
-	11, // 12: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
-	20, // 13: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	0,  // 14: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	8,  // 15: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	12, // 16: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	14, // 17: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	16, // 18: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	27, // 19: zephyr.v1.AdminService.Maintenance:input_type -> zephyr.v1.MaintenanceRequest
-	18, // 20: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	28, // 21: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
-	21, // 22: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	23, // 23: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
-	29, // 24: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
-	30, // 25: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
-	31, // 26: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
-	32, // 27: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
-	1,  // 28: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	9,  // 29: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	13, // 30: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	15, // 31: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	17, // 32: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	33, // 33: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
-	19, // 34: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	34, // 35: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	22, // 36: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	24, // 37: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
-	35, // 38: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
-	36, // 39: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
-	37, // 40: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
-	38, // 41: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
-	28, // [28:42] is the sub-list for method output_type
-	14, // [14:28] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 1: zephyr.v1.CellStatus.nodes:type_name -> zephyr.v1.NodeStatus
+	8,  // 2: zephyr.v1.CellStatus.events:type_name -> zephyr.v1.CellEvent
+	5,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
+	6,  // 4: zephyr.v1.CellStatus.departed_nodes:type_name -> zephyr.v1.NodeStatus
+	4,  // 5: zephyr.v1.CellStatus.critical_domains:type_name -> zephyr.v1.CriticalDomain
+	26, // 6: zephyr.v1.CellStatus.maintenances:type_name -> zephyr.v1.MaintenanceStatus
+	3,  // 7: zephyr.v1.CellStatus.change_queue:type_name -> zephyr.v1.ChangeQueueStatus
+	7,  // 8: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
+	7,  // 9: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
+	27, // 10: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
+	12, // 11: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	11, // 12: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
+	12, // 13: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
+	21, // 14: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	0,  // 15: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	9,  // 16: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	13, // 17: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	15, // 18: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	17, // 19: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	28, // 20: zephyr.v1.AdminService.Maintenance:input_type -> zephyr.v1.MaintenanceRequest
+	19, // 21: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	29, // 22: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	22, // 23: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	24, // 24: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
+	30, // 25: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
+	31, // 26: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
+	32, // 27: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
+	33, // 28: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
+	1,  // 29: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	10, // 30: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	14, // 31: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	16, // 32: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	18, // 33: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	34, // 34: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
+	20, // 35: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	35, // 36: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	23, // 37: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	25, // 38: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	36, // 39: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
+	37, // 40: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
+	38, // 41: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
+	39, // 42: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
+	29, // [29:43] is the sub-list for method output_type
+	15, // [15:29] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }
@@ -2400,14 +2493,14 @@ func file_zephyr_v1_admin_proto_init() {
 	file_zephyr_v1_maintenance_proto_init()
 	file_zephyr_v1_settings_proto_init()
 	file_zephyr_v1_upgrade_proto_init()
-	file_zephyr_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
+	file_zephyr_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_admin_proto_rawDesc), len(file_zephyr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -77,6 +77,22 @@ func (m *CellStatus) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetChangeQueue().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ChangeQueueStatus) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

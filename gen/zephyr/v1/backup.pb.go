@@ -387,6 +387,7 @@ type BackupPart struct {
 	// In format versions 1 and 2, the counts are too high if a partial backup has kept only some of the span.
 	ObjectCount  uint64 `protobuf:"varint,8,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	GarbageCount uint64 `protobuf:"varint,11,opt,name=garbage_count,json=garbageCount,proto3" json:"garbage_count,omitempty"`
+	ChangeCount  uint64 `protobuf:"varint,30,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	// Absent if the span is empty.
 	Base *BackupFile `protobuf:"bytes,9,opt,name=base,proto3" json:"base,omitempty"`
 	// All changes since base was written. Absent if there are none.
@@ -400,7 +401,7 @@ type BackupPart struct {
 	LacksState   bool        `protobuf:"varint,14,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
 	// How far last_version is above the versions that the part's own state is known to include.
 	SkippedVersionCount uint64 `protobuf:"varint,15,opt,name=skipped_version_count,json=skippedVersionCount,proto3" json:"skipped_version_count,omitempty"`
-	// Set if an incomplete part may lack garbage records of its state, because their file was damaged.
+	// Set if an incomplete part may lack garbage or change records of its state, because their file was damaged.
 	LacksGarbage bool `protobuf:"varint,16,opt,name=lacks_garbage,json=lacksGarbage,proto3" json:"lacks_garbage,omitempty"`
 	// The range had version 5 or later, so its records may have a revision or attributes.
 	MayHaveRevisions bool `protobuf:"varint,17,opt,name=may_have_revisions,json=mayHaveRevisions,proto3" json:"may_have_revisions,omitempty"`
@@ -497,6 +498,13 @@ func (x *BackupPart) GetObjectCount() uint64 {
 func (x *BackupPart) GetGarbageCount() uint64 {
 	if x != nil {
 		return x.GarbageCount
+	}
+	return 0
+}
+
+func (x *BackupPart) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
 	}
 	return 0
 }
@@ -735,7 +743,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xb2\x05\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xd5\x05\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -749,7 +757,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\bposition\x18\x06 \x01(\x04R\bposition\x12!\n" +
 	"\flast_version\x18\a \x01(\x04R\vlastVersion\x12!\n" +
 	"\fobject_count\x18\b \x01(\x04R\vobjectCount\x12#\n" +
-	"\rgarbage_count\x18\v \x01(\x04R\fgarbageCount\x12)\n" +
+	"\rgarbage_count\x18\v \x01(\x04R\fgarbageCount\x12!\n" +
+	"\fchange_count\x18\x1e \x01(\x04R\vchangeCount\x12)\n" +
 	"\x04base\x18\t \x01(\v2\x15.zephyr.v1.BackupFileR\x04base\x12+\n" +
 	"\x05delta\x18\n" +
 	" \x01(\v2\x15.zephyr.v1.BackupFileR\x05delta\x12C\n" +

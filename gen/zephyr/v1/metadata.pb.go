@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ChangeKind int32
+
+const (
+	ChangeKind_CHANGE_KIND_UNSPECIFIED ChangeKind = 0
+	ChangeKind_CHANGE_KIND_PUT         ChangeKind = 1
+	ChangeKind_CHANGE_KIND_DELETE      ChangeKind = 2
+	ChangeKind_CHANGE_KIND_UPDATE      ChangeKind = 3
+)
+
+// Enum value maps for ChangeKind.
+var (
+	ChangeKind_name = map[int32]string{
+		0: "CHANGE_KIND_UNSPECIFIED",
+		1: "CHANGE_KIND_PUT",
+		2: "CHANGE_KIND_DELETE",
+		3: "CHANGE_KIND_UPDATE",
+	}
+	ChangeKind_value = map[string]int32{
+		"CHANGE_KIND_UNSPECIFIED": 0,
+		"CHANGE_KIND_PUT":         1,
+		"CHANGE_KIND_DELETE":      2,
+		"CHANGE_KIND_UPDATE":      3,
+	}
+)
+
+func (x ChangeKind) Enum() *ChangeKind {
+	p := new(ChangeKind)
+	*p = x
+	return p
+}
+
+func (x ChangeKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_v1_metadata_proto_enumTypes[0].Descriptor()
+}
+
+func (ChangeKind) Type() protoreflect.EnumType {
+	return &file_zephyr_v1_metadata_proto_enumTypes[0]
+}
+
+func (x ChangeKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeKind.Descriptor instead.
+func (ChangeKind) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{0}
+}
+
 type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -276,7 +328,9 @@ type PutRequest struct {
 	// Up to 256 opaque bytes, which a listing with summary_only keeps.
 	Attributes []byte `protobuf:"bytes,18,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// Replaces the time of the write, for replication. In the years 1678 to 2261.
-	ModifiedAt    *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	ModifiedAt *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	// Up to 256 bytes. Unless it is empty, a change with this label enters the change queue atomically with the write.
+	ChangeLabel   string `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +498,13 @@ func (x *PutRequest) GetModifiedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *PutRequest) GetChangeLabel() string {
+	if x != nil {
+		return x.ChangeLabel
+	}
+	return ""
+}
+
 type PutResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -511,6 +572,7 @@ type DeleteRequest struct {
 	IfRevision      *uint64                `protobuf:"varint,10,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	IfChecksum      []byte                 `protobuf:"bytes,11,opt,name=if_checksum,json=ifChecksum,proto3,oneof" json:"if_checksum,omitempty"`
 	IfLocation      []byte                 `protobuf:"bytes,12,opt,name=if_location,json=ifLocation,proto3,oneof" json:"if_location,omitempty"`
+	ChangeLabel     string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -629,6 +691,13 @@ func (x *DeleteRequest) GetIfLocation() []byte {
 	return nil
 }
 
+func (x *DeleteRequest) GetChangeLabel() string {
+	if x != nil {
+		return x.ChangeLabel
+	}
+	return ""
+}
+
 type DeleteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Previous      *Object                `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
@@ -699,6 +768,7 @@ type UpdateRequest struct {
 	EnqueuePrevious bool                   `protobuf:"varint,14,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
 	RequestId       string                 `protobuf:"bytes,15,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	FirstSentAt     *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	ChangeLabel     string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -843,6 +913,13 @@ func (x *UpdateRequest) GetFirstSentAt() *timestamppb.Timestamp {
 		return x.FirstSentAt
 	}
 	return nil
+}
+
+func (x *UpdateRequest) GetChangeLabel() string {
+	if x != nil {
+		return x.ChangeLabel
+	}
+	return ""
 }
 
 type UpdateResponse struct {
@@ -1806,6 +1883,599 @@ func (*AckGarbageResponse) Descriptor() ([]byte, []int) {
 	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{21}
 }
 
+// KeySpan is the keys from start up to, but without, end. A bound compares as bytes with BUCKET, a zero byte and KEY.
+// A span stays valid whatever happens to the ranges.
+type KeySpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySpan) Reset() {
+	*x = KeySpan{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySpan) ProtoMessage() {}
+
+func (x *KeySpan) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
+func (*KeySpan) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *KeySpan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeySpan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type ListChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all buckets.
+	Bucket  string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// If set, only the changes of these keys are listed.
+	Span *KeySpan `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
+	// 0 means 1,000, which is also the cap.
+	MaxEntries    int32  `protobuf:"varint,4,opt,name=max_entries,json=maxEntries,proto3" json:"max_entries,omitempty"`
+	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangesRequest) Reset() {
+	*x = ListChangesRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesRequest) ProtoMessage() {}
+
+func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
+func (*ListChangesRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListChangesRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ListChangesRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListChangesRequest) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ListChangesRequest) GetMaxEntries() int32 {
+	if x != nil {
+		return x.MaxEntries
+	}
+	return 0
+}
+
+func (x *ListChangesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One AckChangesRequest can hold them all.
+	Changes []*Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Empty at the end of the queue. A page before the end may be short or empty.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangesResponse) Reset() {
+	*x = ListChangesResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesResponse) ProtoMessage() {}
+
+func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
+func (*ListChangesResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListChangesResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ListChangesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+// Change is the effect of one write with change_label.
+type Change struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Rises strictly with each change of the key. It is the revision of object, if that is set.
+	Revision uint64     `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Key      string     `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Kind     ChangeKind `protobuf:"varint,4,opt,name=kind,proto3,enum=zephyr.v1.ChangeKind" json:"kind,omitempty"`
+	// The object that the write has stored. Unset after a delete.
+	Object *Object `protobuf:"bytes,5,opt,name=object,proto3" json:"object,omitempty"`
+	// The object that the write has replaced or removed. Unset if there was none.
+	Previous    *Object `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
+	ChangeLabel string  `protobuf:"bytes,7,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	// By the clock of the range's leader, so it need not rise with revision.
+	CommittedAt   *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Change) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Change) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Change) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Change) GetKind() ChangeKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ChangeKind_CHANGE_KIND_UNSPECIFIED
+}
+
+func (x *Change) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Change) GetPrevious() *Object {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *Change) GetChangeLabel() string {
+	if x != nil {
+		return x.ChangeLabel
+	}
+	return ""
+}
+
+func (x *Change) GetCommittedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommittedAt
+	}
+	return nil
+}
+
+type AckChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 1,000. One that is not in the queue has no effect.
+	Entries []*ObjectRevision `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Defaults to the bucket of each entry.
+	Account       string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AckChangesRequest) Reset() {
+	*x = AckChangesRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AckChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AckChangesRequest) ProtoMessage() {}
+
+func (x *AckChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AckChangesRequest.ProtoReflect.Descriptor instead.
+func (*AckChangesRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AckChangesRequest) GetEntries() []*ObjectRevision {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *AckChangesRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+type ObjectRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectRevision) Reset() {
+	*x = ObjectRevision{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectRevision) ProtoMessage() {}
+
+func (x *ObjectRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectRevision.ProtoReflect.Descriptor instead.
+func (*ObjectRevision) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ObjectRevision) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ObjectRevision) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ObjectRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type AckChangesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AckChangesResponse) Reset() {
+	*x = AckChangesResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AckChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AckChangesResponse) ProtoMessage() {}
+
+func (x *AckChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AckChangesResponse.ProtoReflect.Descriptor instead.
+func (*AckChangesResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{28}
+}
+
+// ListSpansRequest selects the keys that match all of bucket, prefix and span.
+type ListSpansRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all buckets.
+	Bucket  string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// Requires bucket.
+	Prefix string   `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Span   *KeySpan `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
+	// Adjacent ranges share a span until it has about this much data. 0 gives each range its own span.
+	TargetBytes uint64 `protobuf:"varint,5,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
+	// Leaves out the ranges whose change queue is reported as empty. That is only a hint, which may be out of date.
+	HasChanges    bool   `protobuf:"varint,6,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
+	PageToken     string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSpansRequest) Reset() {
+	*x = ListSpansRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSpansRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSpansRequest) ProtoMessage() {}
+
+func (x *ListSpansRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSpansRequest.ProtoReflect.Descriptor instead.
+func (*ListSpansRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListSpansRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ListSpansRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListSpansRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListSpansRequest) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ListSpansRequest) GetTargetBytes() uint64 {
+	if x != nil {
+		return x.TargetBytes
+	}
+	return 0
+}
+
+func (x *ListSpansRequest) GetHasChanges() bool {
+	if x != nil {
+		return x.HasChanges
+	}
+	return false
+}
+
+func (x *ListSpansRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListSpansResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without has_changes, the spans of all pages tile the selected keys.
+	Spans []*KeySpan `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Empty after the last span.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSpansResponse) Reset() {
+	*x = ListSpansResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSpansResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSpansResponse) ProtoMessage() {}
+
+func (x *ListSpansResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSpansResponse.ProtoReflect.Descriptor instead.
+func (*ListSpansResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListSpansResponse) GetSpans() []*KeySpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *ListSpansResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 var File_zephyr_v1_metadata_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_metadata_proto_rawDesc = "" +
@@ -1833,7 +2503,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\"8\n" +
 	"\vGetResponse\x12)\n" +
-	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xca\x06\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xed\x06\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
@@ -1863,7 +2533,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"attributes\x18\x12 \x01(\fR\n" +
 	"attributes\x12;\n" +
 	"\vmodified_at\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"modifiedAt\x1a?\n" +
+	"modifiedAt\x12!\n" +
+	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
@@ -1873,7 +2544,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\f_if_location\"g\n" +
 	"\vPutResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12-\n" +
-	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xf8\x03\n" +
+	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\x9b\x04\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -1892,13 +2563,14 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\vif_checksum\x18\v \x01(\fH\x02R\n" +
 	"ifChecksum\x88\x01\x01\x12$\n" +
 	"\vif_location\x18\f \x01(\fH\x03R\n" +
-	"ifLocation\x88\x01\x01B\r\n" +
+	"ifLocation\x88\x01\x01\x12!\n" +
+	"\fchange_label\x18\x1e \x01(\tR\vchangeLabelB\r\n" +
 	"\v_if_versionB\x0e\n" +
 	"\f_if_revisionB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
 	"\f_if_location\"?\n" +
 	"\x0eDeleteResponse\x12-\n" +
-	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\x93\x06\n" +
+	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xb6\x06\n" +
 	"\rUpdateRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -1923,7 +2595,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x10enqueue_previous\x18\x0e \x01(\bR\x0fenqueuePrevious\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x0f \x01(\tR\trequestId\x12>\n" +
-	"\rfirst_sent_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x1a>\n" +
+	"\rfirst_sent_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12!\n" +
+	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x1a>\n" +
 	"\x10SetMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
@@ -2001,7 +2674,58 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"\x14\n" +
-	"\x12AckGarbageResponse2\x89\x04\n" +
+	"\x12AckGarbageResponse\"1\n" +
+	"\aKeySpan\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xae\x01\n" +
+	"\x12ListChangesRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12&\n" +
+	"\x04span\x18\x03 \x01(\v2\x12.zephyr.v1.KeySpanR\x04span\x12\x1f\n" +
+	"\vmax_entries\x18\x04 \x01(\x05R\n" +
+	"maxEntries\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"j\n" +
+	"\x13ListChangesResponse\x12+\n" +
+	"\achanges\x18\x01 \x03(\v2\x11.zephyr.v1.ChangeR\achanges\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xc1\x02\n" +
+	"\x06Change\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12)\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x15.zephyr.v1.ChangeKindR\x04kind\x12)\n" +
+	"\x06object\x18\x05 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12-\n" +
+	"\bprevious\x18\x06 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\x12!\n" +
+	"\fchange_label\x18\a \x01(\tR\vchangeLabel\x12=\n" +
+	"\fcommitted_at\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAtJ\x04\b\b\x10\tJ\x04\b\x0f\x10\x10\"b\n" +
+	"\x11AckChangesRequest\x123\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.zephyr.v1.ObjectRevisionR\aentries\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\"V\n" +
+	"\x0eObjectRevision\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\x14\n" +
+	"\x12AckChangesResponse\"\xe7\x01\n" +
+	"\x10ListSpansRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12&\n" +
+	"\x04span\x18\x04 \x01(\v2\x12.zephyr.v1.KeySpanR\x04span\x12!\n" +
+	"\ftarget_bytes\x18\x05 \x01(\x04R\vtargetBytes\x12\x1f\n" +
+	"\vhas_changes\x18\x06 \x01(\bR\n" +
+	"hasChanges\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\a \x01(\tR\tpageToken\"e\n" +
+	"\x11ListSpansResponse\x12(\n" +
+	"\x05spans\x18\x01 \x03(\v2\x12.zephyr.v1.KeySpanR\x05spans\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken*n\n" +
+	"\n" +
+	"ChangeKind\x12\x1b\n" +
+	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fCHANGE_KIND_PUT\x10\x01\x12\x16\n" +
+	"\x12CHANGE_KIND_DELETE\x10\x02\x12\x16\n" +
+	"\x12CHANGE_KIND_UPDATE\x10\x032\xea\x05\n" +
 	"\x0fMetadataService\x124\n" +
 	"\x03Get\x12\x15.zephyr.v1.GetRequest\x1a\x16.zephyr.v1.GetResponse\x124\n" +
 	"\x03Put\x12\x15.zephyr.v1.PutRequest\x1a\x16.zephyr.v1.PutResponse\x12=\n" +
@@ -2011,7 +2735,11 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x04List\x12\x16.zephyr.v1.ListRequest\x1a\x17.zephyr.v1.ListResponse\x12L\n" +
 	"\vListGarbage\x12\x1d.zephyr.v1.ListGarbageRequest\x1a\x1e.zephyr.v1.ListGarbageResponse\x12I\n" +
 	"\n" +
-	"AckGarbage\x12\x1c.zephyr.v1.AckGarbageRequest\x1a\x1d.zephyr.v1.AckGarbageResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
+	"AckGarbage\x12\x1c.zephyr.v1.AckGarbageRequest\x1a\x1d.zephyr.v1.AckGarbageResponse\x12L\n" +
+	"\vListChanges\x12\x1d.zephyr.v1.ListChangesRequest\x1a\x1e.zephyr.v1.ListChangesResponse\x12I\n" +
+	"\n" +
+	"AckChanges\x12\x1c.zephyr.v1.AckChangesRequest\x1a\x1d.zephyr.v1.AckChangesResponse\x12F\n" +
+	"\tListSpans\x12\x1b.zephyr.v1.ListSpansRequest\x1a\x1c.zephyr.v1.ListSpansResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
 var (
 	file_zephyr_v1_metadata_proto_rawDescOnce sync.Once
@@ -2025,88 +2753,114 @@ func file_zephyr_v1_metadata_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_metadata_proto_rawDescData
 }
 
-var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_zephyr_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_zephyr_v1_metadata_proto_goTypes = []any{
-	(*Object)(nil),                // 0: zephyr.v1.Object
-	(*GetRequest)(nil),            // 1: zephyr.v1.GetRequest
-	(*GetResponse)(nil),           // 2: zephyr.v1.GetResponse
-	(*PutRequest)(nil),            // 3: zephyr.v1.PutRequest
-	(*PutResponse)(nil),           // 4: zephyr.v1.PutResponse
-	(*DeleteRequest)(nil),         // 5: zephyr.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 6: zephyr.v1.DeleteResponse
-	(*UpdateRequest)(nil),         // 7: zephyr.v1.UpdateRequest
-	(*UpdateResponse)(nil),        // 8: zephyr.v1.UpdateResponse
-	(*BatchRequest)(nil),          // 9: zephyr.v1.BatchRequest
-	(*BatchOperation)(nil),        // 10: zephyr.v1.BatchOperation
-	(*BatchResponse)(nil),         // 11: zephyr.v1.BatchResponse
-	(*BatchResult)(nil),           // 12: zephyr.v1.BatchResult
-	(*BatchError)(nil),            // 13: zephyr.v1.BatchError
-	(*ListRequest)(nil),           // 14: zephyr.v1.ListRequest
-	(*ListResponse)(nil),          // 15: zephyr.v1.ListResponse
-	(*ListGarbageRequest)(nil),    // 16: zephyr.v1.ListGarbageRequest
-	(*ListGarbageResponse)(nil),   // 17: zephyr.v1.ListGarbageResponse
-	(*GarbageEntry)(nil),          // 18: zephyr.v1.GarbageEntry
-	(*AckGarbageRequest)(nil),     // 19: zephyr.v1.AckGarbageRequest
-	(*ObjectVersion)(nil),         // 20: zephyr.v1.ObjectVersion
-	(*AckGarbageResponse)(nil),    // 21: zephyr.v1.AckGarbageResponse
-	nil,                           // 22: zephyr.v1.Object.UserMetadataEntry
-	nil,                           // 23: zephyr.v1.PutRequest.UserMetadataEntry
-	nil,                           // 24: zephyr.v1.UpdateRequest.SetMetadataEntry
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(ChangeKind)(0),               // 0: zephyr.v1.ChangeKind
+	(*Object)(nil),                // 1: zephyr.v1.Object
+	(*GetRequest)(nil),            // 2: zephyr.v1.GetRequest
+	(*GetResponse)(nil),           // 3: zephyr.v1.GetResponse
+	(*PutRequest)(nil),            // 4: zephyr.v1.PutRequest
+	(*PutResponse)(nil),           // 5: zephyr.v1.PutResponse
+	(*DeleteRequest)(nil),         // 6: zephyr.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 7: zephyr.v1.DeleteResponse
+	(*UpdateRequest)(nil),         // 8: zephyr.v1.UpdateRequest
+	(*UpdateResponse)(nil),        // 9: zephyr.v1.UpdateResponse
+	(*BatchRequest)(nil),          // 10: zephyr.v1.BatchRequest
+	(*BatchOperation)(nil),        // 11: zephyr.v1.BatchOperation
+	(*BatchResponse)(nil),         // 12: zephyr.v1.BatchResponse
+	(*BatchResult)(nil),           // 13: zephyr.v1.BatchResult
+	(*BatchError)(nil),            // 14: zephyr.v1.BatchError
+	(*ListRequest)(nil),           // 15: zephyr.v1.ListRequest
+	(*ListResponse)(nil),          // 16: zephyr.v1.ListResponse
+	(*ListGarbageRequest)(nil),    // 17: zephyr.v1.ListGarbageRequest
+	(*ListGarbageResponse)(nil),   // 18: zephyr.v1.ListGarbageResponse
+	(*GarbageEntry)(nil),          // 19: zephyr.v1.GarbageEntry
+	(*AckGarbageRequest)(nil),     // 20: zephyr.v1.AckGarbageRequest
+	(*ObjectVersion)(nil),         // 21: zephyr.v1.ObjectVersion
+	(*AckGarbageResponse)(nil),    // 22: zephyr.v1.AckGarbageResponse
+	(*KeySpan)(nil),               // 23: zephyr.v1.KeySpan
+	(*ListChangesRequest)(nil),    // 24: zephyr.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),   // 25: zephyr.v1.ListChangesResponse
+	(*Change)(nil),                // 26: zephyr.v1.Change
+	(*AckChangesRequest)(nil),     // 27: zephyr.v1.AckChangesRequest
+	(*ObjectRevision)(nil),        // 28: zephyr.v1.ObjectRevision
+	(*AckChangesResponse)(nil),    // 29: zephyr.v1.AckChangesResponse
+	(*ListSpansRequest)(nil),      // 30: zephyr.v1.ListSpansRequest
+	(*ListSpansResponse)(nil),     // 31: zephyr.v1.ListSpansResponse
+	nil,                           // 32: zephyr.v1.Object.UserMetadataEntry
+	nil,                           // 33: zephyr.v1.PutRequest.UserMetadataEntry
+	nil,                           // 34: zephyr.v1.UpdateRequest.SetMetadataEntry
+	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
 }
 var file_zephyr_v1_metadata_proto_depIdxs = []int32{
-	25, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
-	22, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
-	0,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
-	23, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
-	25, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	25, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
-	0,  // 6: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
-	0,  // 7: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
-	25, // 8: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	0,  // 9: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
-	24, // 10: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
-	25, // 11: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	0,  // 12: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
-	10, // 13: zephyr.v1.BatchRequest.operations:type_name -> zephyr.v1.BatchOperation
-	1,  // 14: zephyr.v1.BatchOperation.get:type_name -> zephyr.v1.GetRequest
-	3,  // 15: zephyr.v1.BatchOperation.put:type_name -> zephyr.v1.PutRequest
-	5,  // 16: zephyr.v1.BatchOperation.delete:type_name -> zephyr.v1.DeleteRequest
-	7,  // 17: zephyr.v1.BatchOperation.update:type_name -> zephyr.v1.UpdateRequest
-	12, // 18: zephyr.v1.BatchResponse.results:type_name -> zephyr.v1.BatchResult
-	2,  // 19: zephyr.v1.BatchResult.get:type_name -> zephyr.v1.GetResponse
-	4,  // 20: zephyr.v1.BatchResult.put:type_name -> zephyr.v1.PutResponse
-	6,  // 21: zephyr.v1.BatchResult.delete:type_name -> zephyr.v1.DeleteResponse
-	8,  // 22: zephyr.v1.BatchResult.update:type_name -> zephyr.v1.UpdateResponse
-	13, // 23: zephyr.v1.BatchResult.error:type_name -> zephyr.v1.BatchError
-	0,  // 24: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
-	26, // 25: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
-	18, // 26: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
-	0,  // 27: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
-	25, // 28: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
-	20, // 29: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
-	1,  // 30: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
-	3,  // 31: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
-	5,  // 32: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
-	7,  // 33: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
-	9,  // 34: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
-	14, // 35: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
-	16, // 36: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
-	19, // 37: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
-	2,  // 38: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
-	4,  // 39: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
-	6,  // 40: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
-	8,  // 41: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
-	11, // 42: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
-	15, // 43: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
-	17, // 44: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
-	21, // 45: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
-	38, // [38:46] is the sub-list for method output_type
-	30, // [30:38] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	35, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
+	32, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
+	1,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
+	33, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
+	35, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	35, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
+	1,  // 6: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
+	1,  // 7: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
+	35, // 8: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	1,  // 9: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
+	34, // 10: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
+	35, // 11: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	1,  // 12: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
+	11, // 13: zephyr.v1.BatchRequest.operations:type_name -> zephyr.v1.BatchOperation
+	2,  // 14: zephyr.v1.BatchOperation.get:type_name -> zephyr.v1.GetRequest
+	4,  // 15: zephyr.v1.BatchOperation.put:type_name -> zephyr.v1.PutRequest
+	6,  // 16: zephyr.v1.BatchOperation.delete:type_name -> zephyr.v1.DeleteRequest
+	8,  // 17: zephyr.v1.BatchOperation.update:type_name -> zephyr.v1.UpdateRequest
+	13, // 18: zephyr.v1.BatchResponse.results:type_name -> zephyr.v1.BatchResult
+	3,  // 19: zephyr.v1.BatchResult.get:type_name -> zephyr.v1.GetResponse
+	5,  // 20: zephyr.v1.BatchResult.put:type_name -> zephyr.v1.PutResponse
+	7,  // 21: zephyr.v1.BatchResult.delete:type_name -> zephyr.v1.DeleteResponse
+	9,  // 22: zephyr.v1.BatchResult.update:type_name -> zephyr.v1.UpdateResponse
+	14, // 23: zephyr.v1.BatchResult.error:type_name -> zephyr.v1.BatchError
+	1,  // 24: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
+	36, // 25: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
+	19, // 26: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
+	1,  // 27: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
+	35, // 28: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
+	21, // 29: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
+	23, // 30: zephyr.v1.ListChangesRequest.span:type_name -> zephyr.v1.KeySpan
+	26, // 31: zephyr.v1.ListChangesResponse.changes:type_name -> zephyr.v1.Change
+	0,  // 32: zephyr.v1.Change.kind:type_name -> zephyr.v1.ChangeKind
+	1,  // 33: zephyr.v1.Change.object:type_name -> zephyr.v1.Object
+	1,  // 34: zephyr.v1.Change.previous:type_name -> zephyr.v1.Object
+	35, // 35: zephyr.v1.Change.committed_at:type_name -> google.protobuf.Timestamp
+	28, // 36: zephyr.v1.AckChangesRequest.entries:type_name -> zephyr.v1.ObjectRevision
+	23, // 37: zephyr.v1.ListSpansRequest.span:type_name -> zephyr.v1.KeySpan
+	23, // 38: zephyr.v1.ListSpansResponse.spans:type_name -> zephyr.v1.KeySpan
+	2,  // 39: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
+	4,  // 40: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
+	6,  // 41: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
+	8,  // 42: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
+	10, // 43: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
+	15, // 44: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
+	17, // 45: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
+	20, // 46: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
+	24, // 47: zephyr.v1.MetadataService.ListChanges:input_type -> zephyr.v1.ListChangesRequest
+	27, // 48: zephyr.v1.MetadataService.AckChanges:input_type -> zephyr.v1.AckChangesRequest
+	30, // 49: zephyr.v1.MetadataService.ListSpans:input_type -> zephyr.v1.ListSpansRequest
+	3,  // 50: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
+	5,  // 51: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
+	7,  // 52: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
+	9,  // 53: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
+	12, // 54: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
+	16, // 55: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
+	18, // 56: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
+	22, // 57: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
+	25, // 58: zephyr.v1.MetadataService.ListChanges:output_type -> zephyr.v1.ListChangesResponse
+	29, // 59: zephyr.v1.MetadataService.AckChanges:output_type -> zephyr.v1.AckChangesResponse
+	31, // 60: zephyr.v1.MetadataService.ListSpans:output_type -> zephyr.v1.ListSpansResponse
+	50, // [50:61] is the sub-list for method output_type
+	39, // [39:50] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_metadata_proto_init() }
@@ -2135,13 +2889,14 @@ func file_zephyr_v1_metadata_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_metadata_proto_rawDesc), len(file_zephyr_v1_metadata_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   25,
+			NumEnums:      1,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_zephyr_v1_metadata_proto_goTypes,
 		DependencyIndexes: file_zephyr_v1_metadata_proto_depIdxs,
+		EnumInfos:         file_zephyr_v1_metadata_proto_enumTypes,
 		MessageInfos:      file_zephyr_v1_metadata_proto_msgTypes,
 	}.Build()
 	File_zephyr_v1_metadata_proto = out.File

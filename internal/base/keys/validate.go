@@ -21,6 +21,7 @@ const (
 	MaxUserMetadataBytes = 8 << 10 // names and values together
 	MaxAttributesBytes   = 256
 	MaxRemovedNames      = 1000 // of remove_metadata
+	MaxChangeLabelBytes  = 256
 	MaxRequestIDBytes    = 64
 	MaxPageTokenBytes    = 2 << 10
 	// MaxListKeys is the default and the cap of max_keys.
@@ -64,6 +65,7 @@ func ValidatePut(request *zephyrv1.PutRequest) error {
 		ValidateMetadata("user_metadata", request.UserMetadata),
 		validateModifiedAt(request.ModifiedAt),
 		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
+		validateText("change_label", request.ChangeLabel, MaxChangeLabelBytes),
 		validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt),
 	)
 }
@@ -75,6 +77,7 @@ func ValidateDelete(request *zephyrv1.DeleteRequest) error {
 	}
 	return cmp.Or(
 		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
+		validateText("change_label", request.ChangeLabel, MaxChangeLabelBytes),
 		validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt),
 	)
 }
@@ -94,6 +97,7 @@ func ValidateUpdate(request *zephyrv1.UpdateRequest) error {
 		ValidateMetadata("set_metadata", request.SetMetadata),
 		validateRemovedNames(request),
 		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
+		validateText("change_label", request.ChangeLabel, MaxChangeLabelBytes),
 		validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt),
 	)
 }

@@ -30,7 +30,7 @@ var (
 	encoding = base64.RawURLEncoding.Strict()
 
 	errMalformed = errors.New("page_token is malformed, or was issued by a release with another token format")
-	errMismatch  = errors.New("page_token is corrupt, or was issued for another bucket, prefix or delimiter")
+	errMismatch  = errors.New("page_token is corrupt, or was issued for another bucket, prefix or delimiter, or for another span")
 )
 
 // Encode returns the token that continues request at resumeKey, a storage key that starts with

@@ -147,6 +147,8 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 		c.scheduler.runAfterAssessment(func() { handleGetStatus(c, r) })
 	case *wire.Control_ListRanges:
 		handleListRanges(c, r, body.ListRanges)
+	case *wire.Control_ListRangeSpans:
+		c.ranges.handleListSpans(r, body.ListRangeSpans)
 	case *wire.Control_Split:
 		handleSplit(c, r, body.Split)
 	case *wire.Control_Drain:

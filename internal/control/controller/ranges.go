@@ -21,6 +21,7 @@ type rangeTable struct {
 	records map[uint64]*rangeRecord
 	// summaries has one element per record, kept current, so that a plan starts from a plain copy.
 	summaries []*placement.Range
+	backlogs  backlogTable
 }
 
 type rangeRecord struct {
@@ -47,7 +48,7 @@ type rangeRecord struct {
 }
 
 func newRangeTable(c *cellController) *rangeTable {
-	return &rangeTable{cell: c, routes: routing.NewTable(), records: map[uint64]*rangeRecord{}}
+	return &rangeTable{cell: c, routes: routing.NewTable(), records: map[uint64]*rangeRecord{}, backlogs: backlogTable{}}
 }
 
 // find returns the record of a range that is in the cell, or nil.
@@ -95,6 +96,7 @@ func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
 	for _, load := range report.Loads {
 		if record := t.find(load.RangeId); record != nil && record.route.LeaderStoreId == store.Id {
 			record.load.addReport(store.Id, placement.DecodeLoad(load))
+			t.backlogs.setReport(record.id, load.ChangeBacklog)
 			record.busyBuckets = nil
 			for _, name := range load.BusyBuckets {
 				record.busyBuckets = append(record.busyBuckets, strings.ToValidUTF8(string(name), "?"))
@@ -194,6 +196,7 @@ func (t *rangeTable) holdLoad(record *rangeRecord) {
 func (t *rangeTable) add(rangeID uint64) *rangeRecord {
 	record := &rangeRecord{id: rangeID, index: len(t.summaries)}
 	t.records[rangeID], t.summaries = record, append(t.summaries, nil)
+	t.backlogs[rangeID] = &wire.ChangeBacklog{}
 	return record
 }
 
@@ -203,6 +206,7 @@ func (t *rangeTable) remove(record *rangeRecord) {
 	t.summaries[record.index], t.records[last.ID].index = last, record.index
 	t.summaries = slices.Delete(t.summaries, lastIndex, lastIndex+1)
 	delete(t.records, record.id)
+	delete(t.backlogs, record.id)
 	record.index = -1
 	t.cell.scheduler.requestPlan()
 }

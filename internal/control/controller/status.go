@@ -24,6 +24,7 @@ func handleGetStatus(c *cellController, r request) {
 	status.OutdatedRangeCount = c.countOutdatedRanges()
 	status.StoreFaults = c.members.describeStoreFaults()
 	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete()
+	c.ranges.backlogs.addToStatus(status, c.loop.WallTime())
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
 		GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}},
 	}})

@@ -39,6 +39,9 @@ var (
 		"how long a split by command is exempt from merges")
 	VerifyInterval = define("verify-interval", "24h", parseDurationFrom(time.Minute),
 		"time in which the checksums of every range's replicas are compared once")
+	// MaxChangeBacklogBytes has no default, because that depends on each store's disk.
+	MaxChangeBacklogBytes = define("max-change-backlog", "", parseRangeBytes,
+		"size of the unacknowledged changes in the ranges that a store leads, above which writes with change_label are refused; by default 1/32 of its disk")
 )
 
 func parseReplicaCount(text string) (int, error) {

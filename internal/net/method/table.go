@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// acknowledgementBytes is the write that a cache starts for each entry of an AckGarbage.
+	// acknowledgementBytes is the write that a cache starts for each entry of an AckGarbage or AckChanges.
 	acknowledgementBytes = 1 << 10
 	// A map never shrinks, and the time to clear or iterate it grows with its capacity.
 	maxRecycledMapLength = 8
@@ -44,7 +44,7 @@ var (
 		},
 		unwrap:             (*wire.Message).GetDelete,
 		validate:           keys.ValidateDelete,
-		hasVersion5Field:   func(r *zephyrv1.DeleteRequest) bool { return keys.HasVersion5Condition(r) },
+		hasVersion5Field:   func(r *zephyrv1.DeleteRequest) bool { return keys.HasVersion5Condition(r) || r.ChangeLabel != "" },
 		getTarget:          func(r *zephyrv1.DeleteRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
 		estimateReplyBytes: estimateObjectBytes[zephyrv1.DeleteRequest],
 		reset:              (*zephyrv1.DeleteRequest).Reset,
@@ -89,12 +89,42 @@ var (
 		wrap: func(r *zephyrv1.AckGarbageRequest) *wire.Message {
 			return &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: r}}
 		},
-		unwrap:    (*wire.Message).GetAckGarbage,
-		validate:  keys.ValidateAckGarbage,
-		getTarget: getAckGarbageTarget,
-		estimateReplyBytes: func(r *zephyrv1.AckGarbageRequest) int {
-			return keys.MaxObjectBytes + acknowledgementBytes*min(len(r.GetEntries()), keys.MaxListKeys)
+		unwrap:             (*wire.Message).GetAckGarbage,
+		validate:           keys.ValidateAckGarbage,
+		getTarget:          func(r *zephyrv1.AckGarbageRequest) Target { return getAckTarget(r.GetAccount(), r.GetEntries()) },
+		estimateReplyBytes: func(r *zephyrv1.AckGarbageRequest) int { return estimateAckBytes(len(r.GetEntries())) },
+	})
+	ListChanges = define(definition[zephyrv1.ListChangesRequest]{
+		Properties: Properties{Kind: KindPage, Class: admission.ClassBackground, MinVersion: clusterversion.V5, IsQueueCall: true},
+		wrap: func(r *zephyrv1.ListChangesRequest) *wire.Message {
+			return &wire.Message{Body: &wire.Message_ListChanges{ListChanges: r}}
 		},
+		unwrap:             (*wire.Message).GetListChanges,
+		validate:           keys.ValidateListChanges,
+		getTarget:          getListChangesTarget,
+		estimateReplyBytes: func(*zephyrv1.ListChangesRequest) int { return keys.MaxPageBytes },
+	})
+	AckChanges = define(definition[zephyrv1.AckChangesRequest]{
+		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: clusterversion.V5, IsQueueCall: true},
+		wrap: func(r *zephyrv1.AckChangesRequest) *wire.Message {
+			return &wire.Message{Body: &wire.Message_AckChanges{AckChanges: r}}
+		},
+		unwrap:             (*wire.Message).GetAckChanges,
+		validate:           keys.ValidateAckChanges,
+		getTarget:          func(r *zephyrv1.AckChangesRequest) Target { return getAckTarget(r.GetAccount(), r.GetEntries()) },
+		estimateReplyBytes: func(r *zephyrv1.AckChangesRequest) int { return estimateAckBytes(len(r.GetEntries())) },
+	})
+	ListSpans = define(definition[zephyrv1.ListSpansRequest]{
+		Properties: Properties{Kind: KindPage, Class: admission.ClassBackground, MinVersion: clusterversion.V5, IsQueueCall: true},
+		wrap: func(r *zephyrv1.ListSpansRequest) *wire.Message {
+			return &wire.Message{Body: &wire.Message_ListSpans{ListSpans: r}}
+		},
+		unwrap:   (*wire.Message).GetListSpans,
+		validate: keys.ValidateListSpans,
+		getTarget: func(r *zephyrv1.ListSpansRequest) Target {
+			return Target{Account: r.GetAccount(), Bucket: r.GetBucket(), Key: r.GetPrefix()}
+		},
+		estimateReplyBytes: func(*zephyrv1.ListSpansRequest) int { return keys.MaxPageBytes },
 	})
 )
 
@@ -102,7 +132,7 @@ func estimateObjectBytes[Request any](*Request) int { return keys.MaxObjectBytes
 
 // HasVersion5PutField reports whether request sets a field that version 4 lacks.
 func HasVersion5PutField(request *zephyrv1.PutRequest) bool {
-	return keys.HasVersion5Condition(request) || len(request.Attributes) > 0 || request.ModifiedAt != nil
+	return keys.HasVersion5Condition(request) || len(request.Attributes) > 0 || request.ModifiedAt != nil || request.ChangeLabel != ""
 }
 
 // resetPut keeps a small map of user_metadata for the next request.
@@ -116,10 +146,22 @@ func resetPut(request *zephyrv1.PutRequest) {
 	request.UserMetadata = metadata
 }
 
-// getAckGarbageTarget names the first entry. The entries of one page are in one cell, whose cache forwards any others.
-func getAckGarbageTarget(request *zephyrv1.AckGarbageRequest) Target {
-	if len(request.GetEntries()) == 0 {
-		return Target{Account: request.GetAccount()}
+// getAckTarget names the first entry. The entries of one page are in one cell, whose cache forwards any others.
+func getAckTarget[Entry keys.Acknowledgement](account string, entries []Entry) Target {
+	if len(entries) == 0 {
+		return Target{Account: account}
 	}
-	return Target{request.GetAccount(), request.Entries[0].GetBucket(), request.Entries[0].GetKey()}
+	return Target{Account: account, Bucket: entries[0].GetBucket(), Key: entries[0].GetKey()}
+}
+
+func estimateAckBytes(entryCount int) int {
+	return keys.MaxObjectBytes + acknowledgementBytes*min(entryCount, keys.MaxListKeys)
+}
+
+func getListChangesTarget(request *zephyrv1.ListChangesRequest) Target {
+	bucket, key := keys.Decode(request.GetSpan().GetStart())
+	if string(bucket) < request.GetBucket() {
+		return Target{Account: request.Account, Bucket: request.Bucket}
+	}
+	return Target{Account: request.GetAccount(), Bucket: string(bucket), Key: string(key)}
 }

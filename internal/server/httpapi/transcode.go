@@ -35,6 +35,9 @@ const (
 	garbageOriginalVersionField = 4
 )
 
+// changesField is that of ListChangesResponse.
+const changesField = 1
+
 // setEncodedFields gives response fields that stay encoded, as its unknown fields. The binary codec
 // copies those, and appendResponseJSON transcodes them. Decoding objects and encoding them again would
 // cost several times as much as reading them from the store.
@@ -70,6 +73,9 @@ func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
 		w.writePageToken(response.NextPageToken)
 	case *zephyrv1.ListGarbageResponse:
 		w.writeField(fields, garbageEntriesField, `"entries":[`, "]", w.writeGarbageEntry)
+		w.writePageToken(response.NextPageToken)
+	case *zephyrv1.ListChangesResponse:
+		w.writeField(fields, changesField, `"changes":[`, "]", w.writeChange)
 		w.writePageToken(response.NextPageToken)
 	default:
 		return protojson.MarshalOptions{}.MarshalAppend(buffer, response)

@@ -27,7 +27,7 @@ func newAcknowledgement(key string, version uint64) *wire.Write {
 }
 
 func newGarbageScan() *wire.Scan {
-	return &wire.Scan{Garbage: &wire.GarbageScan{
+	return &wire.Scan{Queue: &wire.GarbageScan{
 		StartKey: []byte(keys.Garbage.Start), EndKey: []byte(keys.Garbage.End), MaxReplacedUnixNanoseconds: math.MaxInt64, MaxAckBytes: keys.MaxAckBytes,
 	}}
 }
@@ -135,7 +135,7 @@ func (s *testStore) enqueueSequence(count int) {
 func TestGarbagePageBoundsItsWork(t *testing.T) {
 	s, scan := newStore(t), newGarbageScan()
 	s.enqueueSequence(maxPageSteps + 1)
-	scan.Garbage.MaxReplacedUnixNanoseconds = testTime.UnixNano() - 1
+	scan.Queue.MaxReplacedUnixNanoseconds = testTime.UnixNano() - 1
 	page, err := s.Scan(scan, []byte(keys.UserEnd), nil, nil)
 	require.NoError(t, err)
 	require.Zero(t, page.ItemCount)

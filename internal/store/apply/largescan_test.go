@@ -64,14 +64,14 @@ func TestPageEndsBehindMegabytesOfDeletedObjects(t *testing.T) {
 func TestGarbagePageEndsBehindMegabytesOfRecentEntries(t *testing.T) {
 	s, scan := newStoreOfLargeObjects(t), newGarbageScan()
 	s.deleteLargeObjects()
-	scan.Garbage.MaxReplacedUnixNanoseconds = -1
+	scan.Queue.MaxReplacedUnixNanoseconds = -1
 	pageCount := 0
-	for ; string(scan.Garbage.StartKey) < string(keys.Garbage.GetBound([]byte(keys.UserEnd))); pageCount++ {
+	for ; string(scan.Queue.StartKey) < string(keys.Garbage.GetBound([]byte(keys.UserEnd))); pageCount++ {
 		page, err := s.Scan(scan, []byte(keys.UserEnd), nil, nil)
 		require.NoError(t, err)
 		require.Zero(t, page.ItemCount)
-		require.Greater(t, page.ResumeKey, scan.Garbage.StartKey)
-		scan.Garbage.StartKey = page.ResumeKey
+		require.Greater(t, page.ResumeKey, scan.Queue.StartKey)
+		scan.Queue.StartKey = page.ResumeKey
 	}
 	require.Greater(t, pageCount, 2)
 }

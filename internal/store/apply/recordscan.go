@@ -2,6 +2,7 @@ package apply
 
 import (
 	"bytes"
+	"errors"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -16,12 +17,15 @@ type recordScan struct {
 	maxDecodedBytes int
 	// appendItem appends the item of a record to items. It returns items unchanged to leave the record out.
 	appendItem func(items, key, value []byte) (_ []byte, decodedBytes int)
+	// appendItem adds the bytes of any other records that it reads to extraReadBytes, and sets err if that fails.
+	extraReadBytes int
+	err            error
 }
 
 // findRecordScan returns nil for a listing of objects, which has a faster path of its own.
-func findRecordScan(scan *wire.Scan) *recordScan {
-	if scan.Garbage != nil {
-		return describeGarbageScan(scan.Garbage)
+func (m *StateMachine) findRecordScan(scan *wire.Scan) *recordScan {
+	if scan.Queue != nil {
+		return m.describeQueueScan(scan.Queue)
 	}
 	return nil
 }
@@ -40,7 +44,7 @@ func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buf
 	var itemCount, omittedCount, decodedBytes, readBytes int
 	isFull := func() bool {
 		return itemCount >= maxItems || len(items) >= maxPageBytes || decodedBytes >= scan.maxDecodedBytes ||
-			omittedCount >= maxPageSteps || readBytes >= maxPageReadBytes
+			omittedCount >= maxPageSteps || readBytes+scan.extraReadBytes >= maxPageReadBytes || scan.err != nil
 	}
 	records := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps})
 	key, value := records.Seek(span.Start)
@@ -58,7 +62,7 @@ func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buf
 	}
 	page := &wire.ScanPage{
 		Items: items, ItemCount: uint32(itemCount), DecodedBytes: uint32(decodedBytes), ResumeKey: bytes.Clone(key),
-		Cost: uint32(scanBaseCost + max(itemCount/encodedObjectsPerCost+omittedCount/skippedKeysPerCost, readBytes/readBytesPerCost)),
+		Cost: uint32(scanBaseCost + max(itemCount/encodedObjectsPerCost+omittedCount/skippedKeysPerCost, (readBytes+scan.extraReadBytes)/readBytesPerCost)),
 	}
-	return page, records.Close()
+	return page, errors.Join(scan.err, records.Close())
 }

@@ -63,7 +63,7 @@ var scanners = sync.Pool{New: func() any { return new(scanner) }}
 // is exhausted. It is at or above rangeEnd if the listing continues in another range.
 // The items overwrite buffer, which may be nil, if they fit. cache may be nil.
 func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
-	if records := findRecordScan(scan); records != nil {
+	if records := m.findRecordScan(scan); records != nil {
 		return m.scanRecords(records, getMaxItems(scan), rangeEnd, buffer)
 	}
 	if !isInBucket(scan.Prefix) {
@@ -83,7 +83,7 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 // TryScan is like Scan if cache has the whole page, and otherwise returns nil and leaves buffer as it is.
 // It only copies memory, so an event loop may call it.
 func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) *wire.ScanPage {
-	if findRecordScan(scan) != nil || !isInBucket(scan.Prefix) {
+	if m.findRecordScan(scan) != nil || !isInBucket(scan.Prefix) {
 		return nil
 	}
 	s := m.acquireScanner(scan, rangeEnd, buffer)

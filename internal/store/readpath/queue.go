@@ -70,7 +70,7 @@ func (q *jobQueue) admit(item *Read) {
 	}
 	if scan := item.Request.Scan; scan != nil {
 		work.Cost = min(q.scanCosts.estimateCost(work.Account, scan), maxScanCost)
-		if scan.Garbage != nil {
+		if scan.Queue != nil {
 			work.Class = admission.ClassBackground
 		}
 	}

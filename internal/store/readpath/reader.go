@@ -86,9 +86,9 @@ func (r *Reader) TryStart(item *Read) bool {
 // applyMinAge returns scan, which may be nil, or a copy whose cutoff also holds by this process's clock. That of the
 // cache may be ahead.
 func (r *Reader) applyMinAge(scan *wire.Scan) *wire.Scan {
-	if scan.GetGarbage().GetMinAgeNanoseconds() > 0 {
+	if scan.GetQueue().GetMinAgeNanoseconds() > 0 {
 		scan = scan.CloneVT()
-		garbage := scan.Garbage
+		garbage := scan.Queue
 		garbage.MaxReplacedUnixNanoseconds = min(garbage.MaxReplacedUnixNanoseconds, r.loop.WallTime().UnixNano()-garbage.MinAgeNanoseconds)
 	}
 	return scan

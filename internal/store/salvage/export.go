@@ -49,14 +49,14 @@ func (s *Salvage) ExportPart(ctx context.Context, request *zephyrv1.ExportPartRe
 	}
 	if selected.notCurrentCause != nil {
 		part.IncompleteUntil = &zephyrv1.RangePosition{RangeId: part.RangeId, Generation: part.Generation, Position: max(part.Position, uint64(s.logs[part.RangeId].last))}
-		part.LacksGarbage = selected.lacksGarbage()
+		part.LacksGarbage = selected.lacksQueueRecords()
 	}
 	return &zephyrv1.ExportPartResponse{ClusterId: s.config.ClusterID, Part: part}, nil
 }
 
 func (s selection) isOlderThan(part *zephyrv1.BackupPart) bool {
 	order := compareState(s.state, part.GetGeneration(), part.GetPosition())
-	return isExact(part) && (order < 0 || order == 0 && s.lacksGarbage() && !part.LacksGarbage)
+	return isExact(part) && (order < 0 || order == 0 && s.lacksQueueRecords() && !part.LacksGarbage)
 }
 
 // isExact reports whether the objects of part, which may be nil, are those of its position. The salvage of

@@ -21,8 +21,8 @@ import (
 type rangeCopy struct {
 	disk  *disk
 	state *wire.RangeState
-	// lostGarbage has the keys whose garbage records were in damaged files. The engine has none of them any more.
-	lostGarbage []storage.Span
+	// lostQueueSpans has the keys whose garbage or change records were in damaged files. The engine has none of them any more.
+	lostQueueSpans []storage.Span
 }
 
 // diskReplay advances the replicas of one disk.
@@ -51,7 +51,7 @@ func (s *Salvage) replayDisk(ctx context.Context, d *disk) error {
 	}
 	for _, state := range r.states {
 		c := &rangeCopy{disk: d, state: state}
-		if err := c.deleteDamagedGarbage(); err != nil {
+		if err := c.deleteDamagedQueueRecords(); err != nil {
 			return err
 		}
 		s.copies = append(s.copies, c)
@@ -163,16 +163,23 @@ func (s *Salvage) checkVoters(d *wire.Descriptor) error {
 	return nil
 }
 
-// deleteDamagedGarbage gives up the garbage records of damaged files, so that their objects can be exported.
-// The loss of such a record only leaks the bytes that it names.
-func (c *rangeCopy) deleteDamagedGarbage() error {
-	span := storage.Span{Start: keys.Garbage.GetBound(c.state.Range.StartKey), End: keys.Garbage.GetBound(c.state.Range.EndKey)}
-	damaged, err := c.disk.visitRecords(span, c.state, func(_, _ []byte) error { return nil })
-	if err != nil || len(damaged) == 0 {
-		return err
+// deleteDamagedQueueRecords gives up the garbage and change records of damaged files, so that their objects can be exported.
+// The loss of a garbage record only leaks the bytes that it names. That of a change leaves a consumer with an old state of the key.
+func (c *rangeCopy) deleteDamagedQueueRecords() error {
+	var damaged []storage.Span
+	for _, queue := range keys.Queues {
+		span := storage.Span{Start: queue.GetBound(c.state.Range.StartKey), End: queue.GetBound(c.state.Range.EndKey)}
+		spans, err := c.disk.visitRecords(span, c.state, func(_, _ []byte) error { return nil })
+		if err != nil {
+			return err
+		}
+		damaged = append(damaged, spans...)
+	}
+	if len(damaged) == 0 {
+		return nil
 	}
 	for _, span := range damaged {
-		c.lostGarbage = append(c.lostGarbage, apply.GetOwnerSpan(span))
+		c.lostQueueSpans = append(c.lostQueueSpans, apply.GetOwnerSpan(span))
 	}
 	if err := c.disk.engine.Commit(storage.Batch{DeletedSpans: damaged}); err != nil {
 		return err

@@ -24,7 +24,7 @@ type selection struct {
 	notCurrentCause error
 }
 
-func (s selection) lacksGarbage() bool { return slices.ContainsFunc(s.lostGarbage, s.Overlaps) }
+func (s selection) lacksQueueRecords() bool { return slices.ContainsFunc(s.lostQueueSpans, s.Overlaps) }
 
 // compareState orders state against another state of one of its keys. The generations of a key never fall.
 func compareState(state *wire.RangeState, generation, position uint64) int {
@@ -34,7 +34,7 @@ func compareState(state *wire.RangeState, generation, position uint64) int {
 // selectCopies fills s.selections. It reads each selected span once, so that no export meets damage halfway through a key.
 func (s *Salvage) selectCopies(ctx context.Context) error {
 	slices.SortStableFunc(s.copies, func(a, b *rangeCopy) int {
-		return cmp.Or(compareState(b.state, a.state.Range.Generation, a.state.AppliedPosition), cmp.Compare(len(a.lostGarbage), len(b.lostGarbage)))
+		return cmp.Or(compareState(b.state, a.state.Range.Generation, a.state.AppliedPosition), cmp.Compare(len(a.lostQueueSpans), len(b.lostQueueSpans)))
 	})
 	for _, c := range s.copies {
 		if c.state.LacksKeys {
@@ -114,8 +114,8 @@ func (s *Salvage) checkCurrency(index int) error {
 	if d.FrozenFor != nil && (index == 0 || !s.selections[index-1].excludesMerge(d)) {
 		return fmt.Errorf("range %d may have absorbed it", d.FrozenFor.LeftRangeId)
 	}
-	if selected.lacksGarbage() {
-		return errors.New("some of its garbage records are damaged")
+	if selected.lacksQueueRecords() {
+		return errors.New("some of its garbage or change records are damaged")
 	}
 	return nil
 }

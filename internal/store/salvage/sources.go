@@ -68,7 +68,7 @@ func visitWrites(command *wire.Command, visit func(key []byte, write unproven.Wr
 		switch {
 		case keys.IsSystem(logged.Key):
 			continue
-		case logged.AcknowledgesGarbage:
+		case writeop.IsAcknowledgement(logged):
 			write.Operation = unproven.Other
 			write.RawValue, err = logged.MarshalVT()
 		case !logged.IsDelete:
@@ -160,7 +160,9 @@ func (u *unprovenWrites) listUnexportedSpans(d *disk) (spans []storedSpan) {
 	}
 	for _, part := range u.manifest.Parts {
 		if part.LacksGarbage {
-			spans = append(spans, storedSpan{Span: backup.GetEngineSpan(part, keys.Garbage)})
+			for _, queue := range keys.Queues {
+				spans = append(spans, storedSpan{Span: backup.GetEngineSpan(part, queue)})
+			}
 		}
 	}
 	return spans

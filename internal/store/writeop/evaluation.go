@@ -17,9 +17,10 @@ type Evaluation struct {
 	// RangeVersion is the version of the range's state machine.
 	RangeVersion clusterversion.Version
 
-	// mutations and suffix are memory for the result of Evaluate.
-	mutations [1]Mutation
+	// These are memory for the result of Evaluate.
+	mutations []Mutation
 	suffix    []byte
+	change    changeBuffers
 }
 
 // Mutation is the next state of one record that the anchor owns.
@@ -45,6 +46,9 @@ func (e *Evaluation) takeVersion() uint64 {
 
 // listMutation returns a list of one mutation, without allocating.
 func (e *Evaluation) listMutation(m Mutation) []Mutation {
-	e.mutations[0] = m
-	return e.mutations[:]
+	e.mutations = append(e.mutations[:0], m)
+	return e.mutations
 }
+
+// addMutation extends the list that Evaluate returns.
+func (e *Evaluation) addMutation(m Mutation) { e.mutations = append(e.mutations, m) }

@@ -25,6 +25,7 @@ func EncodePut(write *wire.Write, request *zephyrv1.PutRequest) {
 		return
 	}
 	write.Arguments = encodeConditions(request)
+	encodeChangeLabel(write, request.ChangeLabel)
 	if request.ModifiedAt != nil {
 		write.Arguments.ModifiedUnixNanoseconds = new(request.ModifiedAt.AsTime().UnixNano())
 	}
@@ -42,6 +43,7 @@ func (p *put) BuildRequest(accountName, requestID string) *wire.Message {
 		Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata, Attributes: object.Attributes, ModifiedAt: modifiedAt,
 		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
 		IfVersion: encodeOptional(p.IfVersion), IfAbsent: p.IfAbsent, ReturnPrevious: p.ReturnPrevious, EnqueuePrevious: p.EnqueuePrevious,
+		ChangeLabel: string(arguments.GetChangeLabel()),
 	})
 }
 
@@ -63,10 +65,11 @@ func (p *put) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 	if p.hasModifiedAt() {
 		result.ModifiedUnixNanoseconds = *p.Arguments.ModifiedUnixNanoseconds
 	}
-	return e.listMutation(Mutation{
+	mutations := e.listMutation(Mutation{
 		Keyspace: keys.Objects, Version: result.Version, ModifiedUnixNanoseconds: result.ModifiedUnixNanoseconds, Body: p.Body,
 		EnqueuesPrevious: p.EnqueuePrevious,
 	})
+	return e.recordChange((*wire.Write)(p), zephyrv1.ChangeKind_CHANGE_KIND_PUT, &mutations[0], e.Previous)
 }
 
 func (p *put) AppendFinalValue(buffer []byte, result *wire.WriteResult) ([]byte, bool) {
@@ -87,6 +90,7 @@ func EncodeDelete(write *wire.Write, request *zephyrv1.DeleteRequest) {
 	if keys.HasVersion5Condition(request) {
 		write.Arguments = encodeConditions(request)
 	}
+	encodeChangeLabel(write, request.ChangeLabel)
 }
 
 func (d *deletion) BuildRequest(accountName, requestID string) *wire.Message {
@@ -95,7 +99,7 @@ func (d *deletion) BuildRequest(accountName, requestID string) *wire.Message {
 	return method.Delete.Wrap(&zephyrv1.DeleteRequest{
 		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(d)),
 		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
-		IfVersion: encodeOptional(d.IfVersion), ReturnPrevious: d.ReturnPrevious, EnqueuePrevious: d.EnqueuePrevious,
+		IfVersion: encodeOptional(d.IfVersion), ReturnPrevious: d.ReturnPrevious, EnqueuePrevious: d.EnqueuePrevious, ChangeLabel: string(arguments.GetChangeLabel()),
 	})
 }
 
@@ -111,7 +115,8 @@ func (d *deletion) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation 
 	if !evaluateReplacement((*wire.Write)(d), e, result) {
 		return nil
 	}
-	return e.listMutation(Mutation{Keyspace: keys.Objects, IsDelete: true, EnqueuesPrevious: d.EnqueuePrevious})
+	e.listMutation(Mutation{Keyspace: keys.Objects, IsDelete: true, EnqueuesPrevious: d.EnqueuePrevious})
+	return e.recordChange((*wire.Write)(d), zephyrv1.ChangeKind_CHANGE_KIND_DELETE, nil, e.Previous)
 }
 
 func (d *deletion) AppendFinalValue(buffer []byte, _ *wire.WriteResult) ([]byte, bool) {
@@ -125,7 +130,7 @@ func (d *deletion) DescribeFailure(result *wire.WriteResult) string {
 // The functions below serve all operations on an object.
 
 func getObjectCost(write *wire.Write) Cost {
-	copiesPrevious := write.ReturnPrevious || write.EnqueuePrevious
+	copiesPrevious := write.ReturnPrevious || write.EnqueuePrevious || HasChangeLabel(write)
 	return Cost{
 		ReadsPrevious:  requiresObject(write) || write.IfAbsent || copiesPrevious,
 		CopiesPrevious: copiesPrevious, ReturnsPrevious: write.ReturnPrevious,

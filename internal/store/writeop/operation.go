@@ -39,8 +39,8 @@ func Decode(write *wire.Write) Operation {
 	switch {
 	case write.Arguments.GetUpdate() != nil:
 		return (*update)(write)
-	case write.AcknowledgesGarbage:
-		return (*garbageAck)(write)
+	case IsAcknowledgement(write):
+		return (*acknowledgement)(write)
 	case write.IsDelete:
 		return (*deletion)(write)
 	default:

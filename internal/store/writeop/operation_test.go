@@ -80,6 +80,11 @@ func TestEveryFieldIsEncodedHashedAndForwarded(t *testing.T) {
 	EncodeGarbageAck(ack, entry)
 	expected := &zephyrv1.AckGarbageRequest{Entries: []*zephyrv1.ObjectVersion{entry}, Account: "a"}
 	require.True(t, proto.Equal(expected, Decode(ack).BuildRequest("a", "").GetAckGarbage()))
+
+	changes := &zephyrv1.AckChangesRequest{Entries: []*zephyrv1.ObjectRevision{{Bucket: "b", Key: "k", Revision: 7}, {Bucket: "b", Key: "k", Revision: 9}}, Account: "a"}
+	ack = &wire.Write{Key: ack.Key}
+	EncodeChangeAck(ack, changes.Entries)
+	require.True(t, proto.Equal(changes, Decode(ack).BuildRequest("a", "").GetAckChanges()))
 }
 
 func TestPlainWritesReadNothingAndAllocateNothing(t *testing.T) {

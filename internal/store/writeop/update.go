@@ -28,6 +28,7 @@ func EncodeUpdate(write *wire.Write, request *zephyrv1.UpdateRequest) {
 		Version: request.GetVersion(), Location: bytes.Clone(request.Location), Attributes: bytes.Clone(request.Attributes),
 		RemoveMetadata: removedNames,
 	}
+	encodeChangeLabel(write, request.ChangeLabel)
 }
 
 // ListRemovedNames returns the remove_metadata of the request that change encodes.
@@ -46,7 +47,7 @@ func (u *update) BuildRequest(accountName, requestID string) *wire.Message {
 		Version: encodeOptional(change.Version), Location: change.Location, Attributes: change.Attributes,
 		SetMetadata: decodeBody(u.Key, u.Body).UserMetadata, RemoveMetadata: ListRemovedNames(change),
 		IfExists: arguments.IfExists, IfRevision: encodeOptional(arguments.IfRevision), IfChecksum: arguments.IfChecksum, IfLocation: arguments.IfLocation,
-		IfVersion: encodeOptional(u.IfVersion), EnqueuePrevious: u.EnqueuePrevious,
+		IfVersion: encodeOptional(u.IfVersion), EnqueuePrevious: u.EnqueuePrevious, ChangeLabel: string(arguments.ChangeLabel),
 	})
 }
 
@@ -77,7 +78,8 @@ func (u *update) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 		EnqueuesPrevious: u.EnqueuePrevious && len(current.Location) > 0,
 	}
 	result.Previous = keys.AppendRevisedValue(nil, next.Version, next.Revision, next.ModifiedUnixNanoseconds, next.Body)
-	return e.listMutation(next)
+	e.listMutation(next)
+	return e.recordChange((*wire.Write)(u), zephyrv1.ChangeKind_CHANGE_KIND_UPDATE, &next, e.Previous)
 }
 
 // mergeFields returns the fields of the updated body.

@@ -51,6 +51,15 @@ const (
 	// MetadataServiceAckGarbageProcedure is the fully-qualified name of the MetadataService's
 	// AckGarbage RPC.
 	MetadataServiceAckGarbageProcedure = "/zephyr.v1.MetadataService/AckGarbage"
+	// MetadataServiceListChangesProcedure is the fully-qualified name of the MetadataService's
+	// ListChanges RPC.
+	MetadataServiceListChangesProcedure = "/zephyr.v1.MetadataService/ListChanges"
+	// MetadataServiceAckChangesProcedure is the fully-qualified name of the MetadataService's
+	// AckChanges RPC.
+	MetadataServiceAckChangesProcedure = "/zephyr.v1.MetadataService/AckChanges"
+	// MetadataServiceListSpansProcedure is the fully-qualified name of the MetadataService's ListSpans
+	// RPC.
+	MetadataServiceListSpansProcedure = "/zephyr.v1.MetadataService/ListSpans"
 )
 
 // MetadataServiceClient is a client for the zephyr.v1.MetadataService service.
@@ -72,6 +81,12 @@ type MetadataServiceClient interface {
 	ListGarbage(context.Context, *connect.Request[v1.ListGarbageRequest]) (*connect.Response[v1.ListGarbageResponse], error)
 	// AckGarbage removes entries from the garbage queue. It is idempotent, and not atomic.
 	AckGarbage(context.Context, *connect.Request[v1.AckGarbageRequest]) (*connect.Response[v1.AckGarbageResponse], error)
+	// ListChanges returns one page of the changes that writes with change_label have made, ordered by bucket, key and revision.
+	ListChanges(context.Context, *connect.Request[v1.ListChangesRequest]) (*connect.Response[v1.ListChangesResponse], error)
+	// AckChanges removes changes from their queue. It is idempotent, and atomic only for each key.
+	AckChanges(context.Context, *connect.Request[v1.AckChangesRequest]) (*connect.Response[v1.AckChangesResponse], error)
+	// ListSpans returns one page of disjoint spans of keys, in key order, for parallel workers.
+	ListSpans(context.Context, *connect.Request[v1.ListSpansRequest]) (*connect.Response[v1.ListSpansResponse], error)
 }
 
 // NewMetadataServiceClient constructs a client for the zephyr.v1.MetadataService service. By
@@ -133,6 +148,24 @@ func NewMetadataServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(metadataServiceMethods.ByName("AckGarbage")),
 			connect.WithClientOptions(opts...),
 		),
+		listChanges: connect.NewClient[v1.ListChangesRequest, v1.ListChangesResponse](
+			httpClient,
+			baseURL+MetadataServiceListChangesProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("ListChanges")),
+			connect.WithClientOptions(opts...),
+		),
+		ackChanges: connect.NewClient[v1.AckChangesRequest, v1.AckChangesResponse](
+			httpClient,
+			baseURL+MetadataServiceAckChangesProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("AckChanges")),
+			connect.WithClientOptions(opts...),
+		),
+		listSpans: connect.NewClient[v1.ListSpansRequest, v1.ListSpansResponse](
+			httpClient,
+			baseURL+MetadataServiceListSpansProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("ListSpans")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -146,6 +179,9 @@ type metadataServiceClient struct {
 	list        *connect.Client[v1.ListRequest, v1.ListResponse]
 	listGarbage *connect.Client[v1.ListGarbageRequest, v1.ListGarbageResponse]
 	ackGarbage  *connect.Client[v1.AckGarbageRequest, v1.AckGarbageResponse]
+	listChanges *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
+	ackChanges  *connect.Client[v1.AckChangesRequest, v1.AckChangesResponse]
+	listSpans   *connect.Client[v1.ListSpansRequest, v1.ListSpansResponse]
 }
 
 // Get calls zephyr.v1.MetadataService.Get.
@@ -188,6 +224,21 @@ func (c *metadataServiceClient) AckGarbage(ctx context.Context, req *connect.Req
 	return c.ackGarbage.CallUnary(ctx, req)
 }
 
+// ListChanges calls zephyr.v1.MetadataService.ListChanges.
+func (c *metadataServiceClient) ListChanges(ctx context.Context, req *connect.Request[v1.ListChangesRequest]) (*connect.Response[v1.ListChangesResponse], error) {
+	return c.listChanges.CallUnary(ctx, req)
+}
+
+// AckChanges calls zephyr.v1.MetadataService.AckChanges.
+func (c *metadataServiceClient) AckChanges(ctx context.Context, req *connect.Request[v1.AckChangesRequest]) (*connect.Response[v1.AckChangesResponse], error) {
+	return c.ackChanges.CallUnary(ctx, req)
+}
+
+// ListSpans calls zephyr.v1.MetadataService.ListSpans.
+func (c *metadataServiceClient) ListSpans(ctx context.Context, req *connect.Request[v1.ListSpansRequest]) (*connect.Response[v1.ListSpansResponse], error) {
+	return c.listSpans.CallUnary(ctx, req)
+}
+
 // MetadataServiceHandler is an implementation of the zephyr.v1.MetadataService service.
 type MetadataServiceHandler interface {
 	// Get returns the object, or not_found.
@@ -207,6 +258,12 @@ type MetadataServiceHandler interface {
 	ListGarbage(context.Context, *connect.Request[v1.ListGarbageRequest]) (*connect.Response[v1.ListGarbageResponse], error)
 	// AckGarbage removes entries from the garbage queue. It is idempotent, and not atomic.
 	AckGarbage(context.Context, *connect.Request[v1.AckGarbageRequest]) (*connect.Response[v1.AckGarbageResponse], error)
+	// ListChanges returns one page of the changes that writes with change_label have made, ordered by bucket, key and revision.
+	ListChanges(context.Context, *connect.Request[v1.ListChangesRequest]) (*connect.Response[v1.ListChangesResponse], error)
+	// AckChanges removes changes from their queue. It is idempotent, and atomic only for each key.
+	AckChanges(context.Context, *connect.Request[v1.AckChangesRequest]) (*connect.Response[v1.AckChangesResponse], error)
+	// ListSpans returns one page of disjoint spans of keys, in key order, for parallel workers.
+	ListSpans(context.Context, *connect.Request[v1.ListSpansRequest]) (*connect.Response[v1.ListSpansResponse], error)
 }
 
 // NewMetadataServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -264,6 +321,24 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 		connect.WithSchema(metadataServiceMethods.ByName("AckGarbage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	metadataServiceListChangesHandler := connect.NewUnaryHandler(
+		MetadataServiceListChangesProcedure,
+		svc.ListChanges,
+		connect.WithSchema(metadataServiceMethods.ByName("ListChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
+	metadataServiceAckChangesHandler := connect.NewUnaryHandler(
+		MetadataServiceAckChangesProcedure,
+		svc.AckChanges,
+		connect.WithSchema(metadataServiceMethods.ByName("AckChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
+	metadataServiceListSpansHandler := connect.NewUnaryHandler(
+		MetadataServiceListSpansProcedure,
+		svc.ListSpans,
+		connect.WithSchema(metadataServiceMethods.ByName("ListSpans")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/zephyr.v1.MetadataService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MetadataServiceGetProcedure:
@@ -282,6 +357,12 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 			metadataServiceListGarbageHandler.ServeHTTP(w, r)
 		case MetadataServiceAckGarbageProcedure:
 			metadataServiceAckGarbageHandler.ServeHTTP(w, r)
+		case MetadataServiceListChangesProcedure:
+			metadataServiceListChangesHandler.ServeHTTP(w, r)
+		case MetadataServiceAckChangesProcedure:
+			metadataServiceAckChangesHandler.ServeHTTP(w, r)
+		case MetadataServiceListSpansProcedure:
+			metadataServiceListSpansHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -321,4 +402,16 @@ func (UnimplementedMetadataServiceHandler) ListGarbage(context.Context, *connect
 
 func (UnimplementedMetadataServiceHandler) AckGarbage(context.Context, *connect.Request[v1.AckGarbageRequest]) (*connect.Response[v1.AckGarbageResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.AckGarbage is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) ListChanges(context.Context, *connect.Request[v1.ListChangesRequest]) (*connect.Response[v1.ListChangesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.ListChanges is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) AckChanges(context.Context, *connect.Request[v1.AckChangesRequest]) (*connect.Response[v1.AckChangesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.AckChanges is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) ListSpans(context.Context, *connect.Request[v1.ListSpansRequest]) (*connect.Response[v1.ListSpansResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.ListSpans is not implemented"))
 }

@@ -75,7 +75,7 @@ func (x *GetReply) GetIsCacheHit() bool {
 	return false
 }
 
-// WriteReply answers a successful Put, Delete, Update or AckGarbage.
+// WriteReply answers a successful Put, Delete, Update or acknowledgement.
 type WriteReply struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	Version                 uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -139,7 +139,7 @@ func (x *WriteReply) GetPrevious() []byte {
 
 type ListReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the encoding of package listing. For ListGarbage, an encoded zephyr.v1.ListGarbageResponse.
+	// In the encoding of package listing. For ListGarbage, ListChanges and ListSpans, their encoded response.
 	Items         []byte `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -223,6 +223,7 @@ type Control struct {
 	//	*Control_GetSettings
 	//	*Control_ChangeSetting
 	//	*Control_Maintenance
+	//	*Control_ListRangeSpans
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -479,6 +480,15 @@ func (x *Control) GetMaintenance() *v1.MaintenanceRequest {
 	return nil
 }
 
+func (x *Control) GetListRangeSpans() *ListRangeSpans {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ListRangeSpans); ok {
+			return x.ListRangeSpans
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -585,6 +595,10 @@ type Control_Maintenance struct {
 	Maintenance *v1.MaintenanceRequest `protobuf:"bytes,210,opt,name=maintenance,proto3,oneof"`
 }
 
+type Control_ListRangeSpans struct {
+	ListRangeSpans *ListRangeSpans `protobuf:"bytes,120,opt,name=list_range_spans,json=listRangeSpans,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -630,6 +644,8 @@ func (*Control_GetSettings) isControl_Body() {}
 func (*Control_ChangeSetting) isControl_Body() {}
 
 func (*Control_Maintenance) isControl_Body() {}
+
+func (*Control_ListRangeSpans) isControl_Body() {}
 
 // FinalizeUpgrade makes the root controller raise the cluster version. It is idempotent.
 type FinalizeUpgrade struct {
@@ -750,6 +766,7 @@ type ControlResponse struct {
 	//	*ControlResponse_ListRecoveries
 	//	*ControlResponse_Settings
 	//	*ControlResponse_Maintenance
+	//	*ControlResponse_ListRangeSpans
 	Body          isControlResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -936,6 +953,15 @@ func (x *ControlResponse) GetMaintenance() *v1.MaintenanceResponse {
 	return nil
 }
 
+func (x *ControlResponse) GetListRangeSpans() *RangeSpanList {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_ListRangeSpans); ok {
+			return x.ListRangeSpans
+		}
+	}
+	return nil
+}
+
 type isControlResponse_Body interface {
 	isControlResponse_Body()
 }
@@ -1005,6 +1031,10 @@ type ControlResponse_Maintenance struct {
 	Maintenance *v1.MaintenanceResponse `protobuf:"bytes,210,opt,name=maintenance,proto3,oneof"`
 }
 
+type ControlResponse_ListRangeSpans struct {
+	ListRangeSpans *RangeSpanList `protobuf:"bytes,120,opt,name=list_range_spans,json=listRangeSpans,proto3,oneof"`
+}
+
 func (*ControlResponse_Heartbeat) isControlResponse_Body() {}
 
 func (*ControlResponse_GetStatus) isControlResponse_Body() {}
@@ -1036,6 +1066,8 @@ func (*ControlResponse_ListRecoveries) isControlResponse_Body() {}
 func (*ControlResponse_Settings) isControlResponse_Body() {}
 
 func (*ControlResponse_Maintenance) isControlResponse_Body() {}
+
+func (*ControlResponse_ListRangeSpans) isControlResponse_Body() {}
 
 // Node is what an operator configures about a node.
 type Node struct {
@@ -2405,7 +2437,9 @@ type RangeLoad struct {
 	// The fraction of reads_per_second that is scans, which all replicas serve.
 	ScanShare float64 `protobuf:"fixed64,5,opt,name=scan_share,json=scanShare,proto3" json:"scan_share,omitempty"`
 	// As in zephyr.v1.RangeStatus.
-	BusyBuckets   [][]byte `protobuf:"bytes,200,rep,name=busy_buckets,json=busyBuckets,proto3" json:"busy_buckets,omitempty"`
+	BusyBuckets [][]byte `protobuf:"bytes,200,rep,name=busy_buckets,json=busyBuckets,proto3" json:"busy_buckets,omitempty"`
+	// Unset if the range's change queue is known to be empty.
+	ChangeBacklog *ChangeBacklog `protobuf:"bytes,120,opt,name=change_backlog,json=changeBacklog,proto3" json:"change_backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2482,6 +2516,245 @@ func (x *RangeLoad) GetBusyBuckets() [][]byte {
 	return nil
 }
 
+func (x *RangeLoad) GetChangeBacklog() *ChangeBacklog {
+	if x != nil {
+		return x.ChangeBacklog
+	}
+	return nil
+}
+
+// ChangeBacklog is a leader's last measurement of its range's change queue. All fields are 0 until it has found a record.
+type ChangeBacklog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Estimated if the queue is long.
+	SizeBytes uint64 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Of the oldest record among those that were read.
+	OldestUnixNanoseconds int64 `protobuf:"varint,2,opt,name=oldest_unix_nanoseconds,json=oldestUnixNanoseconds,proto3" json:"oldest_unix_nanoseconds,omitempty"`
+	// The leader refuses writes with change_label.
+	IsFull        bool `protobuf:"varint,3,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeBacklog) Reset() {
+	*x = ChangeBacklog{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeBacklog) ProtoMessage() {}
+
+func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeBacklog.ProtoReflect.Descriptor instead.
+func (*ChangeBacklog) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChangeBacklog) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ChangeBacklog) GetOldestUnixNanoseconds() int64 {
+	if x != nil {
+		return x.OldestUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *ChangeBacklog) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+// ListRangeSpans asks a cell's controller for its user ranges that overlap a span.
+type ListRangeSpans struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *v1.KeySpan            `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// Leaves out the ranges that are reported without a ChangeBacklog.
+	HasChanges    bool `protobuf:"varint,2,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRangeSpans) Reset() {
+	*x = ListRangeSpans{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRangeSpans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRangeSpans) ProtoMessage() {}
+
+func (x *ListRangeSpans) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRangeSpans.ProtoReflect.Descriptor instead.
+func (*ListRangeSpans) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListRangeSpans) GetSpan() *v1.KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ListRangeSpans) GetHasChanges() bool {
+	if x != nil {
+		return x.HasChanges
+	}
+	return false
+}
+
+type RangeSpanList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order.
+	Ranges []*RangeSpan `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Further ranges follow the last one.
+	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeSpanList) Reset() {
+	*x = RangeSpanList{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeSpanList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeSpanList) ProtoMessage() {}
+
+func (x *RangeSpanList) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeSpanList.ProtoReflect.Descriptor instead.
+func (*RangeSpanList) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RangeSpanList) GetRanges() []*RangeSpan {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *RangeSpanList) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+type RangeSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeSpan) Reset() {
+	*x = RangeSpan{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeSpan) ProtoMessage() {}
+
+func (x *RangeSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeSpan.ProtoReflect.Descriptor instead.
+func (*RangeSpan) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RangeSpan) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *RangeSpan) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *RangeSpan) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 type CacheReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cache has its routing tables and is not stopping, so clients may be sent to it.
@@ -2505,7 +2778,7 @@ type CacheReport struct {
 
 func (x *CacheReport) Reset() {
 	*x = CacheReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2790,7 @@ func (x *CacheReport) String() string {
 func (*CacheReport) ProtoMessage() {}
 
 func (x *CacheReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2803,7 @@ func (x *CacheReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheReport.ProtoReflect.Descriptor instead.
 func (*CacheReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CacheReport) GetIsServing() bool {
@@ -2623,7 +2896,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2908,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2921,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListCells) GetKey() []byte {
@@ -2678,7 +2951,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2963,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2976,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCellsResponse) GetCells() []uint32 {
@@ -2739,7 +3012,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +3024,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +3037,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRanges) GetStartKey() []byte {
@@ -2794,7 +3067,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +3079,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +3092,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRangesResponse) GetRanges() []*v1.RangeStatus {
@@ -2854,7 +3127,7 @@ type RetireNode struct {
 
 func (x *RetireNode) Reset() {
 	*x = RetireNode{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +3139,7 @@ func (x *RetireNode) String() string {
 func (*RetireNode) ProtoMessage() {}
 
 func (x *RetireNode) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +3152,7 @@ func (x *RetireNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNode.ProtoReflect.Descriptor instead.
 func (*RetireNode) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetireNode) GetNodeId() uint32 {
@@ -2899,7 +3172,7 @@ type DeclareCellLost struct {
 
 func (x *DeclareCellLost) Reset() {
 	*x = DeclareCellLost{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3184,7 @@ func (x *DeclareCellLost) String() string {
 func (*DeclareCellLost) ProtoMessage() {}
 
 func (x *DeclareCellLost) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3197,7 @@ func (x *DeclareCellLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCellLost.ProtoReflect.Descriptor instead.
 func (*DeclareCellLost) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeclareCellLost) GetCell() uint32 {
@@ -2950,7 +3223,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3235,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3248,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -3016,7 +3289,7 @@ type LookupSpans struct {
 
 func (x *LookupSpans) Reset() {
 	*x = LookupSpans{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3301,7 @@ func (x *LookupSpans) String() string {
 func (*LookupSpans) ProtoMessage() {}
 
 func (x *LookupSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3314,7 @@ func (x *LookupSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupSpans.ProtoReflect.Descriptor instead.
 func (*LookupSpans) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LookupSpans) GetKeys() [][]byte {
@@ -3073,7 +3346,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3358,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3371,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -3181,7 +3454,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3466,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3479,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -3302,7 +3575,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3587,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3600,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -3412,7 +3685,7 @@ type OfferRange struct {
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3697,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3710,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -3518,7 +3791,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3803,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3816,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -3682,7 +3955,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3967,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3980,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -3759,7 +4032,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +4044,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +4057,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -3839,7 +4112,7 @@ type MaintenanceRecord struct {
 
 func (x *MaintenanceRecord) Reset() {
 	*x = MaintenanceRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +4124,7 @@ func (x *MaintenanceRecord) String() string {
 func (*MaintenanceRecord) ProtoMessage() {}
 
 func (x *MaintenanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +4137,7 @@ func (x *MaintenanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceRecord.ProtoReflect.Descriptor instead.
 func (*MaintenanceRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MaintenanceRecord) GetWindows() []*MaintenanceWindow {
@@ -3887,7 +4160,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4172,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4185,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MaintenanceWindow) GetRequest() *v1.MaintenanceRequest {
@@ -3947,7 +4220,7 @@ type NodeRun struct {
 
 func (x *NodeRun) Reset() {
 	*x = NodeRun{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4232,7 @@ func (x *NodeRun) String() string {
 func (*NodeRun) ProtoMessage() {}
 
 func (x *NodeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4245,7 @@ func (x *NodeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRun.ProtoReflect.Descriptor instead.
 func (*NodeRun) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeRun) GetAddress() string {
@@ -4005,7 +4278,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4290,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4303,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -4079,7 +4352,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4364,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4377,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -4167,7 +4440,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4452,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4465,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -4257,7 +4530,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4269,7 +4542,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4282,7 +4555,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -4310,7 +4583,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xda\v\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xa6\f\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -4342,13 +4615,14 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10finalize_upgrade\x18Z \x01(\v2\x1f.zephyr.wire.v1.FinalizeUpgradeH\x00R\x0ffinalizeUpgrade\x12@\n" +
 	"\fget_settings\x18[ \x01(\v2\x1b.zephyr.wire.v1.GetSettingsH\x00R\vgetSettings\x12H\n" +
 	"\x0echange_setting\x18\\ \x01(\v2\x1f.zephyr.v1.ChangeSettingRequestH\x00R\rchangeSetting\x12B\n" +
-	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1d.zephyr.v1.MaintenanceRequestH\x00R\vmaintenanceB\x06\n" +
+	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1d.zephyr.v1.MaintenanceRequestH\x00R\vmaintenance\x12J\n" +
+	"\x10list_range_spans\x18x \x01(\v2\x1e.zephyr.wire.v1.ListRangeSpansH\x00R\x0elistRangeSpansB\x06\n" +
 	"\x04body\"P\n" +
 	"\x0fFinalizeUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rchecked_cells\x18\x02 \x03(\rR\fcheckedCells\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x89\b\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xd4\b\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -4371,7 +4645,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\flookup_spans\x18\x0e \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateH\x00R\vlookupSpans\x12G\n" +
 	"\x0flist_recoveries\x18\x10 \x01(\v2\x1c.zephyr.wire.v1.RecoveryListH\x00R\x0elistRecoveries\x126\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsH\x00R\bsettings\x12C\n" +
-	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1e.zephyr.v1.MaintenanceResponseH\x00R\vmaintenanceB\x06\n" +
+	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1e.zephyr.v1.MaintenanceResponseH\x00R\vmaintenance\x12I\n" +
+	"\x10list_range_spans\x18x \x01(\v2\x1d.zephyr.wire.v1.RangeSpanListH\x00R\x0elistRangeSpansB\x06\n" +
 	"\x04body\"\xb6\x02\n" +
 	"\x04Node\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -4504,7 +4779,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"LinkHealth\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x124\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x1c.zephyr.wire.v1.HealthStatusR\x06status\"\xde\x01\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x1c.zephyr.wire.v1.HealthStatusR\x06status\"\xa4\x02\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -4513,7 +4788,25 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
 	"scan_share\x18\x05 \x01(\x01R\tscanShare\x12\"\n" +
-	"\fbusy_buckets\x18\xc8\x01 \x03(\fR\vbusyBuckets\"\xe5\x03\n" +
+	"\fbusy_buckets\x18\xc8\x01 \x03(\fR\vbusyBuckets\x12D\n" +
+	"\x0echange_backlog\x18x \x01(\v2\x1d.zephyr.wire.v1.ChangeBacklogR\rchangeBacklog\"\x7f\n" +
+	"\rChangeBacklog\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x126\n" +
+	"\x17oldest_unix_nanoseconds\x18\x02 \x01(\x03R\x15oldestUnixNanoseconds\x12\x17\n" +
+	"\ais_full\x18\x03 \x01(\bR\x06isFull\"Y\n" +
+	"\x0eListRangeSpans\x12&\n" +
+	"\x04span\x18\x01 \x01(\v2\x12.zephyr.v1.KeySpanR\x04span\x12\x1f\n" +
+	"\vhas_changes\x18\x02 \x01(\bR\n" +
+	"hasChanges\"e\n" +
+	"\rRangeSpanList\x121\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x19.zephyr.wire.v1.RangeSpanR\x06ranges\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"`\n" +
+	"\tRangeSpan\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xe5\x03\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
@@ -4710,7 +5003,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                   // 0: zephyr.wire.v1.NodeRole
 	(HealthStatus)(0),               // 1: zephyr.wire.v1.HealthStatus
@@ -4732,166 +5025,176 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*HealthReport)(nil),            // 17: zephyr.wire.v1.HealthReport
 	(*LinkHealth)(nil),              // 18: zephyr.wire.v1.LinkHealth
 	(*RangeLoad)(nil),               // 19: zephyr.wire.v1.RangeLoad
-	(*CacheReport)(nil),             // 20: zephyr.wire.v1.CacheReport
-	(*ListCells)(nil),               // 21: zephyr.wire.v1.ListCells
-	(*ListCellsResponse)(nil),       // 22: zephyr.wire.v1.ListCellsResponse
-	(*ListRanges)(nil),              // 23: zephyr.wire.v1.ListRanges
-	(*ListRangesResponse)(nil),      // 24: zephyr.wire.v1.ListRangesResponse
-	(*RetireNode)(nil),              // 25: zephyr.wire.v1.RetireNode
-	(*DeclareCellLost)(nil),         // 26: zephyr.wire.v1.DeclareCellLost
-	(*LookupRange)(nil),             // 27: zephyr.wire.v1.LookupRange
-	(*LookupSpans)(nil),             // 28: zephyr.wire.v1.LookupSpans
-	(*CellReport)(nil),              // 29: zephyr.wire.v1.CellReport
-	(*CellReportResponse)(nil),      // 30: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),               // 31: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),              // 32: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),        // 33: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),           // 34: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),          // 35: zephyr.wire.v1.RecoveryRecord
-	(*MaintenanceRecord)(nil),       // 36: zephyr.wire.v1.MaintenanceRecord
-	(*MaintenanceWindow)(nil),       // 37: zephyr.wire.v1.MaintenanceWindow
-	(*NodeRun)(nil),                 // 38: zephyr.wire.v1.NodeRun
-	(*DrainOrder)(nil),              // 39: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),      // 40: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),            // 41: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),         // 42: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),     // 43: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),         // 44: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),         // 45: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),        // 46: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),       // 47: zephyr.v1.RecoverRequest
-	(*Span)(nil),                    // 48: zephyr.wire.v1.Span
-	(*GetSettings)(nil),             // 49: zephyr.wire.v1.GetSettings
-	(*v1.ChangeSettingRequest)(nil), // 50: zephyr.v1.ChangeSettingRequest
-	(*v1.MaintenanceRequest)(nil),   // 51: zephyr.v1.MaintenanceRequest
-	(*v1.GetStatusResponse)(nil),    // 52: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),        // 53: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),        // 54: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),       // 55: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),      // 56: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),             // 57: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                   // 58: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),           // 59: zephyr.wire.v1.RoutingUpdate
-	(*Settings)(nil),                // 60: zephyr.wire.v1.Settings
-	(*v1.MaintenanceResponse)(nil),  // 61: zephyr.v1.MaintenanceResponse
-	(*v1.Release)(nil),              // 62: zephyr.v1.Release
-	(*Bootstrap)(nil),               // 63: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil),    // 64: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),                  // 65: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 66: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 67: zephyr.wire.v1.PositionHolders
-	(*v1.NamedLoad)(nil),            // 68: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 69: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 70: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),              // 71: zephyr.wire.v1.Descriptor
-	(CellState)(0),                  // 72: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 73: zephyr.wire.v1.Recover
+	(*ChangeBacklog)(nil),           // 20: zephyr.wire.v1.ChangeBacklog
+	(*ListRangeSpans)(nil),          // 21: zephyr.wire.v1.ListRangeSpans
+	(*RangeSpanList)(nil),           // 22: zephyr.wire.v1.RangeSpanList
+	(*RangeSpan)(nil),               // 23: zephyr.wire.v1.RangeSpan
+	(*CacheReport)(nil),             // 24: zephyr.wire.v1.CacheReport
+	(*ListCells)(nil),               // 25: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),       // 26: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),              // 27: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),      // 28: zephyr.wire.v1.ListRangesResponse
+	(*RetireNode)(nil),              // 29: zephyr.wire.v1.RetireNode
+	(*DeclareCellLost)(nil),         // 30: zephyr.wire.v1.DeclareCellLost
+	(*LookupRange)(nil),             // 31: zephyr.wire.v1.LookupRange
+	(*LookupSpans)(nil),             // 32: zephyr.wire.v1.LookupSpans
+	(*CellReport)(nil),              // 33: zephyr.wire.v1.CellReport
+	(*CellReportResponse)(nil),      // 34: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),               // 35: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),              // 36: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),        // 37: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),           // 38: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),          // 39: zephyr.wire.v1.RecoveryRecord
+	(*MaintenanceRecord)(nil),       // 40: zephyr.wire.v1.MaintenanceRecord
+	(*MaintenanceWindow)(nil),       // 41: zephyr.wire.v1.MaintenanceWindow
+	(*NodeRun)(nil),                 // 42: zephyr.wire.v1.NodeRun
+	(*DrainOrder)(nil),              // 43: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),      // 44: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),            // 45: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),         // 46: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),     // 47: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),         // 48: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),         // 49: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),        // 50: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),       // 51: zephyr.v1.RecoverRequest
+	(*Span)(nil),                    // 52: zephyr.wire.v1.Span
+	(*GetSettings)(nil),             // 53: zephyr.wire.v1.GetSettings
+	(*v1.ChangeSettingRequest)(nil), // 54: zephyr.v1.ChangeSettingRequest
+	(*v1.MaintenanceRequest)(nil),   // 55: zephyr.v1.MaintenanceRequest
+	(*v1.GetStatusResponse)(nil),    // 56: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 57: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 58: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 59: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 60: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 61: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 62: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 63: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 64: zephyr.wire.v1.Settings
+	(*v1.MaintenanceResponse)(nil),  // 65: zephyr.v1.MaintenanceResponse
+	(*v1.Release)(nil),              // 66: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 67: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 68: zephyr.wire.v1.StoreDurablePosition
+	(*Roster)(nil),                  // 69: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 70: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 71: zephyr.wire.v1.PositionHolders
+	(*v1.KeySpan)(nil),              // 72: zephyr.v1.KeySpan
+	(*v1.NamedLoad)(nil),            // 73: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 74: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 75: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),              // 76: zephyr.wire.v1.Descriptor
+	(CellState)(0),                  // 77: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 78: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
-	10, // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	43, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	21, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
-	23, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	44, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	45, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	46, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	47, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	29, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	32, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
-	27, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	25, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	28, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
-	5,  // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
-	13, // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
-	26, // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
-	48, // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
-	48, // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
-	4,  // 18: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
-	49, // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
-	50, // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
-	51, // 21: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
-	12, // 22: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	52, // 23: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	22, // 24: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	24, // 25: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	53, // 26: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	54, // 27: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	55, // 28: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	56, // 29: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	30, // 30: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	57, // 31: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	58, // 32: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	11, // 33: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	59, // 34: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	14, // 35: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	60, // 36: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
-	61, // 37: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
-	0,  // 38: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	62, // 39: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
-	8,  // 40: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	0,  // 41: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	63, // 42: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	64, // 43: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	34, // 44: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	60, // 45: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
-	7,  // 46: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	16, // 47: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	20, // 48: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	65, // 49: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	31, // 50: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	15, // 51: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	7,  // 52: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	34, // 53: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	66, // 54: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	66, // 55: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	67, // 56: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	60, // 57: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	48, // 58: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	58, // 59: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	19, // 60: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	17, // 61: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	18, // 62: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,  // 63: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,  // 64: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	68, // 65: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	68, // 66: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	69, // 67: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	70, // 68: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	71, // 69: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	69, // 70: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	31, // 71: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	48, // 72: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	59, // 73: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	31, // 74: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	31, // 75: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	71, // 76: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	31, // 77: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	60, // 78: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	19, // 79: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	31, // 80: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	31, // 81: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	41, // 82: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	40, // 83: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	39, // 84: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	72, // 85: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	34, // 86: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	41, // 87: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	48, // 88: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	71, // 89: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	73, // 90: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	56, // 91: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	71, // 92: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	37, // 93: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	51, // 94: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	38, // 95: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	66, // 96: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	8,  // 97: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	7,  // 98: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	10,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
+	47,  // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	25,  // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	27,  // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	48,  // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	49,  // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	50,  // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	51,  // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	33,  // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	36,  // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	31,  // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	29,  // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
+	32,  // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
+	5,   // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
+	13,  // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
+	30,  // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
+	52,  // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
+	52,  // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
+	4,   // 18: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
+	53,  // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
+	54,  // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
+	55,  // 21: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
+	21,  // 22: zephyr.wire.v1.Control.list_range_spans:type_name -> zephyr.wire.v1.ListRangeSpans
+	12,  // 23: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	56,  // 24: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	26,  // 25: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	28,  // 26: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	57,  // 27: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	58,  // 28: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	59,  // 29: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	60,  // 30: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	34,  // 31: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	61,  // 32: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	62,  // 33: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	11,  // 34: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	63,  // 35: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	14,  // 36: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	64,  // 37: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	65,  // 38: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
+	22,  // 39: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
+	0,   // 40: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	66,  // 41: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	8,   // 42: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	0,   // 43: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	67,  // 44: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	68,  // 45: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	38,  // 46: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	64,  // 47: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	7,   // 48: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	16,  // 49: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	24,  // 50: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	69,  // 51: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	35,  // 52: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	15,  // 53: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	7,   // 54: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	38,  // 55: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	70,  // 56: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	70,  // 57: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
+	71,  // 58: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	64,  // 59: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	52,  // 60: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	62,  // 61: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	19,  // 62: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	17,  // 63: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	18,  // 64: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 65: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 66: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	20,  // 67: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	72,  // 68: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	23,  // 69: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	73,  // 70: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	73,  // 71: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	74,  // 72: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	75,  // 73: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	76,  // 74: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	74,  // 75: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	35,  // 76: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	52,  // 77: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	63,  // 78: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	35,  // 79: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	35,  // 80: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	76,  // 81: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	35,  // 82: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	64,  // 83: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	19,  // 84: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	35,  // 85: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	35,  // 86: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	45,  // 87: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	44,  // 88: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	43,  // 89: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	77,  // 90: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	38,  // 91: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	45,  // 92: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	52,  // 93: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	76,  // 94: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	78,  // 95: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	60,  // 96: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	76,  // 97: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	41,  // 98: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	55,  // 99: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	42,  // 100: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	70,  // 101: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	8,   // 102: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	7,   // 103: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -4927,6 +5230,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_GetSettings)(nil),
 		(*Control_ChangeSetting)(nil),
 		(*Control_Maintenance)(nil),
+		(*Control_ListRangeSpans)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[3].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
@@ -4945,15 +5249,16 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_ListRecoveries)(nil),
 		(*ControlResponse_Settings)(nil),
 		(*ControlResponse_Maintenance)(nil),
+		(*ControlResponse_ListRangeSpans)(nil),
 	}
-	file_zephyr_wire_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_zephyr_wire_v1_control_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

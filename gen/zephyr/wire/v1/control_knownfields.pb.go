@@ -126,6 +126,11 @@ func (m *Control) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Control_ListRangeSpans); isSet {
+		if err := choice.ListRangeSpans.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -242,6 +247,11 @@ func (m *ControlResponse) CheckKnownFields() error {
 	}
 	if choice, isSet := m.Body.(*ControlResponse_Maintenance); isSet {
 		if err := choice.Maintenance.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*ControlResponse_ListRangeSpans); isSet {
+		if err := choice.ListRangeSpans.CheckKnownFields(); err != nil {
 			return err
 		}
 	}
@@ -513,6 +523,69 @@ func (m *LinkHealth) CheckKnownFields() error {
 
 // CheckKnownFields implements knownfields.Checker.
 func (m *RangeLoad) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetChangeBacklog().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ChangeBacklog) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ListRangeSpans) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetSpan().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *RangeSpanList) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Ranges {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *RangeSpan) CheckKnownFields() error {
 	if m == nil {
 		return nil
 	}

@@ -197,9 +197,9 @@ type Scan struct {
 	Delimiter   []byte `protobuf:"bytes,3,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
 	MaxItems    uint32 `protobuf:"varint,4,opt,name=max_items,json=maxItems,proto3" json:"max_items,omitempty"`
 	SummaryOnly bool   `protobuf:"varint,5,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
-	// If set, the scan lists garbage records. start_key is then the object key of garbage.start_key,
+	// If set, the scan lists the records of a queue. start_key is then the object key of queue.start_key,
 	// and only max_items applies besides.
-	Garbage       *GarbageScan `protobuf:"bytes,40,opt,name=garbage,proto3" json:"garbage,omitempty"`
+	Queue         *GarbageScan `protobuf:"bytes,40,opt,name=queue,proto3" json:"queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,20 +269,20 @@ func (x *Scan) GetSummaryOnly() bool {
 	return false
 }
 
-func (x *Scan) GetGarbage() *GarbageScan {
+func (x *Scan) GetQueue() *GarbageScan {
 	if x != nil {
-		return x.Garbage
+		return x.Queue
 	}
 	return nil
 }
 
-// GarbageScan selects the garbage records in [start_key, end_key). The items of its page are an encoded
-// zephyr.v1.ListGarbageResponse, and the resume_key is the next start_key.
+// GarbageScan selects the records in [start_key, end_key), which is in the keyspace of the garbage queue or, from version 5 on,
+// of the change queue. The items of its page are the encoded response of that listing, and the resume_key is the next start_key.
 type GarbageScan struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey   []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	// Leaves out the objects that were replaced later.
+	// Leaves out the garbage that was replaced later.
 	MaxReplacedUnixNanoseconds int64 `protobuf:"varint,3,opt,name=max_replaced_unix_nanoseconds,json=maxReplacedUnixNanoseconds,proto3" json:"max_replaced_unix_nanoseconds,omitempty"`
 	// The page ends with the entry at which its decoded_bytes, the size of its acknowledgement, reach this.
 	MaxAckBytes uint32 `protobuf:"varint,4,opt,name=max_ack_bytes,json=maxAckBytes,proto3" json:"max_ack_bytes,omitempty"`
@@ -669,9 +669,12 @@ type WriteArguments struct {
 	// Of a put: the object's modified_at, in place of the time of the log entry.
 	ModifiedUnixNanoseconds *int64 `protobuf:"zigzag64,5,opt,name=modified_unix_nanoseconds,json=modifiedUnixNanoseconds,proto3,oneof" json:"modified_unix_nanoseconds,omitempty"`
 	// If set, the write is an Update, and its body has only the entries of set_metadata.
-	Update        *UpdateArguments `protobuf:"bytes,6,opt,name=update,proto3" json:"update,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Update      *UpdateArguments `protobuf:"bytes,6,opt,name=update,proto3" json:"update,omitempty"`
+	ChangeLabel []byte           `protobuf:"bytes,20,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	// If there are any, the write deletes the change records of its key with these revisions, and leaves the key alone.
+	AcknowledgedRevisions []uint64 `protobuf:"varint,21,rep,packed,name=acknowledged_revisions,json=acknowledgedRevisions,proto3" json:"acknowledged_revisions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WriteArguments) Reset() {
@@ -742,6 +745,20 @@ func (x *WriteArguments) GetModifiedUnixNanoseconds() int64 {
 func (x *WriteArguments) GetUpdate() *UpdateArguments {
 	if x != nil {
 		return x.Update
+	}
+	return nil
+}
+
+func (x *WriteArguments) GetChangeLabel() []byte {
+	if x != nil {
+		return x.ChangeLabel
+	}
+	return nil
+}
+
+func (x *WriteArguments) GetAcknowledgedRevisions() []uint64 {
+	if x != nil {
+		return x.AcknowledgedRevisions
 	}
 	return nil
 }
@@ -895,9 +912,11 @@ type WriteResult struct {
 	// The reason for RESOURCE_EXHAUSTED is that the leader lacks disk space.
 	IsDiskFull bool `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// Set only by a range of version 5.
-	Reason        Reason `protobuf:"varint,7,opt,name=reason,proto3,enum=zephyr.wire.v1.Reason" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reason Reason `protobuf:"varint,7,opt,name=reason,proto3,enum=zephyr.wire.v1.Reason" json:"reason,omitempty"`
+	// The reason for RESOURCE_EXHAUSTED is that the change queue is full.
+	IsChangeQueueFull bool `protobuf:"varint,20,opt,name=is_change_queue_full,json=isChangeQueueFull,proto3" json:"is_change_queue_full,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
@@ -979,6 +998,13 @@ func (x *WriteResult) GetReason() Reason {
 	return Reason_REASON_UNSPECIFIED
 }
 
+func (x *WriteResult) GetIsChangeQueueFull() bool {
+	if x != nil {
+		return x.IsChangeQueueFull
+	}
+	return false
+}
+
 var File_zephyr_wire_v1_data_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_data_proto_rawDesc = "" +
@@ -996,14 +1022,14 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
 	"\fshed_indexes\x18\x03 \x03(\rR\vshedIndexes\x12,\n" +
-	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\xd0\x01\n" +
+	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\xcc\x01\n" +
 	"\x04Scan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x03 \x01(\fR\tdelimiter\x12\x1b\n" +
 	"\tmax_items\x18\x04 \x01(\rR\bmaxItems\x12!\n" +
-	"\fsummary_only\x18\x05 \x01(\bR\vsummaryOnly\x125\n" +
-	"\agarbage\x18( \x01(\v2\x1b.zephyr.wire.v1.GarbageScanR\agarbage\"\xda\x01\n" +
+	"\fsummary_only\x18\x05 \x01(\bR\vsummaryOnly\x121\n" +
+	"\x05queue\x18( \x01(\v2\x1b.zephyr.wire.v1.GarbageScanR\x05queue\"\xda\x01\n" +
 	"\vGarbageScan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12A\n" +
@@ -1038,7 +1064,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x11payload_hash_high\x18\x0e \x01(\x06R\x0fpayloadHashHigh\x12?\n" +
 	"\x1cfirst_sent_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x19firstSentUnixMilliseconds\x12\x18\n" +
-	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xd2\x02\n" +
+	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xac\x03\n" +
 	"\x0eWriteArguments\x12\x1b\n" +
 	"\tif_exists\x18\x01 \x01(\bR\bifExists\x12\x1f\n" +
 	"\vif_revision\x18\x02 \x01(\x04R\n" +
@@ -1048,7 +1074,9 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\vif_location\x18\x04 \x01(\fH\x01R\n" +
 	"ifLocation\x88\x01\x01\x12?\n" +
 	"\x19modified_unix_nanoseconds\x18\x05 \x01(\x12H\x02R\x17modifiedUnixNanoseconds\x88\x01\x01\x127\n" +
-	"\x06update\x18\x06 \x01(\v2\x1f.zephyr.wire.v1.UpdateArgumentsR\x06updateB\x0e\n" +
+	"\x06update\x18\x06 \x01(\v2\x1f.zephyr.wire.v1.UpdateArgumentsR\x06update\x12!\n" +
+	"\fchange_label\x18\x14 \x01(\fR\vchangeLabel\x125\n" +
+	"\x16acknowledged_revisions\x18\x15 \x03(\x04R\x15acknowledgedRevisionsB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
 	"\f_if_locationB\x1c\n" +
 	"\x1a_modified_unix_nanoseconds\"\xb6\x01\n" +
@@ -1064,7 +1092,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\rWriteResponse\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +
-	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\"\x96\x02\n" +
+	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\"\xc7\x02\n" +
 	"\vWriteResult\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.zephyr.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +
@@ -1073,7 +1101,8 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\bis_final\x18\x05 \x01(\bR\aisFinal\x12 \n" +
 	"\fis_disk_full\x18\x06 \x01(\bR\n" +
 	"isDiskFull\x12.\n" +
-	"\x06reason\x18\a \x01(\x0e2\x16.zephyr.wire.v1.ReasonR\x06reasonB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x06reason\x18\a \x01(\x0e2\x16.zephyr.wire.v1.ReasonR\x06reason\x12/\n" +
+	"\x14is_change_queue_full\x18\x14 \x01(\bR\x11isChangeQueueFullB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_data_proto_rawDescOnce sync.Once
@@ -1106,7 +1135,7 @@ var file_zephyr_wire_v1_data_proto_goTypes = []any{
 var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.ReadRequest.scan:type_name -> zephyr.wire.v1.Scan
 	4,  // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
-	3,  // 2: zephyr.wire.v1.Scan.garbage:type_name -> zephyr.wire.v1.GarbageScan
+	3,  // 2: zephyr.wire.v1.Scan.queue:type_name -> zephyr.wire.v1.GarbageScan
 	6,  // 3: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
 	7,  // 4: zephyr.wire.v1.Write.arguments:type_name -> zephyr.wire.v1.WriteArguments
 	8,  // 5: zephyr.wire.v1.WriteArguments.update:type_name -> zephyr.wire.v1.UpdateArguments

@@ -48,7 +48,7 @@ func (m *Scan) CheckKnownFields() error {
 			return err
 		}
 	}
-	if err := m.GetGarbage().CheckKnownFields(); err != nil {
+	if err := m.GetQueue().CheckKnownFields(); err != nil {
 		return err
 	}
 	return nil

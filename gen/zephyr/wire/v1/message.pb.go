@@ -73,6 +73,9 @@ type Message struct {
 	//	*Message_ListGarbage
 	//	*Message_AckGarbage
 	//	*Message_Update
+	//	*Message_ListChanges
+	//	*Message_AckChanges
+	//	*Message_ListSpans
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// On a client request: another cache forwarded it, this many times.
 	HopCount uint32 `protobuf:"varint,31,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
@@ -498,6 +501,33 @@ func (x *Message) GetUpdate() *v1.UpdateRequest {
 	return nil
 }
 
+func (x *Message) GetListChanges() *v1.ListChangesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ListChanges); ok {
+			return x.ListChanges
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAckChanges() *v1.AckChangesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_AckChanges); ok {
+			return x.AckChanges
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetListSpans() *v1.ListSpansRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ListSpans); ok {
+			return x.ListSpans
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
@@ -707,6 +737,18 @@ type Message_Update struct {
 	Update *v1.UpdateRequest `protobuf:"bytes,43,opt,name=update,proto3,oneof"`
 }
 
+type Message_ListChanges struct {
+	ListChanges *v1.ListChangesRequest `protobuf:"bytes,47,opt,name=list_changes,json=listChanges,proto3,oneof"`
+}
+
+type Message_AckChanges struct {
+	AckChanges *v1.AckChangesRequest `protobuf:"bytes,48,opt,name=ack_changes,json=ackChanges,proto3,oneof"`
+}
+
+type Message_ListSpans struct {
+	ListSpans *v1.ListSpansRequest `protobuf:"bytes,49,opt,name=list_spans,json=listSpans,proto3,oneof"`
+}
+
 func (*Message_Error) isMessage_Body() {}
 
 func (*Message_Get) isMessage_Body() {}
@@ -784,6 +826,12 @@ func (*Message_ListGarbage) isMessage_Body() {}
 func (*Message_AckGarbage) isMessage_Body() {}
 
 func (*Message_Update) isMessage_Body() {}
+
+func (*Message_ListChanges) isMessage_Body() {}
+
+func (*Message_AckChanges) isMessage_Body() {}
+
+func (*Message_ListSpans) isMessage_Body() {}
 
 // Ping is a call that any node acknowledges at once.
 type Ping struct {
@@ -871,7 +919,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x82\x17\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xc5\x18\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -919,7 +967,12 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\flist_garbage\x18) \x01(\v2\x1d.zephyr.v1.ListGarbageRequestH\x00R\vlistGarbage\x12?\n" +
 	"\vack_garbage\x18* \x01(\v2\x1c.zephyr.v1.AckGarbageRequestH\x00R\n" +
 	"ackGarbage\x122\n" +
-	"\x06update\x18+ \x01(\v2\x18.zephyr.v1.UpdateRequestH\x00R\x06update\x12\x1b\n" +
+	"\x06update\x18+ \x01(\v2\x18.zephyr.v1.UpdateRequestH\x00R\x06update\x12B\n" +
+	"\flist_changes\x18/ \x01(\v2\x1d.zephyr.v1.ListChangesRequestH\x00R\vlistChanges\x12?\n" +
+	"\vack_changes\x180 \x01(\v2\x1c.zephyr.v1.AckChangesRequestH\x00R\n" +
+	"ackChanges\x12<\n" +
+	"\n" +
+	"list_spans\x181 \x01(\v2\x1b.zephyr.v1.ListSpansRequestH\x00R\tlistSpans\x12\x1b\n" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
 	"\vmay_be_lost\x18  \x01(\bR\tmayBeLost\x12\x1f\n" +
 	"\vis_indirect\x18! \x01(\bR\n" +
@@ -987,6 +1040,9 @@ var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*v1.ListGarbageRequest)(nil), // 37: zephyr.v1.ListGarbageRequest
 	(*v1.AckGarbageRequest)(nil),  // 38: zephyr.v1.AckGarbageRequest
 	(*v1.UpdateRequest)(nil),      // 39: zephyr.v1.UpdateRequest
+	(*v1.ListChangesRequest)(nil), // 40: zephyr.v1.ListChangesRequest
+	(*v1.AckChangesRequest)(nil),  // 41: zephyr.v1.AckChangesRequest
+	(*v1.ListSpansRequest)(nil),   // 42: zephyr.v1.ListSpansRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	3,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -1028,11 +1084,14 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	37, // 36: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
 	38, // 37: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
 	39, // 38: zephyr.wire.v1.Message.update:type_name -> zephyr.v1.UpdateRequest
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	40, // 39: zephyr.wire.v1.Message.list_changes:type_name -> zephyr.v1.ListChangesRequest
+	41, // 40: zephyr.wire.v1.Message.ack_changes:type_name -> zephyr.v1.AckChangesRequest
+	42, // 41: zephyr.wire.v1.Message.list_spans:type_name -> zephyr.v1.ListSpansRequest
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -1091,6 +1150,9 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_ListGarbage)(nil),
 		(*Message_AckGarbage)(nil),
 		(*Message_Update)(nil),
+		(*Message_ListChanges)(nil),
+		(*Message_AckChanges)(nil),
+		(*Message_ListSpans)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

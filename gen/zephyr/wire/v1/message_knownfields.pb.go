@@ -211,6 +211,21 @@ func (m *Message) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Message_ListChanges); isSet {
+		if err := choice.ListChanges.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*Message_AckChanges); isSet {
+		if err := choice.AckChanges.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*Message_ListSpans); isSet {
+		if err := choice.ListSpans.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

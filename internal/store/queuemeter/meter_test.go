@@ -1,4 +1,4 @@
-package garbagemeter
+package queuemeter
 
 import (
 	"testing"
@@ -24,13 +24,13 @@ func TestPassFindsOldestRecordInBoundedSteps(t *testing.T) {
 	}
 	require.NoError(t, engine.Commit(batch))
 
-	p := newPass()
+	p := Pass{Remaining: storage.Span{Start: []byte(keys.Garbage.Start), End: []byte(keys.Garbage.End)}}
 	require.Zero(t, p.getAge(now))
 	for _, expectedCount := range []int{2, 4, 5} {
-		require.False(t, p.remaining.IsEmpty())
-		require.NoError(t, p.countRecords(engine, 2))
-		require.Equal(t, expectedCount, p.recordCount)
+		require.False(t, p.Remaining.IsEmpty())
+		require.NoError(t, p.CountRecords(engine, 2, storage.IteratorOptions{}))
+		require.Equal(t, expectedCount, p.RecordCount)
 	}
-	require.True(t, p.remaining.IsEmpty())
+	require.True(t, p.Remaining.IsEmpty())
 	require.Equal(t, time.Hour, p.getAge(now))
 }

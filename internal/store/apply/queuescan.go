@@ -1,0 +1,114 @@
+package apply
+
+import (
+	"bytes"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// Field numbers of the responses to ListGarbage and ListChanges, and of zephyr.v1.GarbageEntry.
+const (
+	entriesField                              = 1
+	bucketField, objectField, replacedAtField = 1, 2, 3
+	originalVersionField                      = 4
+)
+
+func (m *StateMachine) describeQueueScan(selection *wire.GarbageScan) *recordScan {
+	scan := &recordScan{span: storage.Span{Start: selection.StartKey, End: selection.EndKey}, maxDecodedBytes: int(selection.MaxAckBytes)}
+	if keys.FindKeyspace(selection.StartKey) == keys.Changes {
+		scan.appendItem = new(changeEncoder).appendChange
+	} else {
+		scan.appendItem = (&garbageEncoder{engine: m.engine, scan: scan, maxReplacedUnixNanoseconds: selection.MaxReplacedUnixNanoseconds}).appendEntry
+	}
+	return scan
+}
+
+type changeEncoder struct{ entry []byte }
+
+func (e *changeEncoder) appendChange(items, changeKey, value []byte) (_ []byte, ackBytes int) {
+	change := keys.DecodeChange(value)
+	bucket, key := keys.Decode(keys.GetOwnerKey(changeKey))
+	e.entry = appendBytesField(appendBytesField(e.entry[:0], keys.ChangeBucketField, bucket), keys.ChangeKeyField, key)
+	e.entry = appendVarintField(appendVarintField(e.entry, keys.ChangeRevisionField, change.Revision), keys.ChangeKindField, uint64(change.Kind))
+	if len(change.Object) > 0 {
+		e.entry = keys.AppendObject(e.entry, keys.ChangeObjectField, key, change.Object)
+	}
+	if len(change.Previous) > 0 {
+		e.entry = keys.AppendObject(e.entry, keys.ChangePreviousField, key, change.Previous)
+	}
+	e.entry = keys.AppendTimestamp(appendBytesField(e.entry, keys.ChangeLabelField, change.Label), keys.ChangeCommittedAtField, keys.GetEnqueuedAt(value))
+	return appendBytesField(items, entriesField, e.entry), keys.GetAckBytes(len(bucket) + len(key))
+}
+
+type garbageEncoder struct {
+	engine                     storage.Engine
+	scan                       *recordScan
+	maxReplacedUnixNanoseconds int64
+	// retainedRevision is the result of findRetainedRevision for owner, the last key with an entry.
+	owner            []byte
+	retainedRevision uint64
+	entry, object    []byte
+}
+
+func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ []byte, ackBytes int) {
+	value, replacedAt := keys.DecodeGarbageValue(garbageValue)
+	if replacedAt.UnixNano() > e.maxReplacedUnixNanoseconds {
+		return items, 0
+	}
+	if owner := keys.GetOwnerKey(garbageKey); !bytes.Equal(owner, e.owner) {
+		e.owner, e.retainedRevision = owner, e.findRetainedRevision(owner)
+	}
+	version, revision := keys.GetVersion(value), keys.GetRevision(value)
+	if revision >= e.retainedRevision {
+		return items, 0
+	}
+	bucket, key := keys.Decode(e.owner)
+	// A collector acknowledges the version of the listed object, so that must be the revision in garbageKey.
+	e.object = keys.AppendWithVersion(e.object[:0], value, revision)
+	e.entry = keys.AppendObject(appendBytesField(e.entry[:0], bucketField, bucket), objectField, key, e.object)
+	e.entry = keys.AppendTimestamp(e.entry, replacedAtField, replacedAt)
+	if version != revision {
+		e.entry = appendVarintField(e.entry, originalVersionField, version)
+	}
+	return appendBytesField(items, entriesField, e.entry), keys.GetAckBytes(len(bucket) + len(key))
+}
+
+// findRetainedRevision returns the lowest revision of owner whose bytes an unacknowledged change may refer to. A garbage
+// record has the last revision with its location, so every record below the result is safe to free. The result is 0
+// if the changes are more than a page may read.
+//
+// Its view is newer than that of the garbage, so it has each unacknowledged change up to the write that enqueued any of it.
+func (e *garbageEncoder) findRetainedRevision(owner []byte) uint64 {
+	span := storage.Span{Start: keys.AppendChangeKey(nil, owner, 0), End: keys.AppendChangeKey(nil, owner, math.MaxUint64)}
+	view, err := e.engine.NewView(span)
+	if err != nil {
+		e.scan.err = err
+		return 0
+	}
+	defer view.Close()
+	revision, readBytes := uint64(math.MaxUint64), 0
+	changes := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: 1, MaxSkipCount: maxPageSteps})
+	key, value := changes.Seek(span.Start)
+	for ; value != nil && readBytes < maxPageReadBytes; key, value = changes.Next() {
+		change := keys.DecodeChange(value)
+		revision, readBytes = min(revision, change.GetOldestRevision()), readBytes+len(key)+len(value)
+	}
+	if key != nil {
+		revision, readBytes = 0, maxPageReadBytes
+	}
+	e.scan.extraReadBytes, e.scan.err = e.scan.extraReadBytes+readBytes, changes.Close()
+	return revision
+}
+
+func appendBytesField(buffer []byte, number protowire.Number, data []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(buffer, number, protowire.BytesType), data)
+}
+
+func appendVarintField(buffer []byte, number protowire.Number, value uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(buffer, number, protowire.VarintType), value)
+}
