@@ -33,7 +33,7 @@ type pageResponse interface {
 
 // printPages follows the page tokens of a listing. With --json it prints one object for all pages.
 func printPages[Page pageResponse, Entry any](
-	command *cobra.Command, endpoint *endpoint, pages *pageFlags,
+	command *cobra.Command, endpoint *endpointFlags, pages *pageFlags,
 	listPage func(pageToken string, maxEntries int32) (Page, error), getEntries func(Page) []Entry, printEntries func(io.Writer, []Entry) error,
 ) error {
 	var combined proto.Message

@@ -120,6 +120,13 @@ groups:
         annotations:
           summary: "A read on store {{ $labels.instance }} consults {{ $value }} sorted runs."
 
+      - alert: ZephyrChangesUnconsumed
+        expr: max by (cell) (zephyr_store_change_age_seconds) > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The oldest entry of the change queue in cell {{ $labels.cell }} is {{ $value | humanizeDuration }} old."
+
       # Keep the threshold above the min_age of your collectors.
       - alert: ZephyrGarbageUncollected
         expr: max by (cell) (zephyr_store_garbage_age_seconds) > 8 * 86400

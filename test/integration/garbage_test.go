@@ -142,7 +142,7 @@ func TestGarbageCommandsAndMetrics(t *testing.T) {
 			require.NoError(t, err)
 			defer response.Body.Close()
 			text, err := io.ReadAll(response.Body)
-			if lines := regexp.MustCompile(`(?m)^zephyr_store_garbage.*`).FindAllString(string(text), -1); !regexp.MustCompile(pattern).MatchString(strings.Join(lines, " ")) {
+			if lines := regexp.MustCompile(`(?m)^zephyr_store_garbage_(age|entries).*`).FindAllString(string(text), -1); !regexp.MustCompile(pattern).MatchString(strings.Join(lines, " ")) {
 				return fmt.Errorf("they are %q", lines)
 			}
 			return err

@@ -112,7 +112,7 @@ func (c *Client) recordBackup(files *backuptest.Repository, allKeys []string, st
 func ReadBackup(files *backuptest.Repository) (map[string]*zephyrv1.Object, error) {
 	objects := map[string]*zephyrv1.Object{}
 	return objects, files.VisitBackup(0, func(storageKey, value []byte) error {
-		if keys.FindKeyspace(storageKey) == keys.Garbage {
+		if keys.FindKeyspace(storageKey) != keys.Objects {
 			return nil
 		}
 		_, key := keys.Decode(storageKey)

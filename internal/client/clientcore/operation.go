@@ -171,7 +171,8 @@ func (c *Client) Put(
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
 		Attributes: request.Attributes, ModifiedAt: request.ModifiedAt,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
-		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
+		ChangeLabel: request.ChangeLabel,
+		IfVersion:   request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
 	}}
 	o := &a.operation
@@ -192,7 +193,8 @@ func (c *Client) Delete(
 	a := &allocation[wire.Message_Delete, zephyrv1.DeleteRequest]{request: zephyrv1.DeleteRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
-		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
+		ChangeLabel: request.ChangeLabel,
+		IfVersion:   request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
 	}}
 	o := &a.operation
