@@ -29,6 +29,10 @@ const (
 	ChangePut    = ChangeKind(zephyrv1.ChangeKind_CHANGE_KIND_PUT)
 	ChangeDelete = ChangeKind(zephyrv1.ChangeKind_CHANGE_KIND_DELETE)
 	ChangeUpdate = ChangeKind(zephyrv1.ChangeKind_CHANGE_KIND_UPDATE)
+	// ChangeDeleteMarker is a Delete with Versioning. The change's Object is the marker.
+	ChangeDeleteMarker = ChangeKind(zephyrv1.ChangeKind_CHANGE_KIND_DELETE_MARKER)
+	// ChangeDeleteVersion is a DeleteVersion. The change's Object is the one that it has promoted, if any.
+	ChangeDeleteVersion = ChangeKind(zephyrv1.ChangeKind_CHANGE_KIND_DELETE_VERSION)
 )
 
 // String returns a name such as "put".

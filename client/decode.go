@@ -39,6 +39,12 @@ func (o *Object) decode(encoded []byte) error {
 			o.Revision = reader.Integer
 		case keys.AttributesField:
 			o.Attributes = reader.Data
+		case keys.IsVersionedField:
+			o.IsVersioned = true
+		case keys.IsDeleteMarkerField:
+			o.IsDeleteMarker = true
+		case keys.SourceVersionField:
+			o.SourceVersion = aliasString(reader.Data)
 		case keys.SizeField:
 			o.Size = reader.Integer
 		case keys.ChecksumField:

@@ -43,6 +43,8 @@ const (
 	ReasonExists Reason = "exists"
 	// ReasonMismatch means that a field of the object differs from its condition.
 	ReasonMismatch Reason = "mismatch"
+	// ReasonVersionExists means that the key already has a version with the write's SourceVersion.
+	ReasonVersionExists Reason = "version_exists"
 )
 
 // Targets for errors.Is. Each matches every Error with its code. An Error with CodeCanceled matches

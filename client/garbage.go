@@ -85,6 +85,7 @@ func (c *Client) ListGarbage(ctx context.Context, request ListGarbageRequest) (*
 		page.Entries[index] = GarbageEntry{Bucket: entry.Bucket, ReplacedAt: entry.ReplacedAt.AsTime(), OriginalVersion: entry.OriginalVersion, Object: Object{
 			Key: object.GetKey(), Version: object.GetVersion(), Revision: object.GetVersion(), Size: object.GetSize(), Checksum: object.GetChecksum(),
 			Location: object.GetLocation(), ModifiedAt: object.GetModifiedAt().AsTime(), UserMetadata: object.GetUserMetadata(), Attributes: object.GetAttributes(),
+			IsVersioned: object.GetIsVersioned(), SourceVersion: object.GetSourceVersion(),
 		}}
 	}
 	return page, nil

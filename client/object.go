@@ -16,9 +16,9 @@ import (
 // Object is the metadata of one version of a key.
 type Object struct {
 	Key string
-	// Version rises strictly with each Put of the key and is never reused, even after a delete.
+	// Version is higher with each Put of the key than ever before, even after a delete.
 	Version uint64
-	// Revision rises strictly with each Put or Update of the key. It equals Version until the first Update.
+	// Revision rises strictly with each change of the key. It equals Version until an Update or a promotion.
 	Revision     uint64
 	Size         uint64
 	Checksum     []byte
@@ -26,6 +26,10 @@ type Object struct {
 	ModifiedAt   time.Time
 	UserMetadata map[string]string
 	Attributes   []byte
+	// IsVersioned is set if it was written with VersioningEnabled. Otherwise this is the key's null version.
+	IsVersioned    bool
+	IsDeleteMarker bool
+	SourceVersion  string
 }
 
 // GetRequest names the key to read.
@@ -53,6 +57,10 @@ type PutRequest struct {
 	Attributes []byte
 	// ModifiedAt, unless it is zero, replaces the time of the write. It is for replication.
 	ModifiedAt time.Time
+	Versioning Versioning
+	// SourceVersion is the version's ID in the system that it is copied from: up to 128 bytes, which no other
+	// version of the key may have. It requires VersioningEnabled.
+	SourceVersion string
 
 	// IfVersion, if not nil, is the version that the key must have. 0 is invalid.
 	IfVersion *uint64
@@ -92,6 +100,10 @@ type PutResult struct {
 // DeleteRequest describes a delete. Its fields are as in PutRequest.
 type DeleteRequest struct {
 	Bucket, Key, Account string
+	// Versioning, if set, makes the write add a delete marker, with SourceVersion and ModifiedAt.
+	Versioning    Versioning
+	SourceVersion string
+	ModifiedAt    time.Time
 
 	IfVersion              *uint64
 	IfExists               bool
@@ -109,6 +121,8 @@ type DeleteRequest struct {
 type DeleteResult struct {
 	// Previous is set if ReturnPrevious was set and the key existed.
 	Previous *Object
+	// DeleteMarker is set if Versioning was set.
+	DeleteMarker *Object
 }
 
 // Get returns the current object of a key, or ErrNotFound. It sees every write that was
@@ -151,7 +165,7 @@ func (r *PutRequest) encode(encoded *zephyrv1.PutRequest) {
 	*encoded = zephyrv1.PutRequest{
 		Bucket: r.Bucket, Key: r.Key, Account: r.Account,
 		Size: r.Size, Checksum: r.Checksum, Location: r.Location, UserMetadata: r.UserMetadata, Attributes: r.Attributes, ModifiedAt: encodeTime(r.ModifiedAt),
-		IfVersion: r.IfVersion, IfAbsent: r.IfAbsent,
+		Versioning: zephyrv1.Versioning(r.Versioning), SourceVersion: r.SourceVersion, IfVersion: r.IfVersion, IfAbsent: r.IfAbsent,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
 	}
@@ -165,7 +179,7 @@ func (r *PutRequest) decodeResult(reply *wire.WriteReply) (*PutResult, error) {
 	return &PutResult{Previous: previous, Object: Object{
 		Key: r.Key, Version: reply.Version, Revision: reply.Version, ModifiedAt: time.Unix(0, reply.ModifiedUnixNanoseconds).UTC(),
 		Size: r.Size, Checksum: bytes.Clone(r.Checksum), Location: bytes.Clone(r.Location),
-		UserMetadata: maps.Clone(r.UserMetadata), Attributes: bytes.Clone(r.Attributes),
+		UserMetadata: maps.Clone(r.UserMetadata), Attributes: bytes.Clone(r.Attributes), IsVersioned: r.Versioning == VersioningEnabled, SourceVersion: r.SourceVersion,
 	}}, nil
 }
 
@@ -183,6 +197,7 @@ func (c *Client) Delete(ctx context.Context, request DeleteRequest) (*DeleteResu
 func (r *DeleteRequest) encode(encoded *zephyrv1.DeleteRequest) {
 	*encoded = zephyrv1.DeleteRequest{
 		Bucket: r.Bucket, Key: r.Key, Account: r.Account, IfVersion: r.IfVersion,
+		Versioning: zephyrv1.Versioning(r.Versioning), SourceVersion: r.SourceVersion, ModifiedAt: encodeTime(r.ModifiedAt),
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
 	}
@@ -193,7 +208,14 @@ func (r *DeleteRequest) decodeResult(reply *wire.WriteReply) (*DeleteResult, err
 	if err != nil {
 		return nil, err
 	}
-	return &DeleteResult{Previous: previous}, nil
+	result := &DeleteResult{Previous: previous}
+	if reply.Version != 0 {
+		result.DeleteMarker = &Object{
+			Key: r.Key, Version: reply.Version, Revision: reply.Version, ModifiedAt: time.Unix(0, reply.ModifiedUnixNanoseconds).UTC(),
+			IsVersioned: r.Versioning == VersioningEnabled, IsDeleteMarker: true, SourceVersion: r.SourceVersion,
+		}
+	}
+	return result, nil
 }
 
 // encodeOptional returns an optional field of type bytes, which is nil only if it is unset.

@@ -15,8 +15,11 @@ var updateMethod = method[zephyrv1.UpdateRequest, wire.WriteReply, *wire.WriteRe
 // UpdateRequest describes a change of some fields of an object. The fields without a comment are as in PutRequest.
 type UpdateRequest struct {
 	Bucket, Key, Account string
-	// Version, if not nil, is the version to update. The default is the current one.
-	Version *uint64
+	// At most one of these three names the version to update, to which the conditions then apply. The
+	// default is the current object.
+	Version       *uint64
+	NullVersion   bool
+	SourceVersion *string
 
 	// Location and Attributes, if not nil, replace those of the object. An empty value clears the field.
 	Location, Attributes *[]byte
@@ -51,7 +54,7 @@ func (c *Client) Update(ctx context.Context, request UpdateRequest) (*Object, er
 
 func (r *UpdateRequest) encode(encoded *zephyrv1.UpdateRequest) {
 	*encoded = zephyrv1.UpdateRequest{
-		Bucket: r.Bucket, Key: r.Key, Account: r.Account, Version: r.Version,
+		Bucket: r.Bucket, Key: r.Key, Account: r.Account, Version: r.Version, NullVersion: r.NullVersion, SourceVersion: r.SourceVersion,
 		Location: encodeOptional(r.Location), Attributes: encodeOptional(r.Attributes), SetMetadata: r.SetMetadata, RemoveMetadata: r.RemoveMetadata,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		IfVersion: r.IfVersion, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),

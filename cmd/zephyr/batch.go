@@ -79,7 +79,7 @@ func readBatchRequest(path string, input io.Reader) (*zephyrv1.BatchRequest, err
 }
 
 func describeBatchResult(result *zephyrv1.BatchResult) string {
-	for _, object := range []*zephyrv1.Object{result.GetGet().GetObject(), result.GetPut().GetObject(), result.GetUpdate().GetObject()} {
+	for _, object := range []*zephyrv1.Object{result.GetGet().GetObject(), result.GetPut().GetObject(), result.GetUpdate().GetObject(), result.GetDelete().GetDeleteMarker()} {
 		if object != nil {
 			return fmt.Sprintf("version %d, revision %d, size %d", object.Version, object.Revision, object.Size)
 		}

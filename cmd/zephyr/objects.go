@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -61,7 +60,7 @@ func newPutCommand() *cobra.Command {
 	location := flags.String("location", "", "where the object's data is")
 	metadata := flags.StringArray("metadata", nil, "user metadata as `NAME=VALUE`; may be repeated")
 	attributes := flags.String("attributes", "", attributesHelp)
-	modifiedAt := flags.Time("modified-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` in place of that of the write")
+	getModifiedAt := addNewVersionFlags(command, &request.Versioning, &request.SourceVersion)
 	conditions := addConditionFlags(command, &request.IfExists)
 	flags.BoolVar(&request.IfAbsent, "if-absent", false, "write only if the object does not exist")
 	rejectRepetition(command, "if-absent")
@@ -78,9 +77,7 @@ func newPutCommand() *cobra.Command {
 		if request.UserMetadata, err = parseMetadata("metadata", *metadata); err != nil {
 			return err
 		}
-		if request.Location, request.Attributes = []byte(*location), []byte(*attributes); flags.Changed("modified-at") {
-			request.ModifiedAt = timestamppb.New(*modifiedAt)
-		}
+		request.Location, request.Attributes, request.ModifiedAt = []byte(*location), []byte(*attributes), getModifiedAt()
 		request.IfVersion, request.IfRevision, request.IfChecksum, request.IfLocation = conditions.getExpectedFields()
 		if request.RequestId, request.FirstSentAt, err = identity.getIdentity(time.Now()); err != nil {
 			return err
@@ -102,6 +99,7 @@ func newDeleteCommand() *cobra.Command {
 	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
 	request := &zephyrv1.DeleteRequest{}
 	flags := command.Flags()
+	getModifiedAt := addNewVersionFlags(command, &request.Versioning, &request.SourceVersion)
 	conditions := addConditionFlags(command, &request.IfExists)
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, enqueuePreviousHelp)
@@ -117,6 +115,7 @@ func newDeleteCommand() *cobra.Command {
 		if request.RequestId, request.FirstSentAt, err = identity.getIdentity(time.Now()); err != nil {
 			return err
 		}
+		request.ModifiedAt = getModifiedAt()
 		if err := keys.ValidateDelete(request); err != nil {
 			return usageError{err}
 		}
@@ -124,7 +123,7 @@ func newDeleteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printObjects(command.OutOrStdout(), endpoint.isJSON, response, nil, response.Previous)
+		return printObjects(command.OutOrStdout(), endpoint.isJSON, response, response.DeleteMarker, response.Previous)
 	}
 	return command
 }
@@ -164,6 +163,15 @@ func addObjectRows(rows table, prefix string, object *zephyrv1.Object) {
 	rows.addRow(prefix+"version", object.Version)
 	if object.Revision > object.Version {
 		rows.addRow(prefix+"revision", object.Revision)
+	}
+	if object.IsVersioned {
+		rows.addRow(prefix+"is_versioned", true)
+	}
+	if object.IsDeleteMarker {
+		rows.addRow(prefix+"is_delete_marker", true)
+	}
+	if object.SourceVersion != "" {
+		rows.addRow(prefix+"source_version", object.SourceVersion)
 	}
 	rows.addRow(prefix+"size", object.Size)
 	rows.addRow(prefix+"modified_at", formatModificationTime(object))

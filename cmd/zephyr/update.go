@@ -20,13 +20,12 @@ func newUpdateCommand() *cobra.Command {
 	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
 	request := &zephyrv1.UpdateRequest{}
 	flags := command.Flags()
-	version := flags.Uint64("version", 0, "the `VERSION` to update (default: the current one)")
+	getSelector := addSelectorFlags(command, "update")
 	location := flags.String("location", "", "where the object's data is; an empty value clears it")
 	attributes := flags.String("attributes", "", attributesHelp+"; an empty value clears them")
 	metadata := flags.StringArray("set-metadata", nil, "user metadata to add or replace, as `NAME=VALUE`; may be repeated")
 	flags.StringArrayVar(&request.RemoveMetadata, "remove-metadata", nil, "`NAME` of user metadata to remove; may be repeated")
 	conditions := addConditionFlags(command, &request.IfExists)
-	rejectRepetition(command, "version")
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, "add the replaced location to the garbage queue")
 	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
@@ -39,7 +38,7 @@ func newUpdateCommand() *cobra.Command {
 		if request.SetMetadata, err = parseMetadata("set-metadata", *metadata); err != nil {
 			return err
 		}
-		request.Version = getOptionalNumber(flags, "version", version)
+		request.Version, request.NullVersion, request.SourceVersion = getSelector()
 		request.Location, request.Attributes = getOptionalBytes(flags, "location", *location), getOptionalBytes(flags, "attributes", *attributes)
 		request.IfVersion, request.IfRevision, request.IfChecksum, request.IfLocation = conditions.getExpectedFields()
 		if request.RequestId, request.FirstSentAt, err = identity.getIdentity(time.Now()); err != nil {

@@ -40,7 +40,7 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 }
 
 func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
-	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, len(body.IfLocation)+len(body.ChangeLabel), body.ReturnPrevious); deletion != nil {
+	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, len(body.IfLocation)+len(body.ChangeLabel)+len(body.SourceVersion), body.ReturnPrevious); deletion != nil {
 		deletion.identify(body.RequestId, body.FirstSentAt)
 		writeop.EncodeDelete(&deletion.encoded, body)
 		deletion.startEncoded()

@@ -29,6 +29,10 @@ type jsonObject struct {
 	ModifiedAt   time.Time         `json:"modifiedAt"`
 	UserMetadata map[string]string `json:"userMetadata"`
 	Attributes   []byte            `json:"attributes"`
+
+	IsVersioned    bool   `json:"isVersioned"`
+	IsDeleteMarker bool   `json:"isDeleteMarker"`
+	SourceVersion  string `json:"sourceVersion"`
 }
 
 type jsonGarbageEntry struct {

@@ -46,8 +46,8 @@ var mutants = []struct {
 	}},
 	{"a failed condition enqueues the object", []promise{promiseNoLiveEntry}, mutation.Mutation{
 		Location: "internal/store/apply", Original: "\tfor index := range mutations {",
-		Replacement: "if result.Code != 0 && len(previous) > 0 { b.applyMutation(previous, &writeop.Mutation{Keyspace: keys.Garbage, " +
-			"Suffix: keys.AppendGarbageSuffix(nil, keys.GetVersion(previous)), Body: keys.AppendGarbageValue(nil, previous, entry.evaluation.UnixNanoseconds)}) }\n" +
+		Replacement: "if result.Code != 0 && len(e.Previous) > 0 { b.applyMutation(&writeop.Mutation{Keyspace: keys.Garbage, " +
+			"Suffix: keys.AppendGarbageSuffix(nil, keys.GetVersion(e.Previous)), Body: keys.AppendGarbageValue(nil, e.Previous, entry.evaluation.UnixNanoseconds)}) }\n" +
 			"for index := range mutations {",
 	}},
 	{"an import keeps cached misses valid", []promise{promiseImport}, mutation.Mutation{

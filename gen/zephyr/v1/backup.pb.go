@@ -405,8 +405,10 @@ type BackupPart struct {
 	LacksGarbage bool `protobuf:"varint,16,opt,name=lacks_garbage,json=lacksGarbage,proto3" json:"lacks_garbage,omitempty"`
 	// The range had version 5 or later, so its records may have a revision or attributes.
 	MayHaveRevisions bool `protobuf:"varint,17,opt,name=may_have_revisions,json=mayHaveRevisions,proto3" json:"may_have_revisions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The records of the keyspace of version histories, which has some besides the versions.
+	HistoryCount  uint64 `protobuf:"varint,18,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -563,6 +565,13 @@ func (x *BackupPart) GetMayHaveRevisions() bool {
 		return x.MayHaveRevisions
 	}
 	return false
+}
+
+func (x *BackupPart) GetHistoryCount() uint64 {
+	if x != nil {
+		return x.HistoryCount
+	}
+	return 0
 }
 
 // RangePosition identifies a state of a range.
@@ -743,7 +752,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xd5\x05\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xfa\x05\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -768,7 +777,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"lacksState\x122\n" +
 	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\x12#\n" +
 	"\rlacks_garbage\x18\x10 \x01(\bR\flacksGarbage\x12,\n" +
-	"\x12may_have_revisions\x18\x11 \x01(\bR\x10mayHaveRevisions\"z\n" +
+	"\x12may_have_revisions\x18\x11 \x01(\bR\x10mayHaveRevisions\x12#\n" +
+	"\rhistory_count\x18\x12 \x01(\x04R\fhistoryCount\"z\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +

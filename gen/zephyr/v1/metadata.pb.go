@@ -23,6 +23,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Versioning says what a Put or Delete does with the earlier versions of its key, as a bucket's state does in S3.
+type Versioning int32
+
+const (
+	// The write replaces or removes the current object, and ignores the key's history.
+	Versioning_VERSIONING_UNSPECIFIED Versioning = 0
+	// The write adds a version, and the current object becomes noncurrent.
+	Versioning_VERSIONING_ENABLED Versioning = 1
+	// Likewise, but the write adds the null version, and removes the earlier null version for good.
+	Versioning_VERSIONING_SUSPENDED Versioning = 2
+)
+
+// Enum value maps for Versioning.
+var (
+	Versioning_name = map[int32]string{
+		0: "VERSIONING_UNSPECIFIED",
+		1: "VERSIONING_ENABLED",
+		2: "VERSIONING_SUSPENDED",
+	}
+	Versioning_value = map[string]int32{
+		"VERSIONING_UNSPECIFIED": 0,
+		"VERSIONING_ENABLED":     1,
+		"VERSIONING_SUSPENDED":   2,
+	}
+)
+
+func (x Versioning) Enum() *Versioning {
+	p := new(Versioning)
+	*p = x
+	return p
+}
+
+func (x Versioning) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Versioning) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_v1_metadata_proto_enumTypes[0].Descriptor()
+}
+
+func (Versioning) Type() protoreflect.EnumType {
+	return &file_zephyr_v1_metadata_proto_enumTypes[0]
+}
+
+func (x Versioning) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Versioning.Descriptor instead.
+func (Versioning) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{0}
+}
+
 type ChangeKind int32
 
 const (
@@ -30,6 +83,10 @@ const (
 	ChangeKind_CHANGE_KIND_PUT         ChangeKind = 1
 	ChangeKind_CHANGE_KIND_DELETE      ChangeKind = 2
 	ChangeKind_CHANGE_KIND_UPDATE      ChangeKind = 3
+	// A Delete with versioning. The change's object is the marker.
+	ChangeKind_CHANGE_KIND_DELETE_MARKER ChangeKind = 4
+	// A DeleteVersion. The change's object is the one that it has promoted, if any.
+	ChangeKind_CHANGE_KIND_DELETE_VERSION ChangeKind = 5
 )
 
 // Enum value maps for ChangeKind.
@@ -39,12 +96,16 @@ var (
 		1: "CHANGE_KIND_PUT",
 		2: "CHANGE_KIND_DELETE",
 		3: "CHANGE_KIND_UPDATE",
+		4: "CHANGE_KIND_DELETE_MARKER",
+		5: "CHANGE_KIND_DELETE_VERSION",
 	}
 	ChangeKind_value = map[string]int32{
-		"CHANGE_KIND_UNSPECIFIED": 0,
-		"CHANGE_KIND_PUT":         1,
-		"CHANGE_KIND_DELETE":      2,
-		"CHANGE_KIND_UPDATE":      3,
+		"CHANGE_KIND_UNSPECIFIED":    0,
+		"CHANGE_KIND_PUT":            1,
+		"CHANGE_KIND_DELETE":         2,
+		"CHANGE_KIND_UPDATE":         3,
+		"CHANGE_KIND_DELETE_MARKER":  4,
+		"CHANGE_KIND_DELETE_VERSION": 5,
 	}
 )
 
@@ -59,11 +120,11 @@ func (x ChangeKind) String() string {
 }
 
 func (ChangeKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_zephyr_v1_metadata_proto_enumTypes[0].Descriptor()
+	return file_zephyr_v1_metadata_proto_enumTypes[1].Descriptor()
 }
 
 func (ChangeKind) Type() protoreflect.EnumType {
-	return &file_zephyr_v1_metadata_proto_enumTypes[0]
+	return &file_zephyr_v1_metadata_proto_enumTypes[1]
 }
 
 func (x ChangeKind) Number() protoreflect.EnumNumber {
@@ -72,24 +133,28 @@ func (x ChangeKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeKind.Descriptor instead.
 func (ChangeKind) EnumDescriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{0}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{1}
 }
 
 type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Rises strictly with each Put of the key and is never reused, even after a delete.
+	// Each Put of the key gets a higher one than all before it, even after a delete.
 	Version      uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Size         uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum     []byte                 `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Location     []byte                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
 	ModifiedAt   *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
 	UserMetadata map[string]string      `protobuf:"bytes,7,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Rises strictly with each Put or Update of the key. It equals version until the first Update.
-	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
-	Attributes    []byte `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Rises strictly with each change of the key. It equals version until an Update or a promotion.
+	Revision   uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	Attributes []byte `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// Set if it was written with VERSIONING_ENABLED. Otherwise this is the key's null version.
+	IsVersioned    bool   `protobuf:"varint,10,opt,name=is_versioned,json=isVersioned,proto3" json:"is_versioned,omitempty"`
+	IsDeleteMarker bool   `protobuf:"varint,11,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	SourceVersion  string `protobuf:"bytes,12,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -183,6 +248,27 @@ func (x *Object) GetAttributes() []byte {
 		return x.Attributes
 	}
 	return nil
+}
+
+func (x *Object) GetIsVersioned() bool {
+	if x != nil {
+		return x.IsVersioned
+	}
+	return false
+}
+
+func (x *Object) GetIsDeleteMarker() bool {
+	if x != nil {
+		return x.IsDeleteMarker
+	}
+	return false
+}
+
+func (x *Object) GetSourceVersion() string {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return ""
 }
 
 type GetRequest struct {
@@ -329,6 +415,10 @@ type PutRequest struct {
 	Attributes []byte `protobuf:"bytes,18,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// Replaces the time of the write, for replication. In the years 1678 to 2261.
 	ModifiedAt *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	Versioning Versioning             `protobuf:"varint,20,opt,name=versioning,proto3,enum=zephyr.v1.Versioning" json:"versioning,omitempty"`
+	// The version's ID in the system that it is copied from: up to 128 bytes, which no other version of the key
+	// may have. Requires VERSIONING_ENABLED.
+	SourceVersion string `protobuf:"bytes,21,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	// Up to 256 bytes. Unless it is empty, a change with this label enters the change queue atomically with the write.
 	ChangeLabel   string `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -498,6 +588,20 @@ func (x *PutRequest) GetModifiedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *PutRequest) GetVersioning() Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Versioning_VERSIONING_UNSPECIFIED
+}
+
+func (x *PutRequest) GetSourceVersion() string {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return ""
+}
+
 func (x *PutRequest) GetChangeLabel() string {
 	if x != nil {
 		return x.ChangeLabel
@@ -572,9 +676,14 @@ type DeleteRequest struct {
 	IfRevision      *uint64                `protobuf:"varint,10,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	IfChecksum      []byte                 `protobuf:"bytes,11,opt,name=if_checksum,json=ifChecksum,proto3,oneof" json:"if_checksum,omitempty"`
 	IfLocation      []byte                 `protobuf:"bytes,12,opt,name=if_location,json=ifLocation,proto3,oneof" json:"if_location,omitempty"`
-	ChangeLabel     string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the write adds a delete marker, even if the key has no object.
+	Versioning Versioning `protobuf:"varint,13,opt,name=versioning,proto3,enum=zephyr.v1.Versioning" json:"versioning,omitempty"`
+	// These two are those of the delete marker, as in PutRequest.
+	SourceVersion string                 `protobuf:"bytes,14,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	ModifiedAt    *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	ChangeLabel   string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -691,6 +800,27 @@ func (x *DeleteRequest) GetIfLocation() []byte {
 	return nil
 }
 
+func (x *DeleteRequest) GetVersioning() Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Versioning_VERSIONING_UNSPECIFIED
+}
+
+func (x *DeleteRequest) GetSourceVersion() string {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return ""
+}
+
+func (x *DeleteRequest) GetModifiedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ModifiedAt
+	}
+	return nil
+}
+
 func (x *DeleteRequest) GetChangeLabel() string {
 	if x != nil {
 		return x.ChangeLabel
@@ -699,8 +829,10 @@ func (x *DeleteRequest) GetChangeLabel() string {
 }
 
 type DeleteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Previous      *Object                `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Previous *Object                `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	// Set if the request has versioning.
+	DeleteMarker  *Object `protobuf:"bytes,2,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +874,13 @@ func (x *DeleteResponse) GetPrevious() *Object {
 	return nil
 }
 
+func (x *DeleteResponse) GetDeleteMarker() *Object {
+	if x != nil {
+		return x.DeleteMarker
+	}
+	return nil
+}
+
 // UpdateRequest keeps the object's version, size, checksum and modified_at, and each field that it does not set.
 // The fields without a comment are as in PutRequest.
 type UpdateRequest struct {
@@ -749,7 +888,8 @@ type UpdateRequest struct {
 	Bucket  string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Account string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
-	// The version to update. The default is the current one.
+	// At most one of version, null_version and source_version names the version to update, to which the
+	// conditions then apply. The default is the current object.
 	Version *uint64 `protobuf:"varint,4,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	// An empty value clears the field.
 	Location []byte `protobuf:"bytes,5,opt,name=location,proto3,oneof" json:"location,omitempty"`
@@ -768,6 +908,8 @@ type UpdateRequest struct {
 	EnqueuePrevious bool                   `protobuf:"varint,14,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
 	RequestId       string                 `protobuf:"bytes,15,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	FirstSentAt     *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	NullVersion     bool                   `protobuf:"varint,17,opt,name=null_version,json=nullVersion,proto3" json:"null_version,omitempty"`
+	SourceVersion   *string                `protobuf:"bytes,18,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
 	ChangeLabel     string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -915,6 +1057,20 @@ func (x *UpdateRequest) GetFirstSentAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *UpdateRequest) GetNullVersion() bool {
+	if x != nil {
+		return x.NullVersion
+	}
+	return false
+}
+
+func (x *UpdateRequest) GetSourceVersion() string {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return ""
+}
+
 func (x *UpdateRequest) GetChangeLabel() string {
 	if x != nil {
 		return x.ChangeLabel
@@ -968,7 +1124,7 @@ func (x *UpdateResponse) GetObject() *Object {
 
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 1,000, with at most one write per key.
+	// Up to 1,000, with at most one write per key, except that delete_version may name several versions of one.
 	Operations    []*BatchOperation `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1019,6 +1175,7 @@ type BatchOperation struct {
 	//	*BatchOperation_Put
 	//	*BatchOperation_Delete
 	//	*BatchOperation_Update
+	//	*BatchOperation_DeleteVersion
 	Request       isBatchOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1097,6 +1254,15 @@ func (x *BatchOperation) GetUpdate() *UpdateRequest {
 	return nil
 }
 
+func (x *BatchOperation) GetDeleteVersion() *DeleteVersionRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BatchOperation_DeleteVersion); ok {
+			return x.DeleteVersion
+		}
+	}
+	return nil
+}
+
 type isBatchOperation_Request interface {
 	isBatchOperation_Request()
 }
@@ -1117,6 +1283,10 @@ type BatchOperation_Update struct {
 	Update *UpdateRequest `protobuf:"bytes,4,opt,name=update,proto3,oneof"`
 }
 
+type BatchOperation_DeleteVersion struct {
+	DeleteVersion *DeleteVersionRequest `protobuf:"bytes,5,opt,name=delete_version,json=deleteVersion,proto3,oneof"`
+}
+
 func (*BatchOperation_Get) isBatchOperation_Request() {}
 
 func (*BatchOperation_Put) isBatchOperation_Request() {}
@@ -1124,6 +1294,8 @@ func (*BatchOperation_Put) isBatchOperation_Request() {}
 func (*BatchOperation_Delete) isBatchOperation_Request() {}
 
 func (*BatchOperation_Update) isBatchOperation_Request() {}
+
+func (*BatchOperation_DeleteVersion) isBatchOperation_Request() {}
 
 type BatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,6 +1351,7 @@ type BatchResult struct {
 	//	*BatchResult_Put
 	//	*BatchResult_Delete
 	//	*BatchResult_Update
+	//	*BatchResult_DeleteVersion
 	//	*BatchResult_Error
 	Response      isBatchResult_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
@@ -1258,6 +1431,15 @@ func (x *BatchResult) GetUpdate() *UpdateResponse {
 	return nil
 }
 
+func (x *BatchResult) GetDeleteVersion() *DeleteVersionResponse {
+	if x != nil {
+		if x, ok := x.Response.(*BatchResult_DeleteVersion); ok {
+			return x.DeleteVersion
+		}
+	}
+	return nil
+}
+
 func (x *BatchResult) GetError() *BatchError {
 	if x != nil {
 		if x, ok := x.Response.(*BatchResult_Error); ok {
@@ -1287,6 +1469,10 @@ type BatchResult_Update struct {
 	Update *UpdateResponse `protobuf:"bytes,4,opt,name=update,proto3,oneof"`
 }
 
+type BatchResult_DeleteVersion struct {
+	DeleteVersion *DeleteVersionResponse `protobuf:"bytes,5,opt,name=delete_version,json=deleteVersion,proto3,oneof"`
+}
+
 type BatchResult_Error struct {
 	Error *BatchError `protobuf:"bytes,15,opt,name=error,proto3,oneof"`
 }
@@ -1299,6 +1485,8 @@ func (*BatchResult_Delete) isBatchResult_Response() {}
 
 func (*BatchResult_Update) isBatchResult_Response() {}
 
+func (*BatchResult_DeleteVersion) isBatchResult_Response() {}
+
 func (*BatchResult_Error) isBatchResult_Response() {}
 
 // BatchError is the error that the operation would get as a call of its own.
@@ -1307,7 +1495,7 @@ type BatchError struct {
 	// Such as "not_found".
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// Of failed_precondition: "absent", "exists" or "mismatch".
+	// Of failed_precondition: "absent", "exists", "mismatch" or "version_exists".
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1529,6 +1717,589 @@ func (x *ListResponse) GetNextPageToken() string {
 	return ""
 }
 
+// GetVersionRequest has at most one of version, null_version and source_version. Without any, it names the
+// latest version.
+type GetVersionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Account       string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	Version       *uint64                `protobuf:"varint,4,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	NullVersion   bool                   `protobuf:"varint,5,opt,name=null_version,json=nullVersion,proto3" json:"null_version,omitempty"`
+	SourceVersion *string                `protobuf:"bytes,6,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVersionRequest) Reset() {
+	*x = GetVersionRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVersionRequest) ProtoMessage() {}
+
+func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
+func (*GetVersionRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetVersionRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *GetVersionRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *GetVersionRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *GetVersionRequest) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
+}
+
+func (x *GetVersionRequest) GetNullVersion() bool {
+	if x != nil {
+		return x.NullVersion
+	}
+	return false
+}
+
+func (x *GetVersionRequest) GetSourceVersion() string {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return ""
+}
+
+// GetVersionResponse has the fields of VersionEntry.
+type GetVersionResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Object         *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	IsLatest       bool                   `protobuf:"varint,2,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
+	IsDeleteMarker bool                   `protobuf:"varint,3,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GetVersionResponse) Reset() {
+	*x = GetVersionResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVersionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVersionResponse) ProtoMessage() {}
+
+func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
+func (*GetVersionResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetVersionResponse) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *GetVersionResponse) GetIsLatest() bool {
+	if x != nil {
+		return x.IsLatest
+	}
+	return false
+}
+
+func (x *GetVersionResponse) GetIsDeleteMarker() bool {
+	if x != nil {
+		return x.IsDeleteMarker
+	}
+	return false
+}
+
+// DeleteVersionRequest has exactly one of version, null_version and source_version. The conditions apply to that
+// version. The other fields are as in PutRequest.
+type DeleteVersionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Account       string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	Version       *uint64                `protobuf:"varint,4,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	NullVersion   bool                   `protobuf:"varint,5,opt,name=null_version,json=nullVersion,proto3" json:"null_version,omitempty"`
+	SourceVersion *string                `protobuf:"bytes,6,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	IfVersion     *uint64                `protobuf:"varint,7,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	IfExists      bool                   `protobuf:"varint,8,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	IfRevision    *uint64                `protobuf:"varint,9,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	IfChecksum    []byte                 `protobuf:"bytes,10,opt,name=if_checksum,json=ifChecksum,proto3,oneof" json:"if_checksum,omitempty"`
+	IfLocation    []byte                 `protobuf:"bytes,11,opt,name=if_location,json=ifLocation,proto3,oneof" json:"if_location,omitempty"`
+	// The removed version enters the garbage queue atomically, unless it is a delete marker.
+	EnqueuePrevious bool                   `protobuf:"varint,12,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
+	RequestId       string                 `protobuf:"bytes,13,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	FirstSentAt     *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	ChangeLabel     string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DeleteVersionRequest) Reset() {
+	*x = DeleteVersionRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteVersionRequest) ProtoMessage() {}
+
+func (x *DeleteVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteVersionRequest.ProtoReflect.Descriptor instead.
+func (*DeleteVersionRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeleteVersionRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *DeleteVersionRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *DeleteVersionRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *DeleteVersionRequest) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
+}
+
+func (x *DeleteVersionRequest) GetNullVersion() bool {
+	if x != nil {
+		return x.NullVersion
+	}
+	return false
+}
+
+func (x *DeleteVersionRequest) GetSourceVersion() string {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return ""
+}
+
+func (x *DeleteVersionRequest) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+func (x *DeleteVersionRequest) GetIfExists() bool {
+	if x != nil {
+		return x.IfExists
+	}
+	return false
+}
+
+func (x *DeleteVersionRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+func (x *DeleteVersionRequest) GetIfChecksum() []byte {
+	if x != nil {
+		return x.IfChecksum
+	}
+	return nil
+}
+
+func (x *DeleteVersionRequest) GetIfLocation() []byte {
+	if x != nil {
+		return x.IfLocation
+	}
+	return nil
+}
+
+func (x *DeleteVersionRequest) GetEnqueuePrevious() bool {
+	if x != nil {
+		return x.EnqueuePrevious
+	}
+	return false
+}
+
+func (x *DeleteVersionRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *DeleteVersionRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
+}
+
+func (x *DeleteVersionRequest) GetChangeLabel() string {
+	if x != nil {
+		return x.ChangeLabel
+	}
+	return ""
+}
+
+type DeleteVersionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The removed version, if it existed.
+	Previous      *Object `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteVersionResponse) Reset() {
+	*x = DeleteVersionResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteVersionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteVersionResponse) ProtoMessage() {}
+
+func (x *DeleteVersionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteVersionResponse.ProtoReflect.Descriptor instead.
+func (*DeleteVersionResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DeleteVersionResponse) GetPrevious() *Object {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+// The fields without a comment are as in ListRequest.
+type ListVersionsRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Bucket     string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Account    string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Prefix     string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Delimiter  string                 `protobuf:"bytes,4,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	StartAfter string                 `protobuf:"bytes,5,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	// Versions and common prefixes together.
+	MaxKeys     int32  `protobuf:"varint,6,opt,name=max_keys,json=maxKeys,proto3" json:"max_keys,omitempty"`
+	PageToken   string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	SummaryOnly bool   `protobuf:"varint,8,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
+	// If set, the listing also has the versions of the key start_after that are below this one.
+	StartAfterVersion *uint64 `protobuf:"varint,9,opt,name=start_after_version,json=startAfterVersion,proto3,oneof" json:"start_after_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ListVersionsRequest) Reset() {
+	*x = ListVersionsRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVersionsRequest) ProtoMessage() {}
+
+func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
+func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListVersionsRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ListVersionsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListVersionsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListVersionsRequest) GetDelimiter() string {
+	if x != nil {
+		return x.Delimiter
+	}
+	return ""
+}
+
+func (x *ListVersionsRequest) GetStartAfter() string {
+	if x != nil {
+		return x.StartAfter
+	}
+	return ""
+}
+
+func (x *ListVersionsRequest) GetMaxKeys() int32 {
+	if x != nil {
+		return x.MaxKeys
+	}
+	return 0
+}
+
+func (x *ListVersionsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListVersionsRequest) GetSummaryOnly() bool {
+	if x != nil {
+		return x.SummaryOnly
+	}
+	return false
+}
+
+func (x *ListVersionsRequest) GetStartAfterVersion() uint64 {
+	if x != nil && x.StartAfterVersion != nil {
+		return *x.StartAfterVersion
+	}
+	return 0
+}
+
+type ListVersionsResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Versions       []*VersionEntry        `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	CommonPrefixes []string               `protobuf:"bytes,2,rep,name=common_prefixes,json=commonPrefixes,proto3" json:"common_prefixes,omitempty"`
+	// Empty at the end of the listing. A page before the end may be short or empty.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVersionsResponse) Reset() {
+	*x = ListVersionsResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVersionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVersionsResponse) ProtoMessage() {}
+
+func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVersionsResponse.ProtoReflect.Descriptor instead.
+func (*ListVersionsResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListVersionsResponse) GetVersions() []*VersionEntry {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *ListVersionsResponse) GetCommonPrefixes() []string {
+	if x != nil {
+		return x.CommonPrefixes
+	}
+	return nil
+}
+
+func (x *ListVersionsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type VersionEntry struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Object         *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	IsLatest       bool                   `protobuf:"varint,2,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
+	IsDeleteMarker bool                   `protobuf:"varint,3,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *VersionEntry) Reset() {
+	*x = VersionEntry{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionEntry) ProtoMessage() {}
+
+func (x *VersionEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionEntry.ProtoReflect.Descriptor instead.
+func (*VersionEntry) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *VersionEntry) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *VersionEntry) GetIsLatest() bool {
+	if x != nil {
+		return x.IsLatest
+	}
+	return false
+}
+
+func (x *VersionEntry) GetIsDeleteMarker() bool {
+	if x != nil {
+		return x.IsDeleteMarker
+	}
+	return false
+}
+
 type ListGarbageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all buckets.
@@ -1545,7 +2316,7 @@ type ListGarbageRequest struct {
 
 func (x *ListGarbageRequest) Reset() {
 	*x = ListGarbageRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +2328,7 @@ func (x *ListGarbageRequest) String() string {
 func (*ListGarbageRequest) ProtoMessage() {}
 
 func (x *ListGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[16]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +2341,7 @@ func (x *ListGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGarbageRequest.ProtoReflect.Descriptor instead.
 func (*ListGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListGarbageRequest) GetBucket() string {
@@ -1620,7 +2391,7 @@ type ListGarbageResponse struct {
 
 func (x *ListGarbageResponse) Reset() {
 	*x = ListGarbageResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[17]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +2403,7 @@ func (x *ListGarbageResponse) String() string {
 func (*ListGarbageResponse) ProtoMessage() {}
 
 func (x *ListGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[17]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +2416,7 @@ func (x *ListGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGarbageResponse.ProtoReflect.Descriptor instead.
 func (*ListGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListGarbageResponse) GetEntries() []*GarbageEntry {
@@ -1677,7 +2448,7 @@ type GarbageEntry struct {
 
 func (x *GarbageEntry) Reset() {
 	*x = GarbageEntry{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[18]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +2460,7 @@ func (x *GarbageEntry) String() string {
 func (*GarbageEntry) ProtoMessage() {}
 
 func (x *GarbageEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[18]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +2473,7 @@ func (x *GarbageEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageEntry.ProtoReflect.Descriptor instead.
 func (*GarbageEntry) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GarbageEntry) GetBucket() string {
@@ -1745,7 +2516,7 @@ type AckGarbageRequest struct {
 
 func (x *AckGarbageRequest) Reset() {
 	*x = AckGarbageRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[19]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +2528,7 @@ func (x *AckGarbageRequest) String() string {
 func (*AckGarbageRequest) ProtoMessage() {}
 
 func (x *AckGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[19]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +2541,7 @@ func (x *AckGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckGarbageRequest.ProtoReflect.Descriptor instead.
 func (*AckGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AckGarbageRequest) GetEntries() []*ObjectVersion {
@@ -1798,7 +2569,7 @@ type ObjectVersion struct {
 
 func (x *ObjectVersion) Reset() {
 	*x = ObjectVersion{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[20]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +2581,7 @@ func (x *ObjectVersion) String() string {
 func (*ObjectVersion) ProtoMessage() {}
 
 func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[20]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +2594,7 @@ func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectVersion.ProtoReflect.Descriptor instead.
 func (*ObjectVersion) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ObjectVersion) GetBucket() string {
@@ -1855,7 +2626,7 @@ type AckGarbageResponse struct {
 
 func (x *AckGarbageResponse) Reset() {
 	*x = AckGarbageResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[21]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2638,7 @@ func (x *AckGarbageResponse) String() string {
 func (*AckGarbageResponse) ProtoMessage() {}
 
 func (x *AckGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[21]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2651,7 @@ func (x *AckGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckGarbageResponse.ProtoReflect.Descriptor instead.
 func (*AckGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 // KeySpan is the keys from start up to, but without, end. A bound compares as bytes with BUCKET, a zero byte and KEY.
@@ -1895,7 +2666,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[22]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2678,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[22]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2691,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeySpan) GetStart() []byte {
@@ -1953,7 +2724,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[23]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2736,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[23]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2749,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListChangesRequest) GetBucket() string {
@@ -2028,7 +2799,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[24]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2811,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[24]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2824,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Change {
@@ -2091,7 +2862,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[25]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2874,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[25]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2887,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Change) GetBucket() string {
@@ -2187,7 +2958,7 @@ type AckChangesRequest struct {
 
 func (x *AckChangesRequest) Reset() {
 	*x = AckChangesRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[26]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2970,7 @@ func (x *AckChangesRequest) String() string {
 func (*AckChangesRequest) ProtoMessage() {}
 
 func (x *AckChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[26]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2983,7 @@ func (x *AckChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckChangesRequest.ProtoReflect.Descriptor instead.
 func (*AckChangesRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AckChangesRequest) GetEntries() []*ObjectRevision {
@@ -2240,7 +3011,7 @@ type ObjectRevision struct {
 
 func (x *ObjectRevision) Reset() {
 	*x = ObjectRevision{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[27]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +3023,7 @@ func (x *ObjectRevision) String() string {
 func (*ObjectRevision) ProtoMessage() {}
 
 func (x *ObjectRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[27]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +3036,7 @@ func (x *ObjectRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectRevision.ProtoReflect.Descriptor instead.
 func (*ObjectRevision) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ObjectRevision) GetBucket() string {
@@ -2297,7 +3068,7 @@ type AckChangesResponse struct {
 
 func (x *AckChangesResponse) Reset() {
 	*x = AckChangesResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[28]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +3080,7 @@ func (x *AckChangesResponse) String() string {
 func (*AckChangesResponse) ProtoMessage() {}
 
 func (x *AckChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[28]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +3093,7 @@ func (x *AckChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckChangesResponse.ProtoReflect.Descriptor instead.
 func (*AckChangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 // ListSpansRequest selects the keys that match all of bucket, prefix and span.
@@ -2345,7 +3116,7 @@ type ListSpansRequest struct {
 
 func (x *ListSpansRequest) Reset() {
 	*x = ListSpansRequest{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[29]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +3128,7 @@ func (x *ListSpansRequest) String() string {
 func (*ListSpansRequest) ProtoMessage() {}
 
 func (x *ListSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[29]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +3141,7 @@ func (x *ListSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpansRequest.ProtoReflect.Descriptor instead.
 func (*ListSpansRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListSpansRequest) GetBucket() string {
@@ -2434,7 +3205,7 @@ type ListSpansResponse struct {
 
 func (x *ListSpansResponse) Reset() {
 	*x = ListSpansResponse{}
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[30]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +3217,7 @@ func (x *ListSpansResponse) String() string {
 func (*ListSpansResponse) ProtoMessage() {}
 
 func (x *ListSpansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_metadata_proto_msgTypes[30]
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +3230,7 @@ func (x *ListSpansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpansResponse.ProtoReflect.Descriptor instead.
 func (*ListSpansResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{30}
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListSpansResponse) GetSpans() []*KeySpan {
@@ -2480,7 +3251,7 @@ var File_zephyr_v1_metadata_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x03\n" +
+	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x03\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2493,7 +3264,11 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\brevision\x18\b \x01(\x04R\brevision\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\t \x01(\fR\n" +
-	"attributes\x1a?\n" +
+	"attributes\x12!\n" +
+	"\fis_versioned\x18\n" +
+	" \x01(\bR\visVersioned\x12(\n" +
+	"\x10is_delete_marker\x18\v \x01(\bR\x0eisDeleteMarker\x12%\n" +
+	"\x0esource_version\x18\f \x01(\tR\rsourceVersion\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x0f\x10\x10\"P\n" +
@@ -2503,7 +3278,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\"8\n" +
 	"\vGetResponse\x12)\n" +
-	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xed\x06\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xcb\a\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
@@ -2533,7 +3308,11 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"attributes\x18\x12 \x01(\fR\n" +
 	"attributes\x12;\n" +
 	"\vmodified_at\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"modifiedAt\x12!\n" +
+	"modifiedAt\x125\n" +
+	"\n" +
+	"versioning\x18\x14 \x01(\x0e2\x15.zephyr.v1.VersioningR\n" +
+	"versioning\x12%\n" +
+	"\x0esource_version\x18\x15 \x01(\tR\rsourceVersion\x12!\n" +
 	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2544,7 +3323,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\f_if_location\"g\n" +
 	"\vPutResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12-\n" +
-	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\x9b\x04\n" +
+	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xb6\x05\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -2563,14 +3342,21 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\vif_checksum\x18\v \x01(\fH\x02R\n" +
 	"ifChecksum\x88\x01\x01\x12$\n" +
 	"\vif_location\x18\f \x01(\fH\x03R\n" +
-	"ifLocation\x88\x01\x01\x12!\n" +
+	"ifLocation\x88\x01\x01\x125\n" +
+	"\n" +
+	"versioning\x18\r \x01(\x0e2\x15.zephyr.v1.VersioningR\n" +
+	"versioning\x12%\n" +
+	"\x0esource_version\x18\x0e \x01(\tR\rsourceVersion\x12;\n" +
+	"\vmodified_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"modifiedAt\x12!\n" +
 	"\fchange_label\x18\x1e \x01(\tR\vchangeLabelB\r\n" +
 	"\v_if_versionB\x0e\n" +
 	"\f_if_revisionB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
-	"\f_if_location\"?\n" +
+	"\f_if_location\"w\n" +
 	"\x0eDeleteResponse\x12-\n" +
-	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xb6\x06\n" +
+	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\x126\n" +
+	"\rdelete_marker\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\fdeleteMarker\"\x98\a\n" +
 	"\rUpdateRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -2596,6 +3382,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x0f \x01(\tR\trequestId\x12>\n" +
 	"\rfirst_sent_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12!\n" +
+	"\fnull_version\x18\x11 \x01(\bR\vnullVersion\x12*\n" +
+	"\x0esource_version\x18\x12 \x01(\tH\aR\rsourceVersion\x88\x01\x01\x12!\n" +
 	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x1a>\n" +
 	"\x10SetMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2607,26 +3395,29 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\v_if_versionB\x0e\n" +
 	"\f_if_revisionB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
-	"\f_if_location\";\n" +
+	"\f_if_locationB\x11\n" +
+	"\x0f_source_version\";\n" +
 	"\x0eUpdateResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"I\n" +
 	"\fBatchRequest\x129\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x19.zephyr.v1.BatchOperationR\n" +
-	"operations\"\xd9\x01\n" +
+	"operations\"\xa3\x02\n" +
 	"\x0eBatchOperation\x12)\n" +
 	"\x03get\x18\x01 \x01(\v2\x15.zephyr.v1.GetRequestH\x00R\x03get\x12)\n" +
 	"\x03put\x18\x02 \x01(\v2\x15.zephyr.v1.PutRequestH\x00R\x03put\x122\n" +
 	"\x06delete\x18\x03 \x01(\v2\x18.zephyr.v1.DeleteRequestH\x00R\x06delete\x122\n" +
-	"\x06update\x18\x04 \x01(\v2\x18.zephyr.v1.UpdateRequestH\x00R\x06updateB\t\n" +
+	"\x06update\x18\x04 \x01(\v2\x18.zephyr.v1.UpdateRequestH\x00R\x06update\x12H\n" +
+	"\x0edelete_version\x18\x05 \x01(\v2\x1f.zephyr.v1.DeleteVersionRequestH\x00R\rdeleteVersionB\t\n" +
 	"\arequest\"A\n" +
 	"\rBatchResponse\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.zephyr.v1.BatchResultR\aresults\"\x8a\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.zephyr.v1.BatchResultR\aresults\"\xd5\x02\n" +
 	"\vBatchResult\x12*\n" +
 	"\x03get\x18\x01 \x01(\v2\x16.zephyr.v1.GetResponseH\x00R\x03get\x12*\n" +
 	"\x03put\x18\x02 \x01(\v2\x16.zephyr.v1.PutResponseH\x00R\x03put\x123\n" +
 	"\x06delete\x18\x03 \x01(\v2\x19.zephyr.v1.DeleteResponseH\x00R\x06delete\x123\n" +
-	"\x06update\x18\x04 \x01(\v2\x19.zephyr.v1.UpdateResponseH\x00R\x06update\x12-\n" +
+	"\x06update\x18\x04 \x01(\v2\x19.zephyr.v1.UpdateResponseH\x00R\x06update\x12I\n" +
+	"\x0edelete_version\x18\x05 \x01(\v2 .zephyr.v1.DeleteVersionResponseH\x00R\rdeleteVersion\x12-\n" +
 	"\x05error\x18\x0f \x01(\v2\x15.zephyr.v1.BatchErrorH\x00R\x05errorB\n" +
 	"\n" +
 	"\bresponse\"R\n" +
@@ -2649,7 +3440,73 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\fListResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.zephyr.v1.ObjectR\aobjects\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageTokenJ\x04\b\x0f\x10\x10\"\xba\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageTokenJ\x04\b\x0f\x10\x10\"\xe4\x01\n" +
+	"\x11GetVersionRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x1d\n" +
+	"\aversion\x18\x04 \x01(\x04H\x00R\aversion\x88\x01\x01\x12!\n" +
+	"\fnull_version\x18\x05 \x01(\bR\vnullVersion\x12*\n" +
+	"\x0esource_version\x18\x06 \x01(\tH\x01R\rsourceVersion\x88\x01\x01B\n" +
+	"\n" +
+	"\b_versionB\x11\n" +
+	"\x0f_source_version\"\x86\x01\n" +
+	"\x12GetVersionResponse\x12)\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12\x1b\n" +
+	"\tis_latest\x18\x02 \x01(\bR\bisLatest\x12(\n" +
+	"\x10is_delete_marker\x18\x03 \x01(\bR\x0eisDeleteMarker\"\x86\x05\n" +
+	"\x14DeleteVersionRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x1d\n" +
+	"\aversion\x18\x04 \x01(\x04H\x00R\aversion\x88\x01\x01\x12!\n" +
+	"\fnull_version\x18\x05 \x01(\bR\vnullVersion\x12*\n" +
+	"\x0esource_version\x18\x06 \x01(\tH\x01R\rsourceVersion\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"if_version\x18\a \x01(\x04H\x02R\tifVersion\x88\x01\x01\x12\x1b\n" +
+	"\tif_exists\x18\b \x01(\bR\bifExists\x12$\n" +
+	"\vif_revision\x18\t \x01(\x04H\x03R\n" +
+	"ifRevision\x88\x01\x01\x12$\n" +
+	"\vif_checksum\x18\n" +
+	" \x01(\fH\x04R\n" +
+	"ifChecksum\x88\x01\x01\x12$\n" +
+	"\vif_location\x18\v \x01(\fH\x05R\n" +
+	"ifLocation\x88\x01\x01\x12)\n" +
+	"\x10enqueue_previous\x18\f \x01(\bR\x0fenqueuePrevious\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\r \x01(\tR\trequestId\x12>\n" +
+	"\rfirst_sent_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12!\n" +
+	"\fchange_label\x18\x1e \x01(\tR\vchangeLabelB\n" +
+	"\n" +
+	"\b_versionB\x11\n" +
+	"\x0f_source_versionB\r\n" +
+	"\v_if_versionB\x0e\n" +
+	"\f_if_revisionB\x0e\n" +
+	"\f_if_checksumB\x0e\n" +
+	"\f_if_location\"F\n" +
+	"\x15DeleteVersionResponse\x12-\n" +
+	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xc8\x02\n" +
+	"\x13ListVersionsRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x1c\n" +
+	"\tdelimiter\x18\x04 \x01(\tR\tdelimiter\x12\x1f\n" +
+	"\vstart_after\x18\x05 \x01(\tR\n" +
+	"startAfter\x12\x19\n" +
+	"\bmax_keys\x18\x06 \x01(\x05R\amaxKeys\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\a \x01(\tR\tpageToken\x12!\n" +
+	"\fsummary_only\x18\b \x01(\bR\vsummaryOnly\x123\n" +
+	"\x13start_after_version\x18\t \x01(\x04H\x00R\x11startAfterVersion\x88\x01\x01B\x16\n" +
+	"\x14_start_after_version\"\x9c\x01\n" +
+	"\x14ListVersionsResponse\x123\n" +
+	"\bversions\x18\x01 \x03(\v2\x17.zephyr.v1.VersionEntryR\bversions\x12'\n" +
+	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x80\x01\n" +
+	"\fVersionEntry\x12)\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12\x1b\n" +
+	"\tis_latest\x18\x02 \x01(\bR\bisLatest\x12(\n" +
+	"\x10is_delete_marker\x18\x03 \x01(\bR\x0eisDeleteMarker\"\xba\x01\n" +
 	"\x12ListGarbageRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x122\n" +
@@ -2719,20 +3576,31 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"page_token\x18\a \x01(\tR\tpageToken\"e\n" +
 	"\x11ListSpansResponse\x12(\n" +
 	"\x05spans\x18\x01 \x03(\v2\x12.zephyr.v1.KeySpanR\x05spans\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken*n\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken*Z\n" +
+	"\n" +
+	"Versioning\x12\x1a\n" +
+	"\x16VERSIONING_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12VERSIONING_ENABLED\x10\x01\x12\x18\n" +
+	"\x14VERSIONING_SUSPENDED\x10\x02*\xad\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHANGE_KIND_PUT\x10\x01\x12\x16\n" +
 	"\x12CHANGE_KIND_DELETE\x10\x02\x12\x16\n" +
-	"\x12CHANGE_KIND_UPDATE\x10\x032\xea\x05\n" +
+	"\x12CHANGE_KIND_UPDATE\x10\x03\x12\x1d\n" +
+	"\x19CHANGE_KIND_DELETE_MARKER\x10\x04\x12\x1e\n" +
+	"\x1aCHANGE_KIND_DELETE_VERSION\x10\x052\xda\a\n" +
 	"\x0fMetadataService\x124\n" +
 	"\x03Get\x12\x15.zephyr.v1.GetRequest\x1a\x16.zephyr.v1.GetResponse\x124\n" +
 	"\x03Put\x12\x15.zephyr.v1.PutRequest\x1a\x16.zephyr.v1.PutResponse\x12=\n" +
 	"\x06Delete\x12\x18.zephyr.v1.DeleteRequest\x1a\x19.zephyr.v1.DeleteResponse\x12=\n" +
 	"\x06Update\x12\x18.zephyr.v1.UpdateRequest\x1a\x19.zephyr.v1.UpdateResponse\x12:\n" +
 	"\x05Batch\x12\x17.zephyr.v1.BatchRequest\x1a\x18.zephyr.v1.BatchResponse\x127\n" +
-	"\x04List\x12\x16.zephyr.v1.ListRequest\x1a\x17.zephyr.v1.ListResponse\x12L\n" +
+	"\x04List\x12\x16.zephyr.v1.ListRequest\x1a\x17.zephyr.v1.ListResponse\x12I\n" +
+	"\n" +
+	"GetVersion\x12\x1c.zephyr.v1.GetVersionRequest\x1a\x1d.zephyr.v1.GetVersionResponse\x12R\n" +
+	"\rDeleteVersion\x12\x1f.zephyr.v1.DeleteVersionRequest\x1a .zephyr.v1.DeleteVersionResponse\x12O\n" +
+	"\fListVersions\x12\x1e.zephyr.v1.ListVersionsRequest\x1a\x1f.zephyr.v1.ListVersionsResponse\x12L\n" +
 	"\vListGarbage\x12\x1d.zephyr.v1.ListGarbageRequest\x1a\x1e.zephyr.v1.ListGarbageResponse\x12I\n" +
 	"\n" +
 	"AckGarbage\x12\x1c.zephyr.v1.AckGarbageRequest\x1a\x1d.zephyr.v1.AckGarbageResponse\x12L\n" +
@@ -2753,114 +3621,139 @@ func file_zephyr_v1_metadata_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_metadata_proto_rawDescData
 }
 
-var file_zephyr_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_zephyr_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_zephyr_v1_metadata_proto_goTypes = []any{
-	(ChangeKind)(0),               // 0: zephyr.v1.ChangeKind
-	(*Object)(nil),                // 1: zephyr.v1.Object
-	(*GetRequest)(nil),            // 2: zephyr.v1.GetRequest
-	(*GetResponse)(nil),           // 3: zephyr.v1.GetResponse
-	(*PutRequest)(nil),            // 4: zephyr.v1.PutRequest
-	(*PutResponse)(nil),           // 5: zephyr.v1.PutResponse
-	(*DeleteRequest)(nil),         // 6: zephyr.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 7: zephyr.v1.DeleteResponse
-	(*UpdateRequest)(nil),         // 8: zephyr.v1.UpdateRequest
-	(*UpdateResponse)(nil),        // 9: zephyr.v1.UpdateResponse
-	(*BatchRequest)(nil),          // 10: zephyr.v1.BatchRequest
-	(*BatchOperation)(nil),        // 11: zephyr.v1.BatchOperation
-	(*BatchResponse)(nil),         // 12: zephyr.v1.BatchResponse
-	(*BatchResult)(nil),           // 13: zephyr.v1.BatchResult
-	(*BatchError)(nil),            // 14: zephyr.v1.BatchError
-	(*ListRequest)(nil),           // 15: zephyr.v1.ListRequest
-	(*ListResponse)(nil),          // 16: zephyr.v1.ListResponse
-	(*ListGarbageRequest)(nil),    // 17: zephyr.v1.ListGarbageRequest
-	(*ListGarbageResponse)(nil),   // 18: zephyr.v1.ListGarbageResponse
-	(*GarbageEntry)(nil),          // 19: zephyr.v1.GarbageEntry
-	(*AckGarbageRequest)(nil),     // 20: zephyr.v1.AckGarbageRequest
-	(*ObjectVersion)(nil),         // 21: zephyr.v1.ObjectVersion
-	(*AckGarbageResponse)(nil),    // 22: zephyr.v1.AckGarbageResponse
-	(*KeySpan)(nil),               // 23: zephyr.v1.KeySpan
-	(*ListChangesRequest)(nil),    // 24: zephyr.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),   // 25: zephyr.v1.ListChangesResponse
-	(*Change)(nil),                // 26: zephyr.v1.Change
-	(*AckChangesRequest)(nil),     // 27: zephyr.v1.AckChangesRequest
-	(*ObjectRevision)(nil),        // 28: zephyr.v1.ObjectRevision
-	(*AckChangesResponse)(nil),    // 29: zephyr.v1.AckChangesResponse
-	(*ListSpansRequest)(nil),      // 30: zephyr.v1.ListSpansRequest
-	(*ListSpansResponse)(nil),     // 31: zephyr.v1.ListSpansResponse
-	nil,                           // 32: zephyr.v1.Object.UserMetadataEntry
-	nil,                           // 33: zephyr.v1.PutRequest.UserMetadataEntry
-	nil,                           // 34: zephyr.v1.UpdateRequest.SetMetadataEntry
-	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
+	(Versioning)(0),               // 0: zephyr.v1.Versioning
+	(ChangeKind)(0),               // 1: zephyr.v1.ChangeKind
+	(*Object)(nil),                // 2: zephyr.v1.Object
+	(*GetRequest)(nil),            // 3: zephyr.v1.GetRequest
+	(*GetResponse)(nil),           // 4: zephyr.v1.GetResponse
+	(*PutRequest)(nil),            // 5: zephyr.v1.PutRequest
+	(*PutResponse)(nil),           // 6: zephyr.v1.PutResponse
+	(*DeleteRequest)(nil),         // 7: zephyr.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 8: zephyr.v1.DeleteResponse
+	(*UpdateRequest)(nil),         // 9: zephyr.v1.UpdateRequest
+	(*UpdateResponse)(nil),        // 10: zephyr.v1.UpdateResponse
+	(*BatchRequest)(nil),          // 11: zephyr.v1.BatchRequest
+	(*BatchOperation)(nil),        // 12: zephyr.v1.BatchOperation
+	(*BatchResponse)(nil),         // 13: zephyr.v1.BatchResponse
+	(*BatchResult)(nil),           // 14: zephyr.v1.BatchResult
+	(*BatchError)(nil),            // 15: zephyr.v1.BatchError
+	(*ListRequest)(nil),           // 16: zephyr.v1.ListRequest
+	(*ListResponse)(nil),          // 17: zephyr.v1.ListResponse
+	(*GetVersionRequest)(nil),     // 18: zephyr.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),    // 19: zephyr.v1.GetVersionResponse
+	(*DeleteVersionRequest)(nil),  // 20: zephyr.v1.DeleteVersionRequest
+	(*DeleteVersionResponse)(nil), // 21: zephyr.v1.DeleteVersionResponse
+	(*ListVersionsRequest)(nil),   // 22: zephyr.v1.ListVersionsRequest
+	(*ListVersionsResponse)(nil),  // 23: zephyr.v1.ListVersionsResponse
+	(*VersionEntry)(nil),          // 24: zephyr.v1.VersionEntry
+	(*ListGarbageRequest)(nil),    // 25: zephyr.v1.ListGarbageRequest
+	(*ListGarbageResponse)(nil),   // 26: zephyr.v1.ListGarbageResponse
+	(*GarbageEntry)(nil),          // 27: zephyr.v1.GarbageEntry
+	(*AckGarbageRequest)(nil),     // 28: zephyr.v1.AckGarbageRequest
+	(*ObjectVersion)(nil),         // 29: zephyr.v1.ObjectVersion
+	(*AckGarbageResponse)(nil),    // 30: zephyr.v1.AckGarbageResponse
+	(*KeySpan)(nil),               // 31: zephyr.v1.KeySpan
+	(*ListChangesRequest)(nil),    // 32: zephyr.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),   // 33: zephyr.v1.ListChangesResponse
+	(*Change)(nil),                // 34: zephyr.v1.Change
+	(*AckChangesRequest)(nil),     // 35: zephyr.v1.AckChangesRequest
+	(*ObjectRevision)(nil),        // 36: zephyr.v1.ObjectRevision
+	(*AckChangesResponse)(nil),    // 37: zephyr.v1.AckChangesResponse
+	(*ListSpansRequest)(nil),      // 38: zephyr.v1.ListSpansRequest
+	(*ListSpansResponse)(nil),     // 39: zephyr.v1.ListSpansResponse
+	nil,                           // 40: zephyr.v1.Object.UserMetadataEntry
+	nil,                           // 41: zephyr.v1.PutRequest.UserMetadataEntry
+	nil,                           // 42: zephyr.v1.UpdateRequest.SetMetadataEntry
+	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 44: google.protobuf.Duration
 }
 var file_zephyr_v1_metadata_proto_depIdxs = []int32{
-	35, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
-	32, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
-	1,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
-	33, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
-	35, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	35, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
-	1,  // 6: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
-	1,  // 7: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
-	35, // 8: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	1,  // 9: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
-	34, // 10: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
-	35, // 11: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	1,  // 12: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
-	11, // 13: zephyr.v1.BatchRequest.operations:type_name -> zephyr.v1.BatchOperation
-	2,  // 14: zephyr.v1.BatchOperation.get:type_name -> zephyr.v1.GetRequest
-	4,  // 15: zephyr.v1.BatchOperation.put:type_name -> zephyr.v1.PutRequest
-	6,  // 16: zephyr.v1.BatchOperation.delete:type_name -> zephyr.v1.DeleteRequest
-	8,  // 17: zephyr.v1.BatchOperation.update:type_name -> zephyr.v1.UpdateRequest
-	13, // 18: zephyr.v1.BatchResponse.results:type_name -> zephyr.v1.BatchResult
-	3,  // 19: zephyr.v1.BatchResult.get:type_name -> zephyr.v1.GetResponse
-	5,  // 20: zephyr.v1.BatchResult.put:type_name -> zephyr.v1.PutResponse
-	7,  // 21: zephyr.v1.BatchResult.delete:type_name -> zephyr.v1.DeleteResponse
-	9,  // 22: zephyr.v1.BatchResult.update:type_name -> zephyr.v1.UpdateResponse
-	14, // 23: zephyr.v1.BatchResult.error:type_name -> zephyr.v1.BatchError
-	1,  // 24: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
-	36, // 25: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
-	19, // 26: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
-	1,  // 27: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
-	35, // 28: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
-	21, // 29: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
-	23, // 30: zephyr.v1.ListChangesRequest.span:type_name -> zephyr.v1.KeySpan
-	26, // 31: zephyr.v1.ListChangesResponse.changes:type_name -> zephyr.v1.Change
-	0,  // 32: zephyr.v1.Change.kind:type_name -> zephyr.v1.ChangeKind
-	1,  // 33: zephyr.v1.Change.object:type_name -> zephyr.v1.Object
-	1,  // 34: zephyr.v1.Change.previous:type_name -> zephyr.v1.Object
-	35, // 35: zephyr.v1.Change.committed_at:type_name -> google.protobuf.Timestamp
-	28, // 36: zephyr.v1.AckChangesRequest.entries:type_name -> zephyr.v1.ObjectRevision
-	23, // 37: zephyr.v1.ListSpansRequest.span:type_name -> zephyr.v1.KeySpan
-	23, // 38: zephyr.v1.ListSpansResponse.spans:type_name -> zephyr.v1.KeySpan
-	2,  // 39: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
-	4,  // 40: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
-	6,  // 41: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
-	8,  // 42: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
-	10, // 43: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
-	15, // 44: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
-	17, // 45: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
-	20, // 46: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
-	24, // 47: zephyr.v1.MetadataService.ListChanges:input_type -> zephyr.v1.ListChangesRequest
-	27, // 48: zephyr.v1.MetadataService.AckChanges:input_type -> zephyr.v1.AckChangesRequest
-	30, // 49: zephyr.v1.MetadataService.ListSpans:input_type -> zephyr.v1.ListSpansRequest
-	3,  // 50: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
-	5,  // 51: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
-	7,  // 52: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
-	9,  // 53: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
-	12, // 54: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
-	16, // 55: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
-	18, // 56: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
-	22, // 57: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
-	25, // 58: zephyr.v1.MetadataService.ListChanges:output_type -> zephyr.v1.ListChangesResponse
-	29, // 59: zephyr.v1.MetadataService.AckChanges:output_type -> zephyr.v1.AckChangesResponse
-	31, // 60: zephyr.v1.MetadataService.ListSpans:output_type -> zephyr.v1.ListSpansResponse
-	50, // [50:61] is the sub-list for method output_type
-	39, // [39:50] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	43, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
+	40, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
+	2,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
+	41, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
+	43, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	43, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
+	0,  // 6: zephyr.v1.PutRequest.versioning:type_name -> zephyr.v1.Versioning
+	2,  // 7: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
+	2,  // 8: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
+	43, // 9: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	0,  // 10: zephyr.v1.DeleteRequest.versioning:type_name -> zephyr.v1.Versioning
+	43, // 11: zephyr.v1.DeleteRequest.modified_at:type_name -> google.protobuf.Timestamp
+	2,  // 12: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
+	2,  // 13: zephyr.v1.DeleteResponse.delete_marker:type_name -> zephyr.v1.Object
+	42, // 14: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
+	43, // 15: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	2,  // 16: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
+	12, // 17: zephyr.v1.BatchRequest.operations:type_name -> zephyr.v1.BatchOperation
+	3,  // 18: zephyr.v1.BatchOperation.get:type_name -> zephyr.v1.GetRequest
+	5,  // 19: zephyr.v1.BatchOperation.put:type_name -> zephyr.v1.PutRequest
+	7,  // 20: zephyr.v1.BatchOperation.delete:type_name -> zephyr.v1.DeleteRequest
+	9,  // 21: zephyr.v1.BatchOperation.update:type_name -> zephyr.v1.UpdateRequest
+	20, // 22: zephyr.v1.BatchOperation.delete_version:type_name -> zephyr.v1.DeleteVersionRequest
+	14, // 23: zephyr.v1.BatchResponse.results:type_name -> zephyr.v1.BatchResult
+	4,  // 24: zephyr.v1.BatchResult.get:type_name -> zephyr.v1.GetResponse
+	6,  // 25: zephyr.v1.BatchResult.put:type_name -> zephyr.v1.PutResponse
+	8,  // 26: zephyr.v1.BatchResult.delete:type_name -> zephyr.v1.DeleteResponse
+	10, // 27: zephyr.v1.BatchResult.update:type_name -> zephyr.v1.UpdateResponse
+	21, // 28: zephyr.v1.BatchResult.delete_version:type_name -> zephyr.v1.DeleteVersionResponse
+	15, // 29: zephyr.v1.BatchResult.error:type_name -> zephyr.v1.BatchError
+	2,  // 30: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
+	2,  // 31: zephyr.v1.GetVersionResponse.object:type_name -> zephyr.v1.Object
+	43, // 32: zephyr.v1.DeleteVersionRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	2,  // 33: zephyr.v1.DeleteVersionResponse.previous:type_name -> zephyr.v1.Object
+	24, // 34: zephyr.v1.ListVersionsResponse.versions:type_name -> zephyr.v1.VersionEntry
+	2,  // 35: zephyr.v1.VersionEntry.object:type_name -> zephyr.v1.Object
+	44, // 36: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
+	27, // 37: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
+	2,  // 38: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
+	43, // 39: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
+	29, // 40: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
+	31, // 41: zephyr.v1.ListChangesRequest.span:type_name -> zephyr.v1.KeySpan
+	34, // 42: zephyr.v1.ListChangesResponse.changes:type_name -> zephyr.v1.Change
+	1,  // 43: zephyr.v1.Change.kind:type_name -> zephyr.v1.ChangeKind
+	2,  // 44: zephyr.v1.Change.object:type_name -> zephyr.v1.Object
+	2,  // 45: zephyr.v1.Change.previous:type_name -> zephyr.v1.Object
+	43, // 46: zephyr.v1.Change.committed_at:type_name -> google.protobuf.Timestamp
+	36, // 47: zephyr.v1.AckChangesRequest.entries:type_name -> zephyr.v1.ObjectRevision
+	31, // 48: zephyr.v1.ListSpansRequest.span:type_name -> zephyr.v1.KeySpan
+	31, // 49: zephyr.v1.ListSpansResponse.spans:type_name -> zephyr.v1.KeySpan
+	3,  // 50: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
+	5,  // 51: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
+	7,  // 52: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
+	9,  // 53: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
+	11, // 54: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
+	16, // 55: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
+	18, // 56: zephyr.v1.MetadataService.GetVersion:input_type -> zephyr.v1.GetVersionRequest
+	20, // 57: zephyr.v1.MetadataService.DeleteVersion:input_type -> zephyr.v1.DeleteVersionRequest
+	22, // 58: zephyr.v1.MetadataService.ListVersions:input_type -> zephyr.v1.ListVersionsRequest
+	25, // 59: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
+	28, // 60: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
+	32, // 61: zephyr.v1.MetadataService.ListChanges:input_type -> zephyr.v1.ListChangesRequest
+	35, // 62: zephyr.v1.MetadataService.AckChanges:input_type -> zephyr.v1.AckChangesRequest
+	38, // 63: zephyr.v1.MetadataService.ListSpans:input_type -> zephyr.v1.ListSpansRequest
+	4,  // 64: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
+	6,  // 65: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
+	8,  // 66: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
+	10, // 67: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
+	13, // 68: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
+	17, // 69: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
+	19, // 70: zephyr.v1.MetadataService.GetVersion:output_type -> zephyr.v1.GetVersionResponse
+	21, // 71: zephyr.v1.MetadataService.DeleteVersion:output_type -> zephyr.v1.DeleteVersionResponse
+	23, // 72: zephyr.v1.MetadataService.ListVersions:output_type -> zephyr.v1.ListVersionsResponse
+	26, // 73: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
+	30, // 74: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
+	33, // 75: zephyr.v1.MetadataService.ListChanges:output_type -> zephyr.v1.ListChangesResponse
+	37, // 76: zephyr.v1.MetadataService.AckChanges:output_type -> zephyr.v1.AckChangesResponse
+	39, // 77: zephyr.v1.MetadataService.ListSpans:output_type -> zephyr.v1.ListSpansResponse
+	64, // [64:78] is the sub-list for method output_type
+	50, // [50:64] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_metadata_proto_init() }
@@ -2876,21 +3769,26 @@ func file_zephyr_v1_metadata_proto_init() {
 		(*BatchOperation_Put)(nil),
 		(*BatchOperation_Delete)(nil),
 		(*BatchOperation_Update)(nil),
+		(*BatchOperation_DeleteVersion)(nil),
 	}
 	file_zephyr_v1_metadata_proto_msgTypes[12].OneofWrappers = []any{
 		(*BatchResult_Get)(nil),
 		(*BatchResult_Put)(nil),
 		(*BatchResult_Delete)(nil),
 		(*BatchResult_Update)(nil),
+		(*BatchResult_DeleteVersion)(nil),
 		(*BatchResult_Error)(nil),
 	}
+	file_zephyr_v1_metadata_proto_msgTypes[16].OneofWrappers = []any{}
+	file_zephyr_v1_metadata_proto_msgTypes[18].OneofWrappers = []any{}
+	file_zephyr_v1_metadata_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_metadata_proto_rawDesc), len(file_zephyr_v1_metadata_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   34,
+			NumEnums:      2,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -58,6 +58,11 @@ func (m *PutRequest) CheckKnownFields() error {
 			return err
 		}
 	}
+	switch value := m.GetVersioning(); value {
+	case 0, 1, 2:
+	default:
+		return knownfields.NewEnumError("zephyr.v1.PutRequest.versioning", int32(value))
+	}
 	return nil
 }
 
@@ -90,6 +95,11 @@ func (m *DeleteRequest) CheckKnownFields() error {
 			return err
 		}
 	}
+	switch value := m.GetVersioning(); value {
+	case 0, 1, 2:
+	default:
+		return knownfields.NewEnumError("zephyr.v1.DeleteRequest.versioning", int32(value))
+	}
 	return nil
 }
 
@@ -104,6 +114,9 @@ func (m *DeleteResponse) CheckKnownFields() error {
 		}
 	}
 	if err := m.GetPrevious().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetDeleteMarker().CheckKnownFields(); err != nil {
 		return err
 	}
 	return nil
@@ -186,6 +199,11 @@ func (m *BatchOperation) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Request.(*BatchOperation_DeleteVersion); isSet {
+		if err := choice.DeleteVersion.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -237,6 +255,11 @@ func (m *BatchResult) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Response.(*BatchResult_DeleteVersion); isSet {
+		if err := choice.DeleteVersion.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	if choice, isSet := m.Response.(*BatchResult_Error); isSet {
 		if err := choice.Error.CheckKnownFields(); err != nil {
 			return err
@@ -285,6 +308,111 @@ func (m *ListResponse) CheckKnownFields() error {
 		if err := element.CheckKnownFields(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *GetVersionRequest) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *GetVersionResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetObject().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *DeleteVersionRequest) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *DeleteVersionResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetPrevious().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ListVersionsRequest) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ListVersionsResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Versions {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *VersionEntry) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetObject().CheckKnownFields(); err != nil {
+		return err
 	}
 	return nil
 }
@@ -438,7 +566,7 @@ func (m *Change) CheckKnownFields() error {
 		}
 	}
 	switch value := m.GetKind(); value {
-	case 0, 1, 2, 3:
+	case 0, 1, 2, 3, 4, 5:
 	default:
 		return knownfields.NewEnumError("zephyr.v1.Change.kind", int32(value))
 	}

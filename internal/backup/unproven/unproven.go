@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -26,6 +27,8 @@ type Line struct {
 	BackupVersion uint64 `json:"backup_version,string"`
 	// BackupRevision is that object's revision, or 0 if it equals BackupVersion.
 	BackupRevision uint64 `json:"backup_revision,omitzero,string"`
+	// BackupIsVersioned is that object's is_versioned.
+	BackupIsVersioned bool `json:"backup_is_versioned,omitzero"`
 	// Writes are in the order of each range's log, and otherwise of the leaders' clocks.
 	Writes []Write `json:"writes"`
 }
@@ -35,10 +38,11 @@ type Operation string
 
 // The operations. Other is everything that an import does not load, such as a garbage record.
 const (
-	Put    Operation = "put"
-	Delete Operation = "delete"
-	Update Operation = "update"
-	Other  Operation = "other"
+	Put           Operation = "put"
+	Delete        Operation = "delete"
+	Update        Operation = "update"
+	DeleteVersion Operation = "delete_version"
+	Other         Operation = "other"
 )
 
 // Write is a write in a log entry, or a stored record.
@@ -57,9 +61,13 @@ type Write struct {
 	IfLocation Bytes  `json:"if_location,omitzero"`
 	// IsUnordered marks a deletion in a table file, which has neither a version nor a time.
 	IsUnordered bool `json:"is_unordered,omitzero"`
-	// Version is that of a stored object, or the one that an update names. The version of a logged put is unknown.
-	Version uint64 `json:"version,omitzero,string"`
-	// Revision is that of a stored object, or 0 if it equals Version.
+	// Version is that of a stored object, or the one that an update or delete_version names. The version of a logged put is unknown.
+	Version       uint64 `json:"version,omitzero,string"`
+	NullVersion   bool   `json:"null_version,omitzero"`
+	SourceVersion string `json:"source_version,omitzero"`
+	// Versioning is the name of a zephyr.v1.Versioning. A stored object has VERSIONING_ENABLED for is_versioned.
+	Versioning string `json:"versioning,omitzero"`
+	// Revision is that of a stored object whose Time is not that of its last write, and otherwise 0.
 	Revision   uint64 `json:"revision,omitzero,string"`
 	Size       uint64 `json:"size,omitzero,string"`
 	Checksum   Bytes  `json:"checksum,omitzero"`
@@ -90,6 +98,9 @@ func NewPut(value []byte) (Write, error) {
 	err := object.UnmarshalVT(value)
 	write := Write{Operation: Put, Version: object.Version, Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata}
 	write.Revision, write.Attributes = object.Revision, object.Attributes
+	if write.SourceVersion = object.SourceVersion; object.IsVersioned {
+		write.Versioning = zephyrv1.Versioning_VERSIONING_ENABLED.String()
+	}
 	if object.ModifiedAt != nil {
 		write.Time = object.ModifiedAt.AsTime()
 	}
@@ -100,6 +111,7 @@ func NewPut(value []byte) (Write, error) {
 func (l *Line) NewPutRequest(write *Write) *zephyrv1.PutRequest {
 	request := &zephyrv1.PutRequest{
 		Bucket: l.Bucket, Key: l.Key, Size: write.Size, Checksum: write.Checksum, Location: write.Location, UserMetadata: write.UserMetadata, Attributes: write.Attributes,
+		Versioning: zephyrv1.Versioning(zephyrv1.Versioning_value[write.Versioning]), SourceVersion: write.SourceVersion,
 	}
 	if !write.ModifiedAt.IsZero() {
 		request.ModifiedAt = timestamppb.New(write.ModifiedAt)
@@ -123,6 +135,9 @@ func (w *Write) GetRevision() uint64 {
 func (l *Line) FindLastEffective() (last *Write, isDecided bool) {
 	// version and revision are 0 after a logged put, which gets a number above highestRevision.
 	exists, version, revision, highestRevision := l.BackupVersion != 0, l.BackupVersion, l.GetBackupRevision(), l.GetBackupRevision()
+	if l.hasUnorderedRecord() || l.needsHistory() {
+		return nil, false
+	}
 	isDecided = true
 	for index := range l.Writes {
 		switch write := &l.Writes[index]; {
@@ -144,15 +159,47 @@ func (l *Line) FindLastEffective() (last *Write, isDecided bool) {
 	return last, isDecided
 }
 
+// hasUnorderedRecord reports whether l has a logged write and a stored object that may be earlier or later than that.
+func (l *Line) hasUnorderedRecord() bool {
+	var revision uint64
+	for index := range l.Writes {
+		revision = max(revision, l.Writes[index].Revision)
+	}
+	return revision != 0 && slices.ContainsFunc(l.Writes, func(w Write) bool {
+		// A write that expects a lower revision cannot take effect after that object.
+		return w.Operation != Other && w.GetRevision() == 0 && (w.IfRevision == 0 || w.IfRevision >= revision)
+	})
+}
+
+// needsHistory reports whether the writes of l change the key's history in a way that one conditional write cannot repeat.
+func (l *Line) needsHistory() bool {
+	return slices.ContainsFunc(l.Writes, func(w Write) bool {
+		switch {
+		case w.Operation == Other:
+			return keys.FindKeyspace(w.RawKey) == keys.History
+		case w.GetRevision() != 0 || w.IsUnordered: // The write that has stored this may have kept the backup's version.
+			return w.Versioning != "" || l.BackupIsVersioned
+		case w.Operation == Update:
+			return w.Version != 0 && w.Version != l.BackupVersion || w.NullVersion || w.SourceVersion != ""
+		default: // No condition keeps a delete marker above no object from being added twice.
+			return w.Operation == DeleteVersion || w.Versioning != "" && (len(l.Writes) > 1 || w.Operation == Delete && l.BackupVersion == 0)
+		}
+	})
+}
+
 func (l *Line) validate() error {
 	err := errors.Join(keys.ValidateBucket(l.Bucket), keys.ValidateKey(l.Key))
 	for index := 0; index < len(l.Writes) && err == nil; index++ {
-		switch write := &l.Writes[index]; write.Operation {
+		write := &l.Writes[index]
+		if write.Versioning != "" && zephyrv1.Versioning_value[write.Versioning] == 0 {
+			return fmt.Errorf("versioning is %q, expected VERSIONING_ENABLED or VERSIONING_SUSPENDED", write.Versioning)
+		}
+		switch write.Operation {
 		case Put:
 			err = keys.ValidatePut(l.NewPutRequest(write))
-		case Delete, Update, Other:
+		case Delete, Update, DeleteVersion, Other:
 		default:
-			err = fmt.Errorf("operation is %q, expected put, delete, update or other", write.Operation)
+			err = fmt.Errorf("operation is %q, expected put, delete, update, delete_version or other", write.Operation)
 		}
 	}
 	return err

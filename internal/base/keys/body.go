@@ -10,7 +10,7 @@ import (
 
 // GetBodySize estimates the length of the body of put.
 func GetBodySize(put *zephyrv1.PutRequest) int {
-	size := len(put.Checksum) + len(put.Location) + len(put.Attributes)
+	size := len(put.Checksum) + len(put.Location) + len(put.Attributes) + len(put.SourceVersion)
 	return size + GetMetadataSize(put.UserMetadata)
 }
 
@@ -49,7 +49,23 @@ func AppendBody(buffer []byte, put *zephyrv1.PutRequest) []byte {
 	if len(put.Attributes) > 0 {
 		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, AttributesField, protowire.BytesType), put.Attributes)
 	}
+	if put.Versioning == zephyrv1.Versioning_VERSIONING_ENABLED {
+		buffer = AppendTrue(buffer, IsVersionedField)
+	}
+	if put.SourceVersion != "" {
+		buffer = protowire.AppendString(protowire.AppendTag(buffer, SourceVersionField, protowire.BytesType), put.SourceVersion)
+	}
 	return buffer
+}
+
+// AppendMarkerBody appends the body of the delete marker that request adds.
+func AppendMarkerBody(buffer []byte, request *zephyrv1.DeleteRequest) []byte {
+	return AppendTrue(AppendBody(buffer, &zephyrv1.PutRequest{Versioning: request.Versioning, SourceVersion: request.SourceVersion}), IsDeleteMarkerField)
+}
+
+// AppendTrue appends a field of type bool that is set.
+func AppendTrue(buffer []byte, number protowire.Number) []byte {
+	return append(protowire.AppendTag(buffer, number, protowire.VarintType), 1)
 }
 
 func getMapEntrySize(name, value string) int {

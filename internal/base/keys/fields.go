@@ -17,6 +17,10 @@ const (
 	UserMetadataField = 7
 	RevisionField     = 8
 	AttributesField   = 9
+
+	IsVersionedField    = 10
+	IsDeleteMarkerField = 11
+	SourceVersionField  = 12
 )
 
 // Field numbers of zephyr.v1.ListResponse.

@@ -30,12 +30,14 @@ var (
 	Objects = &Keyspace{Name: "objects", Start: UserStart, End: UserEnd, IsBackedUp: true}
 	// Garbage has the records of the garbage queue.
 	Garbage = &Keyspace{Name: "garbage", Start: UserEnd + "g", End: UserEnd + "h", IsBackedUp: true, IsCold: true}
+	// History has the noncurrent versions and the delete markers.
+	History = &Keyspace{Name: "history", Start: UserEnd + "h", End: UserEnd + "i", IsBackedUp: true}
 	// Changes has the records of the change queue. A consumer reads them soon after they are written, so they are not cold.
 	Changes = &Keyspace{Name: "changes", Start: UserEnd + "q", End: UserEnd + "r", IsBackedUp: true}
 
 	// Keyspaces lists all keyspaces in key order, and so Objects first. The bounds of stored backups
 	// depend on that order, so a new keyspace goes last.
-	Keyspaces = []*Keyspace{Objects, Garbage, Changes}
+	Keyspaces = []*Keyspace{Objects, Garbage, History, Changes}
 	// Queues lists the keyspaces whose records stay until they are acknowledged.
 	Queues = []*Keyspace{Garbage, Changes}
 )

@@ -31,7 +31,7 @@ const (
 	MaxPageBytes = 256 << 10
 	// MaxObjectBytes is the size of an encoded object with every field at its limit, if its metadata has
 	// few entries.
-	MaxObjectBytes = MaxKeyBytes + MaxChecksumBytes + MaxLocationBytes + MaxUserMetadataBytes + MaxAttributesBytes + 256
+	MaxObjectBytes = MaxKeyBytes + MaxChecksumBytes + MaxLocationBytes + MaxUserMetadataBytes + MaxAttributesBytes + MaxSourceVersionBytes + 256
 	// MinModifiedYear and MaxModifiedYear bound modified_at, which a write has as a 64-bit count of nanoseconds.
 	MinModifiedYear = 1678
 	MaxModifiedYear = 2261
@@ -64,6 +64,7 @@ func ValidatePut(request *zephyrv1.PutRequest) error {
 		validateLength("attributes", len(request.Attributes), MaxAttributesBytes),
 		ValidateMetadata("user_metadata", request.UserMetadata),
 		validateModifiedAt(request.ModifiedAt),
+		validateVersioning(request.Versioning, request.SourceVersion),
 		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
 		validateText("change_label", request.ChangeLabel, MaxChangeLabelBytes),
 		validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt),
@@ -75,7 +76,12 @@ func ValidateDelete(request *zephyrv1.DeleteRequest) error {
 	if err := validateObjectName(request.GetBucket(), request.GetKey(), request.GetAccount()); err != nil {
 		return err
 	}
+	if request.ModifiedAt != nil && request.Versioning == zephyrv1.Versioning_VERSIONING_UNSPECIFIED {
+		return errors.New("modified_at requires versioning, because it is the time of the delete marker")
+	}
 	return cmp.Or(
+		validateModifiedAt(request.ModifiedAt),
+		validateVersioning(request.Versioning, request.SourceVersion),
 		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
 		validateText("change_label", request.ChangeLabel, MaxChangeLabelBytes),
 		validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt),
@@ -88,10 +94,8 @@ func ValidateUpdate(request *zephyrv1.UpdateRequest) error {
 	if err := validateObjectName(request.GetBucket(), request.GetKey(), request.GetAccount()); err != nil {
 		return err
 	}
-	if request.Version != nil && *request.Version == 0 {
-		return errors.New("version is 0; versions start at 1")
-	}
 	return cmp.Or(
+		validateSelector(request.Version, request.NullVersion, request.SourceVersion),
 		validateLength("location", len(request.Location), MaxLocationBytes),
 		validateLength("attributes", len(request.Attributes), MaxAttributesBytes),
 		ValidateMetadata("set_metadata", request.SetMetadata),

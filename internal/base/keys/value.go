@@ -23,8 +23,10 @@ func AppendValue(buffer []byte, version uint64, modifiedUnixNanoseconds int64, b
 }
 
 // AppendRevisedValue appends a stored value to buffer: an encoded zephyr.v1.Object without its key.
-// body holds the encoded fields that the writer chose. revision is 0 if it equals version, and then takes
+// body holds the encoded fields that the writer chose. revision may be 0 if it equals version, and then takes
 // no bytes. Those two come first, so that GetVersion and GetRevision decode nothing else.
+//
+// Every write whose modified_at is not its own time stores its revision, which tells a salvage not to order by that time.
 func AppendRevisedValue(buffer []byte, version, revision uint64, modifiedUnixNanoseconds int64, body []byte) []byte {
 	buffer = protowire.AppendTag(buffer, VersionField, protowire.VarintType)
 	buffer = protowire.AppendVarint(buffer, version)
@@ -47,6 +49,17 @@ func AppendTimestamp(buffer []byte, number protowire.Number, t time.Time) []byte
 func AppendWithVersion(buffer, value []byte, version uint64) []byte {
 	_, versionBytes := protowire.ConsumeVarint(value[1:])
 	return append(protowire.AppendVarint(append(buffer, value[0]), version), value[1+versionBytes:]...)
+}
+
+// SplitValue returns the parts of a stored value that AppendRevisedValue has taken. body aliases value.
+func SplitValue(value []byte) (modifiedUnixNanoseconds int64, body []byte) {
+	for fields := (FieldReader{Rest: value}); fields.ReadNext(); {
+		if fields.Number == ModifiedAtField {
+			modifiedAt, _ := DecodeTimestamp(fields.Data)
+			return modifiedAt.UnixNano(), fields.Rest
+		}
+	}
+	return 0, nil
 }
 
 // GetVersion returns the version of a stored value, or 0 for the empty value of a missing key.
@@ -99,10 +112,10 @@ func GetLocation(value []byte) []byte { return findField(value, LocationField) }
 // GetChecksum returns the checksum of a stored value or of a body.
 func GetChecksum(value []byte) []byte { return findField(value, ChecksumField) }
 
-// HasVersion5Fields reports whether a stored value has a revision or attributes.
+// HasVersion5Fields reports whether a stored value has a field that version 4 lacks.
 func HasVersion5Fields(value []byte) bool {
 	_, hasRevision := decodeRevision(value)
-	return hasRevision || findField(value, AttributesField) != nil
+	return hasRevision || findField(value, AttributesField) != nil || DecodeVersionFields(value).IsVersioned
 }
 
 func findField(value []byte, number protowire.Number) []byte {

@@ -19,7 +19,9 @@ type Summary struct {
 	StartedAt    time.Time `json:"started_at"`
 	ObjectCount  uint64    `json:"object_count"`
 	GarbageCount uint64    `json:"garbage_count"`
-	ChangeCount  uint64    `json:"change_count"`
+	// HistoryCount counts the records of version histories, which are more than the versions.
+	HistoryCount uint64 `json:"history_count"`
+	ChangeCount  uint64 `json:"change_count"`
 	// TotalBytes is the size of the files that a restore reads, of which this backup added WrittenBytes.
 	TotalBytes   uint64 `json:"total_bytes"`
 	WrittenBytes uint64 `json:"written_bytes"`
@@ -57,6 +59,7 @@ func summarize(manifest *zephyrv1.BackupManifest) *Summary {
 	for index, part := range manifest.Parts {
 		s.ObjectCount += part.ObjectCount
 		s.GarbageCount += part.GarbageCount
+		s.HistoryCount += part.HistoryCount
 		s.ChangeCount += part.ChangeCount
 		s.TotalBytes += countBytes(part, 0)
 		s.WrittenBytes += countBytes(part, manifest.Number)

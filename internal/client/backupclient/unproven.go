@@ -98,11 +98,14 @@ func findNeededWrite(line *unproven.Line) (_ *unproven.Write, isDecided bool) {
 }
 
 func sendWrite(ctx context.Context, metadata zephyrv1connect.MetadataServiceClient, line *unproven.Line, write *unproven.Write) (err error) {
+	request := line.NewPutRequest(write)
 	if write.Operation == unproven.Delete {
-		_, err = metadata.Delete(ctx, connect.NewRequest(&zephyrv1.DeleteRequest{Bucket: line.Bucket, Key: line.Key, IfRevision: new(line.GetBackupRevision())}))
+		_, err = metadata.Delete(ctx, connect.NewRequest(&zephyrv1.DeleteRequest{
+			Bucket: line.Bucket, Key: line.Key, IfRevision: new(line.GetBackupRevision()),
+			Versioning: request.Versioning, SourceVersion: request.SourceVersion, ModifiedAt: request.ModifiedAt,
+		}))
 		return err
 	}
-	request := line.NewPutRequest(write)
 	if line.BackupVersion == 0 {
 		request.IfAbsent = true
 	} else {

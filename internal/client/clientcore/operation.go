@@ -169,7 +169,7 @@ func (c *Client) Put(
 	a := &allocation[wire.Message_Put, zephyrv1.PutRequest]{request: zephyrv1.PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
-		Attributes: request.Attributes, ModifiedAt: request.ModifiedAt,
+		Attributes: request.Attributes, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
 		ChangeLabel: request.ChangeLabel,
 		IfVersion:   request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
@@ -193,8 +193,8 @@ func (c *Client) Delete(
 	a := &allocation[wire.Message_Delete, zephyrv1.DeleteRequest]{request: zephyrv1.DeleteRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
-		ChangeLabel: request.ChangeLabel,
-		IfVersion:   request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
+		ChangeLabel: request.ChangeLabel, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
+		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
 	}}
 	o := &a.operation

@@ -48,6 +48,8 @@ func TestEveryFieldIsSent(t *testing.T) {
 	// The fields of version 5 wait for an established connection, and would change the order above.
 	put.IfExists, put.IfRevision, put.IfChecksum, put.IfLocation, put.Attributes, put.ModifiedAt = true, new(uint64(5)), []byte{}, []byte{6}, []byte{7}, now
 	remove.IfExists, remove.IfRevision, remove.IfChecksum, remove.IfLocation = true, new(uint64(5)), []byte{6}, []byte{}
+	put.Versioning, put.SourceVersion, put.ChangeLabel = zephyrv1.Versioning_VERSIONING_ENABLED, "source", "label"
+	remove.Versioning, remove.SourceVersion, remove.ChangeLabel, remove.ModifiedAt = put.Versioning, "source", "label", now
 	f.client.Put(put, 0, recordResult[wire.WriteReply](f))
 	f.client.Delete(remove, 0, recordResult[wire.WriteReply](f))
 	f.waitForResults(6)

@@ -44,7 +44,7 @@ var (
 		},
 		unwrap:             (*wire.Message).GetDelete,
 		validate:           keys.ValidateDelete,
-		hasVersion5Field:   func(r *zephyrv1.DeleteRequest) bool { return keys.HasVersion5Condition(r) || r.ChangeLabel != "" },
+		hasVersion5Field:   HasVersion5DeleteField,
 		getTarget:          func(r *zephyrv1.DeleteRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
 		estimateReplyBytes: estimateObjectBytes[zephyrv1.DeleteRequest],
 		reset:              (*zephyrv1.DeleteRequest).Reset,
@@ -132,7 +132,13 @@ func estimateObjectBytes[Request any](*Request) int { return keys.MaxObjectBytes
 
 // HasVersion5PutField reports whether request sets a field that version 4 lacks.
 func HasVersion5PutField(request *zephyrv1.PutRequest) bool {
-	return keys.HasVersion5Condition(request) || len(request.Attributes) > 0 || request.ModifiedAt != nil || request.ChangeLabel != ""
+	return keys.HasVersion5Condition(request) || len(request.Attributes) > 0 || request.ModifiedAt != nil ||
+		request.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED || request.ChangeLabel != ""
+}
+
+// HasVersion5DeleteField reports whether request, which is valid, sets a field that version 4 lacks.
+func HasVersion5DeleteField(request *zephyrv1.DeleteRequest) bool {
+	return keys.HasVersion5Condition(request) || request.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED || request.ChangeLabel != ""
 }
 
 // resetPut keeps a small map of user_metadata for the next request.

@@ -34,7 +34,7 @@ const (
 	batchResultsField = 1
 
 	batchGetField, batchPutField, batchDeleteField, batchUpdateField = 1, 2, 3, 4
-	batchErrorField                                                  = 15
+	batchDeleteVersionField, batchErrorField                         = 5, 15
 )
 
 // batchOperation is one operation as a call of its own.
@@ -57,6 +57,8 @@ func unwrapOperation(operation *zephyrv1.BatchOperation) batchOperation {
 		return batchOperation{method.Delete.Wrap(body.Delete), batchDeleteField, body.Delete.ReturnPrevious}
 	case *zephyrv1.BatchOperation_Update:
 		return batchOperation{method.Update.Wrap(body.Update), batchUpdateField, true}
+	case *zephyrv1.BatchOperation_DeleteVersion:
+		return batchOperation{method.DeleteVersion.Wrap(body.DeleteVersion), batchDeleteVersionField, true}
 	default:
 		return batchOperation{}
 	}
@@ -69,7 +71,11 @@ func describeOperation(operation *zephyrv1.BatchOperation) keys.BatchOperation {
 	}
 	m := method.Find(request)
 	target := m.GetTarget(request)
-	return keys.BatchOperation{RequestCount: 1, Bucket: target.Bucket, Key: target.Key, IsWrite: m.Kind == method.KindWrite}
+	described := keys.BatchOperation{RequestCount: 1, Bucket: target.Bucket, Key: target.Key, IsWrite: m.Kind == method.KindWrite}
+	if deletion := request.GetDeleteVersion(); deletion != nil {
+		described.Version = keys.NameVersion(deletion)
+	}
+	return described
 }
 
 // Batch submits each operation as a call of its own. So the backend validates, admits, charges, routes and

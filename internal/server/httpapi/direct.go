@@ -14,7 +14,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/unary"
 )
 
-// DirectHandler serves the ordinary calls of Get, Put, Delete, Update and List without net/http and Connect,
+// DirectHandler serves the ordinary calls on objects and their versions without net/http and Connect,
 // which would be half of their cost. It implements unary.Handler, for a server from NewServer.
 //
 // No middleware sees these calls. So it declines all that a middleware could refuse: those without a
@@ -36,7 +36,11 @@ var directMethods = map[string]directMethod{
 	zephyrv1connect.MetadataServicePutProcedure:    newDirectMethod(service.Put),
 	zephyrv1connect.MetadataServiceDeleteProcedure: newDirectMethod(service.Delete),
 	zephyrv1connect.MetadataServiceUpdateProcedure: newDirectMethod(service.Update),
-	zephyrv1connect.MetadataServiceListProcedure:   newDirectMethod(service.List),
+
+	zephyrv1connect.MetadataServiceGetVersionProcedure:    newDirectMethod(service.GetVersion),
+	zephyrv1connect.MetadataServiceDeleteVersionProcedure: newDirectMethod(service.DeleteVersion),
+	zephyrv1connect.MetadataServiceListVersionsProcedure:  newDirectMethod(service.ListVersions),
+	zephyrv1connect.MetadataServiceListProcedure:          newDirectMethod(service.List),
 }
 
 func newDirectMethod[Request, Response any](

@@ -28,7 +28,7 @@ func (s service) Update(ctx context.Context, request *connect.Request[zephyrv1.U
 	return callOnObject[zephyrv1.UpdateResponse](ctx, s, method.Update.Wrap(request.Msg))
 }
 
-// callOnObject executes a Get, Put, Delete or Update.
+// callOnObject executes a call on one key.
 func callOnObject[Response any](ctx context.Context, s service, request *wire.Message) (*connect.Response[Response], error) {
 	reply, err := s.callBackend(ctx, request)
 	if err != nil {
@@ -43,7 +43,7 @@ func callOnObject[Response any](ctx context.Context, s service, request *wire.Me
 	return connect.NewResponse(response), nil
 }
 
-// encodeObjectResponse returns the fields of the response to a Get, Put, Delete or Update, whose reply is not an error.
+// encodeObjectResponse returns the fields of the response to a call on one key, whose reply is not an error.
 func encodeObjectResponse(request, reply *wire.Message) (fields []byte, failure *wire.Error) {
 	switch result := reply.GetWriteReply(); {
 	case request.GetGet() != nil:
@@ -57,7 +57,19 @@ func encodeObjectResponse(request, reply *wire.Message) (fields []byte, failure 
 		value := keys.AppendValue(nil, result.GetVersion(), result.GetModifiedUnixNanoseconds(), keys.AppendBody(nil, put))
 		return appendObjectField(appendObjectField(nil, objectField, put.Key, value), putPreviousField, put.Key, result.GetPrevious()), nil
 	case request.GetDelete() != nil:
-		return appendObjectField(nil, deletePreviousField, request.GetDelete().Key, result.GetPrevious()), nil
+		deletion := request.GetDelete()
+		if fields = appendObjectField(nil, deletePreviousField, deletion.Key, result.GetPrevious()); result.GetVersion() == 0 {
+			return fields, nil
+		}
+		marker := keys.AppendValue(nil, result.Version, result.ModifiedUnixNanoseconds, keys.AppendMarkerBody(nil, deletion))
+		return appendObjectField(fields, deleteMarkerField, deletion.Key, marker), nil
+	case request.GetDeleteVersion() != nil:
+		return appendObjectField(nil, deletePreviousField, request.GetDeleteVersion().Key, result.GetPrevious()), nil
+	case request.GetGetVersion() != nil:
+		if fields = reply.GetListReply().GetItems(); len(fields) == 0 {
+			return nil, method.NewNoVersionError(request.GetGetVersion().Bucket, request.GetGetVersion().Key)
+		}
+		return fields, nil
 	default:
 		return appendObjectField(nil, objectField, request.GetUpdate().Key, result.GetPrevious()), nil
 	}

@@ -24,6 +24,7 @@ const (
 	objectField         = 1
 	putPreviousField    = 2
 	deletePreviousField = 1
+	deleteMarkerField   = 2
 )
 
 // Field numbers of ListGarbageResponse and GarbageEntry.
@@ -63,8 +64,12 @@ func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
 	switch response := response.(type) {
 	case *zephyrv1.GetResponse, *zephyrv1.PutResponse, *zephyrv1.UpdateResponse:
 		w.writeObjectFields(fields)
-	case *zephyrv1.DeleteResponse:
+	case *zephyrv1.DeleteResponse, *zephyrv1.DeleteVersionResponse:
 		w.writeDeleteFields(fields)
+	case *zephyrv1.GetVersionResponse:
+		w.writeVersionFields(fields)
+	case *zephyrv1.ListVersionsResponse:
+		w.writeVersionPage(fields, response.NextPageToken)
 	case *zephyrv1.BatchResponse:
 		w.writeField(fields, batchResultsField, `"results":[`, "]", w.writeBatchResult)
 	case *zephyrv1.ListResponse:
@@ -126,6 +131,7 @@ func (w *jsonWriter) writeObjectFields(response []byte) {
 
 func (w *jsonWriter) writeDeleteFields(response []byte) {
 	w.writeField(response, deletePreviousField, `"previous":`, "", w.writeObject)
+	w.writeField(response, deleteMarkerField, `"deleteMarker":`, "", w.writeObject)
 }
 
 func (w *jsonWriter) writeBatchResult(result []byte) {
@@ -134,6 +140,7 @@ func (w *jsonWriter) writeBatchResult(result []byte) {
 	w.writeField(result, batchPutField, `"put":{`, "}", w.writeObjectFields)
 	w.writeField(result, batchDeleteField, `"delete":{`, "}", w.writeDeleteFields)
 	w.writeField(result, batchUpdateField, `"update":{`, "}", w.writeObjectFields)
+	w.writeField(result, batchDeleteVersionField, `"deleteVersion":{`, "}", w.writeDeleteFields)
 	w.writeField(result, batchErrorField, `"error":{`, "}", func(failure []byte) {
 		for index, name := range []string{`"code":`, `"message":`, `"reason":`} {
 			w.writeField(failure, protowire.Number(1+index), name, "", w.writeString)
@@ -175,6 +182,13 @@ func (w *jsonWriter) writeObject(object []byte) {
 			w.writeInteger(`"revision":"`, reader.Integer)
 		case keys.AttributesField:
 			w.writeBytes(`"attributes":"`, reader.Data)
+		case keys.IsVersionedField:
+			w.beginElement(`"isVersioned":true`)
+		case keys.IsDeleteMarkerField:
+			w.beginElement(`"isDeleteMarker":true`)
+		case keys.SourceVersionField:
+			w.beginElement(`"sourceVersion":`)
+			w.writeString(reader.Data)
 		case keys.SizeField:
 			w.writeInteger(`"size":"`, reader.Integer)
 		case keys.ChecksumField:

@@ -20,6 +20,7 @@ func drawObject(t *rapid.T) *zephyrv1.Object {
 	precision := rapid.SampledFrom([]time.Duration{1, time.Microsecond, time.Millisecond, time.Second}).Draw(t, "precision")
 	return &zephyrv1.Object{
 		Revision: rapid.Uint64().Draw(t, "revision"), Attributes: rapid.SliceOf(rapid.Byte()).Draw(t, "attributes"),
+		IsVersioned: rapid.Bool().Draw(t, "is_versioned"), IsDeleteMarker: rapid.Bool().Draw(t, "is_delete_marker"), SourceVersion: rapid.String().Draw(t, "source_version"),
 		Key:          rapid.String().Draw(t, "key"),
 		Version:      rapid.Uint64().Draw(t, "version"),
 		Size:         rapid.Uint64().Draw(t, "size"),
@@ -31,7 +32,7 @@ func drawObject(t *rapid.T) *zephyrv1.Object {
 }
 
 func TestPageJSONEqualsTheProtobufMapping(t *testing.T) {
-	require.Equal(t, keys.AttributesField, new(zephyrv1.Object).ProtoReflect().Descriptor().Fields().Len(), "writeObject must write every field")
+	require.Equal(t, keys.SourceVersionField, new(zephyrv1.Object).ProtoReflect().Descriptor().Fields().Len(), "writeObject must write every field")
 	rapid.Check(t, func(t *rapid.T) {
 		// The items of a real page are interleaved, as are those of concatenated parts.
 		var items []byte

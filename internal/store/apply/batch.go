@@ -152,7 +152,7 @@ func (b *Batch) endOnError(err error) {
 	if cap(b.writes.arena)+cap(b.conditions.buffer)+cap(b.blob) <= maxPooledArenaBytes {
 		b.writes.reset()
 		b.conditions.reset()
-		b.entry = writeEntry{key: b.entry.key, value: b.entry.value}
+		b.entry = writeEntry{key: b.entry.key, evaluation: b.entry.evaluation.TakeMemory()}
 		clear(b.changes.Writes)
 		b.changes = storage.Batch{Writes: b.changes.Writes[:0]}
 		clear(b.states)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
@@ -16,43 +17,53 @@ const maxConditionLookups = 64
 type conditionReader struct {
 	lookups   []storage.Lookup
 	buffer    []byte
+	headKeys  []byte
 	nextIndex int
 }
 
-// takeValue returns the stored value for the first of writes. The others are the rest of its entry, and it must
-// be called for each with writeop.Cost.ReadsPrevious. The value is valid until the next call.
-func (r *conditionReader) takeValue(engine storage.Engine, writes []*wire.Write, isNonBlocking bool) ([]byte, error) {
+// takeLookup returns the next lookup for the first of writes. The others are the rest of its entry. It must be called once
+// for each with writeop.Cost.ReadsPrevious, and again for ReadsHistory. The result is valid until the call for the next write.
+func (r *conditionReader) takeLookup(engine storage.Engine, writes []*wire.Write, isNonBlocking bool) (*storage.Lookup, error) {
 	if r.nextIndex == len(r.lookups) {
 		if err := r.readGroup(engine, writes, isNonBlocking); err != nil {
 			return nil, err
 		}
 	}
 	r.nextIndex++
-	return r.lookups[r.nextIndex-1].Value, nil
+	return &r.lookups[r.nextIndex-1], nil
 }
 
 func (r *conditionReader) readGroup(engine storage.Engine, writes []*wire.Write, isNonBlocking bool) (err error) {
 	r.reset()
 	for _, write := range writes {
-		if len(r.lookups) == maxConditionLookups {
+		if len(r.lookups) >= maxConditionLookups {
 			break
 		}
-		if writeop.Decode(write).GetCost().ReadsPrevious {
+		cost := writeop.Decode(write).GetCost()
+		if cost.ReadsPrevious {
 			r.lookups = append(r.lookups, storage.Lookup{Key: write.Key})
 		}
+		if offset := len(r.headKeys); cost.ReadsHistory {
+			r.headKeys = keys.AppendHistoryHeadKey(r.headKeys, write.Key)
+			r.lookups = append(r.lookups, storage.Lookup{Key: r.headKeys[offset:]})
+		}
 	}
+	r.buffer, err = completeLookups(engine, r.lookups, r.buffer, isNonBlocking)
+	return err
+}
+
+func completeLookups(engine storage.Engine, lookups []storage.Lookup, buffer []byte, isNonBlocking bool) ([]byte, error) {
 	if !isNonBlocking {
-		r.buffer, err = engine.Get(r.lookups, r.buffer)
-		return err
+		return engine.Get(lookups, buffer)
 	}
-	r.buffer = engine.TryGet(r.lookups, r.buffer)
-	if slices.ContainsFunc(r.lookups, func(lookup storage.Lookup) bool { return !lookup.IsDone }) {
-		return storage.ErrWouldBlock
+	buffer = engine.TryGet(lookups, buffer)
+	if slices.ContainsFunc(lookups, func(lookup storage.Lookup) bool { return !lookup.IsDone }) {
+		return buffer, storage.ErrWouldBlock
 	}
-	return nil
+	return buffer, nil
 }
 
 func (r *conditionReader) reset() {
 	clear(r.lookups)
-	r.lookups, r.buffer, r.nextIndex = r.lookups[:0], r.buffer[:0], 0
+	r.lookups, r.buffer, r.headKeys, r.nextIndex = r.lookups[:0], r.buffer[:0], r.headKeys[:0], 0
 }

@@ -69,6 +69,9 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 	if !isInBucket(scan.Prefix) {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
+	if scan.Versions != nil {
+		return m.scanVersions(scan, rangeEnd, buffer)
+	}
 	s := m.acquireScanner(scan, rangeEnd, buffer)
 	defer scanners.Put(s)
 	if s.getSpan().IsEmpty() || cache != nil && s.tryCopyCachedPage(cache) {
@@ -83,7 +86,7 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 // TryScan is like Scan if cache has the whole page, and otherwise returns nil and leaves buffer as it is.
 // It only copies memory, so an event loop may call it.
 func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) *wire.ScanPage {
-	if m.findRecordScan(scan) != nil || !isInBucket(scan.Prefix) {
+	if m.findRecordScan(scan) != nil || scan.Versions != nil || !isInBucket(scan.Prefix) {
 		return nil
 	}
 	s := m.acquireScanner(scan, rangeEnd, buffer)

@@ -1,8 +1,6 @@
 package apply
 
 import (
-	"bytes"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -21,10 +19,12 @@ type writeEntry struct {
 	deletedKeys                  [][]byte
 	recordsDeletes               bool
 	deleteCount, deletedKeyBytes int
+	// readError is that of a read for an evaluation. It ends the batch.
+	readError error
 
 	// These are scratch memory.
 	unreturnedResult wire.WriteResult
-	key, value       []byte
+	key              []byte
 }
 
 // applyWrites evaluates the writes of command in order, and completes outcome.
@@ -35,7 +35,7 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 	}
 	entry.number++
 	entry.evaluation.UnixNanoseconds, entry.evaluation.LastVersion = command.UnixNanoseconds, state.LastVersion
-	entry.evaluation.RangeVersion = clusterversion.GetRangeVersion(state.Range)
+	entry.evaluation.RangeVersion, entry.evaluation.Records = clusterversion.GetRangeVersion(state.Range), (*batchReader)(b)
 	entry.result, entry.deletedKeys, entry.recordsDeletes, entry.deleteCount, entry.deletedKeyBytes = nil, nil, state.ImportHistory != nil, 0, 0
 	var results []wire.WriteResult
 	if returnsResults {
@@ -64,39 +64,44 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 // applyWrite applies the first of writes, and fills result. The others are the rest of its entry.
 func (b *Batch) applyWrite(writes []*wire.Write, result *wire.WriteResult) error {
 	operation, entry := writeop.Decode(writes[0]), &b.entry
-	var previous []byte
-	if operation.GetCost().ReadsPrevious {
-		var err error
-		previous, err = b.conditions.takeValue(b.machine.engine, writes, b.isNonBlocking)
-		if err != nil {
-			return err
-		}
-		if buffered := b.writes.findWrite(writes[0].Key); buffered != nil {
-			previous = buffered.Value
-		}
-		b.readBytes += len(previous)
+	e, cost := &entry.evaluation, operation.GetCost()
+	entry.anchor, e.Previous, e.HistoryHead = writes[0].Key, nil, nil
+	if cost.ReadsPrevious {
+		e.Previous = b.takeConditionValue(writes)
 	}
-	entry.anchor, entry.evaluation.Previous = writes[0].Key, previous
-	mutations := operation.Evaluate(&entry.evaluation, result)
+	if cost.ReadsHistory {
+		e.HistoryHead = b.takeConditionValue(writes)
+	}
+	mutations := operation.Evaluate(e, result)
 	for index := range mutations {
-		b.applyMutation(previous, &mutations[index])
+		b.applyMutation(&mutations[index])
 	}
-	return nil
+	e.Reset()
+	return entry.readError
 }
 
-// applyMutation stores next, and maintains everything that depends on a change of an object. previous is the
-// object at the anchor before the operation, if the operation reads it.
-func (b *Batch) applyMutation(previous []byte, next *writeop.Mutation) {
+// takeConditionValue returns the value of the next record that the first of writes depends on.
+func (b *Batch) takeConditionValue(writes []*wire.Write) []byte {
+	lookup, err := b.conditions.takeLookup(b.machine.engine, writes, b.isNonBlocking)
+	if err != nil {
+		b.entry.readError = err
+		return nil
+	}
+	value := lookup.Value
+	if buffered := b.writes.findWrite(lookup.Key); buffered != nil {
+		value = buffered.Value
+	}
+	b.readBytes += len(value)
+	return value
+}
+
+// applyMutation stores next, and maintains the range's state that depends on a change of an object.
+func (b *Batch) applyMutation(next *writeop.Mutation) {
 	entry := &b.entry
 	if next.Keyspace != keys.Objects {
 		entry.key = append(next.Keyspace.AppendKeyPrefix(entry.key[:0], entry.anchor), next.Suffix...)
 		b.storeRecord(entry.key, next)
 		return
-	}
-	if next.EnqueuesPrevious && becomesGarbage(previous, next) {
-		entry.key = keys.AppendGarbageKey(entry.key[:0], entry.anchor, keys.GetRevision(previous))
-		entry.value = keys.AppendGarbageValue(entry.value[:0], previous, entry.evaluation.UnixNanoseconds)
-		b.storeRecord(entry.key, &writeop.Mutation{Body: entry.value})
 	}
 	if next.IsDelete && entry.recordsDeletes {
 		entry.deletedKeys = append(entry.deletedKeys, entry.anchor)
@@ -117,11 +122,4 @@ func (b *Batch) storeRecord(key []byte, next *writeop.Mutation) *bufferedWrite {
 		b.entry.deletedKeyBytes += len(key)
 	}
 	return b.writes.addWrite(key, next)
-}
-
-// becomesGarbage reports whether previous is an object to whose bytes next leaves no reference.
-func becomesGarbage(previous []byte, next *writeop.Mutation) bool {
-	location := keys.GetLocation(previous)
-	keepsLocation := len(location) > 0 && bytes.Equal(location, keys.GetLocation(next.Body))
-	return len(previous) > 0 && !keepsLocation
 }

@@ -73,6 +73,8 @@ func visitWrites(command *wire.Command, visit func(key []byte, write unproven.Wr
 			write.RawValue, err = logged.MarshalVT()
 		case !logged.IsDelete:
 			write, err = unproven.NewPut(logged.Body)
+		default:
+			write.SourceVersion = string(keys.DecodeVersionFields(logged.Body).SourceVersion)
 		}
 		write.IfAbsent, write.IfVersion = logged.IfAbsent, logged.IfVersion
 		if logged.Arguments != nil {
@@ -95,8 +97,15 @@ func addArguments(write *unproven.Write, arguments *wire.WriteArguments) {
 	if arguments.ModifiedUnixNanoseconds != nil {
 		write.ModifiedAt = time.Unix(0, *arguments.ModifiedUnixNanoseconds).UTC()
 	}
+	if arguments.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED {
+		write.Versioning = arguments.Versioning.String()
+	}
+	if selector := cmp.Or(arguments.DeleteVersion, arguments.Update.GetSelector()); selector != nil {
+		write.Operation = unproven.DeleteVersion
+		write.Version, write.NullVersion, write.SourceVersion = selector.Version, selector.NullVersion, string(selector.SourceVersion)
+	}
 	if update := arguments.Update; update != nil {
-		write.Operation, write.Version = unproven.Update, update.Version
+		write.Operation = unproven.Update
 		write.Location, write.Attributes, write.RemoveMetadata = update.Location, update.Attributes, writeop.ListRemovedNames(update)
 	}
 }

@@ -100,19 +100,23 @@ func (u *unprovenWrites) writeLines(ctx context.Context, files repository.Reposi
 	}
 	// versions has the versions and revisions of the objects of loadedPart.
 	var loadedPart *zephyrv1.BackupPart
-	type objectNumbers struct{ version, revision uint64 }
+	type objectNumbers struct {
+		version, revision uint64
+		isVersioned       bool
+	}
 	versions := map[string]objectNumbers{}
 	startLine := func(key []byte) (err error) {
 		if part := u.findPart(key); part != nil && part != loadedPart {
 			clear(versions)
 			loadedPart = part
 			err = backup.VisitParts(ctx, files, []*zephyrv1.BackupPart{part}, key, func(key, value []byte) error {
-				versions[string(key)] = objectNumbers{keys.GetVersion(value), keys.GetRevision(value)}
+				versions[string(key)] = objectNumbers{keys.GetVersion(value), keys.GetRevision(value), keys.DecodeVersionFields(value).IsVersioned}
 				return nil
 			})
 		}
 		bucket, name := keys.Decode(key)
 		line, lineKey = &unproven.Line{Bucket: string(bucket), Key: string(name), BackupVersion: versions[string(key)].version}, key
+		line.BackupIsVersioned = versions[string(key)].isVersioned
 		if revision := versions[string(key)].revision; revision != line.BackupVersion {
 			line.BackupRevision = revision
 		}

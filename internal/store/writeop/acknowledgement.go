@@ -59,11 +59,9 @@ func (a *acknowledgement) Evaluate(e *Evaluation, _ *wire.WriteResult) []Mutatio
 	if !a.AcknowledgesGarbage {
 		queue, revisions = keys.Changes, a.Arguments.AcknowledgedRevisions
 	}
-	e.mutations, e.suffix = e.mutations[:0], e.suffix[:0]
 	for _, revision := range revisions {
-		start := len(e.suffix)
-		e.suffix = keys.AppendGarbageSuffix(e.suffix, revision)
-		e.addMutation(Mutation{Keyspace: queue, Suffix: e.suffix[start:], IsDelete: true})
+		suffix := e.retainAppended(keys.AppendGarbageSuffix(e.arena, revision))
+		e.addMutation(Mutation{Keyspace: queue, Suffix: suffix, IsDelete: true})
 	}
 	return e.mutations
 }

@@ -20,9 +20,6 @@ func encodeChangeLabel(write *wire.Write, label string) {
 	write.Arguments.ChangeLabel = []byte(label)
 }
 
-// changeBuffers is the memory of the mutation that recordChange adds.
-type changeBuffers struct{ suffix, object, value []byte }
-
 // recordChange adds the change record of write, if that has a label. A successful operation calls it once, after its
 // other mutations, and returns the result. object is the mutation with the object that it has stored, or nil. previous is
 // the stored value that it has replaced or removed, or empty. With neither, nothing has changed and nothing is recorded.
@@ -30,15 +27,13 @@ func (e *Evaluation) recordChange(write *wire.Write, kind zephyrv1.ChangeKind, o
 	if !HasChangeLabel(write) || object == nil && len(previous) == 0 {
 		return e.mutations
 	}
-	change, buffers := keys.Change{Kind: kind, Previous: previous, Label: write.Arguments.ChangeLabel}, &e.change
+	change := keys.Change{Kind: kind, Previous: previous, Label: write.Arguments.ChangeLabel}
 	if object == nil {
 		change.Revision = e.takeVersion()
 	} else {
-		buffers.object = keys.AppendRevisedValue(buffers.object[:0], object.Version, object.Revision, object.ModifiedUnixNanoseconds, object.Body)
-		change.Revision, change.Object = keys.GetRevision(buffers.object), buffers.object
+		change.Object = e.retainAppended(keys.AppendRevisedValue(e.arena, object.Version, object.Revision, object.ModifiedUnixNanoseconds, object.Body))
+		change.Revision = keys.GetRevision(change.Object)
 	}
-	buffers.suffix = keys.AppendGarbageSuffix(buffers.suffix[:0], change.Revision)
-	buffers.value = change.AppendValue(buffers.value[:0], e.UnixNanoseconds)
-	e.addMutation(Mutation{Keyspace: keys.Changes, Suffix: buffers.suffix, Body: buffers.value})
-	return e.mutations
+	suffix := e.retainAppended(keys.AppendGarbageSuffix(e.arena, change.Revision))
+	return e.addMutation(Mutation{Keyspace: keys.Changes, Suffix: suffix, Body: e.retainAppended(change.AppendValue(e.arena, e.UnixNanoseconds))})
 }

@@ -2,6 +2,7 @@ package writeop
 
 import (
 	"bytes"
+	"fmt"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
@@ -22,9 +23,9 @@ func requiresObject(write *wire.Write) bool {
 	return write.IfVersion != 0 || write.Arguments != nil && keys.HasVersion5Condition(write.Arguments)
 }
 
-// evaluateConditions reports whether the conditions of write hold for e.Previous. If not, it sets result.
-func evaluateConditions(write *wire.Write, e *Evaluation, result *wire.WriteResult) bool {
-	reason := findFailureReason(write, e.Previous)
+// evaluateConditions reports whether the conditions of write hold for the stored value target. If not, it sets result.
+func evaluateConditions(write *wire.Write, target []byte, e *Evaluation, result *wire.WriteResult) bool {
+	reason := findFailureReason(write, target)
 	if reason == wire.Reason_REASON_UNSPECIFIED {
 		return true
 	}
@@ -58,10 +59,14 @@ func findFailureReason(write *wire.Write, previous []byte) wire.Reason {
 func describeFailedCondition(write *wire.Write, reason wire.Reason) string {
 	var text string
 	switch {
+	case reason == wire.Reason_REASON_HISTORY_LIMIT:
+		text = fmt.Sprintf("the key has %d noncurrent versions and delete markers, which is the limit; remove some with DeleteVersion", keys.MaxHistoryLength)
+	case reason == wire.Reason_REASON_VERSION_EXISTS:
+		text = "the key already has a version with this source_version"
 	case write.IfAbsent:
 		text = "if_absent is set and the key exists"
 	case reason == wire.Reason_REASON_ABSENT:
-		text = "the write has a condition on the object, and the key does not exist"
+		text = "the write has a condition on the object, which does not exist"
 	case reason == wire.Reason_REASON_MISMATCH && write.Arguments != nil:
 		text = "if_version, if_revision, if_checksum or if_location does not match the object"
 	case reason == wire.Reason_REASON_MISMATCH:

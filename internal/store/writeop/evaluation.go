@@ -1,6 +1,8 @@
 package writeop
 
 import (
+	"bytes"
+
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
@@ -10,6 +12,9 @@ type Evaluation struct {
 	// Previous is the stored value at the anchor, or empty if there is no object. It is set only
 	// for Cost.ReadsPrevious, and valid only during Evaluate.
 	Previous []byte
+	// HistoryHead is the value of the anchor's keys.HistoryHead. Both are like Previous, for Cost.ReadsHistory.
+	HistoryHead []byte
+	Records     RecordReader
 	// UnixNanoseconds is the time of the log entry.
 	UnixNanoseconds int64
 	// LastVersion is the range's counter, which Evaluate may advance.
@@ -17,10 +22,28 @@ type Evaluation struct {
 	// RangeVersion is the version of the range's state machine.
 	RangeVersion clusterversion.Version
 
-	// These are memory for the result of Evaluate.
+	// mutations is the result of Evaluate so far, and arena has their suffixes and some of their bodies.
 	mutations []Mutation
-	suffix    []byte
-	change    changeBuffers
+	arena     []byte
+}
+
+// RecordReader reads dependent records by their whole keys. Its results stay valid, and are empty if there is no
+// record. It keeps an error for its owner, which then discards all that it has evaluated.
+type RecordReader interface {
+	GetRecord(key []byte) (value []byte)
+	// FindFirstRecord returns the value with the lowest key in [start, end).
+	FindFirstRecord(start, end []byte) (value []byte)
+}
+
+// Reset prepares e for the next operation, and invalidates the mutations of the last one.
+func (e *Evaluation) Reset() {
+	clear(e.mutations)
+	e.mutations, e.arena = e.mutations[:0], e.arena[:0]
+}
+
+// TakeMemory returns an empty Evaluation with the buffers of e.
+func (e *Evaluation) TakeMemory() Evaluation {
+	return Evaluation{mutations: e.mutations[:0], arena: e.arena[:0]}
 }
 
 // Mutation is the next state of one record that the anchor owns.
@@ -33,9 +56,6 @@ type Mutation struct {
 	ModifiedUnixNanoseconds int64
 	Body                    []byte
 	IsDelete                bool
-	// EnqueuesPrevious puts the replaced object into the garbage queue, unless the mutation keeps its location.
-	// It requires Cost.ReadsPrevious.
-	EnqueuesPrevious bool
 }
 
 // takeVersion returns a version or revision above all that the range has assigned.
@@ -44,11 +64,27 @@ func (e *Evaluation) takeVersion() uint64 {
 	return e.LastVersion
 }
 
-// listMutation returns a list of one mutation, without allocating.
-func (e *Evaluation) listMutation(m Mutation) []Mutation {
-	e.mutations = append(e.mutations[:0], m)
+// addMutation returns all mutations of the operation so far.
+func (e *Evaluation) addMutation(m Mutation) []Mutation {
+	e.mutations = append(e.mutations, m)
 	return e.mutations
 }
 
-// addMutation extends the list that Evaluate returns.
-func (e *Evaluation) addMutation(m Mutation) { e.mutations = append(e.mutations, m) }
+// retainAppended takes the result of appending to e.arena, and returns the appended bytes. They are valid until Reset.
+func (e *Evaluation) retainAppended(extended []byte) []byte {
+	appended := extended[len(e.arena):]
+	e.arena = extended
+	return appended
+}
+
+// enqueueGarbage adds the stored value removed, which may be empty, to the garbage queue. It leaves out a delete
+// marker, and an object whose location nextBody keeps.
+func (e *Evaluation) enqueueGarbage(removed, nextBody []byte) {
+	location := keys.GetLocation(removed)
+	keepsLocation := len(location) > 0 && bytes.Equal(location, keys.GetLocation(nextBody))
+	if len(removed) == 0 || keepsLocation || len(location) == 0 && keys.DecodeVersionFields(removed).IsDeleteMarker {
+		return
+	}
+	suffix := e.retainAppended(keys.AppendGarbageSuffix(e.arena, keys.GetRevision(removed)))
+	e.addMutation(Mutation{Keyspace: keys.Garbage, Suffix: suffix, Body: e.retainAppended(keys.AppendGarbageValue(e.arena, removed, e.UnixNanoseconds))})
+}

@@ -26,29 +26,20 @@ func EncodePut(write *wire.Write, request *zephyrv1.PutRequest) {
 	}
 	write.Arguments = encodeConditions(request)
 	encodeChangeLabel(write, request.ChangeLabel)
-	if request.ModifiedAt != nil {
-		write.Arguments.ModifiedUnixNanoseconds = new(request.ModifiedAt.AsTime().UnixNano())
-	}
+	write.Arguments.Versioning, write.Arguments.ModifiedUnixNanoseconds = request.Versioning, encodeModifiedAt(request.ModifiedAt)
 }
 
 func (p *put) BuildRequest(accountName, requestID string) *wire.Message {
 	object, arguments := decodeBody(p.Key, p.Body), p.Arguments
-	var modifiedAt *timestamppb.Timestamp
-	if p.hasModifiedAt() {
-		modifiedAt = timestamppb.New(time.Unix(0, arguments.GetModifiedUnixNanoseconds()))
-	}
 	bucket, key := keys.Decode(p.Key)
 	return method.Put.Wrap(&zephyrv1.PutRequest{
 		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(p)),
-		Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata, Attributes: object.Attributes, ModifiedAt: modifiedAt,
+		Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata, Attributes: object.Attributes,
+		ModifiedAt: decodeModifiedAt(arguments), Versioning: arguments.GetVersioning(), SourceVersion: object.SourceVersion,
 		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
 		IfVersion: encodeOptional(p.IfVersion), IfAbsent: p.IfAbsent, ReturnPrevious: p.ReturnPrevious, EnqueuePrevious: p.EnqueuePrevious,
 		ChangeLabel: string(arguments.GetChangeLabel()),
 	})
-}
-
-func (p *put) hasModifiedAt() bool {
-	return p.Arguments != nil && p.Arguments.ModifiedUnixNanoseconds != nil
 }
 
 func (p *put) GetCost() Cost { return getObjectCost((*wire.Write)(p)) }
@@ -59,21 +50,16 @@ func (p *put) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 	if !evaluateReplacement((*wire.Write)(p), e, result) {
 		return nil
 	}
-	if !keys.IsSystem(p.Key) { // A system range stores the body verbatim.
-		result.Version, result.ModifiedUnixNanoseconds = e.takeVersion(), e.UnixNanoseconds
+	if keys.IsSystem(p.Key) { // A system range stores the body verbatim.
+		return e.addMutation(Mutation{Keyspace: keys.Objects, Body: p.Body})
 	}
-	if p.hasModifiedAt() {
-		result.ModifiedUnixNanoseconds = *p.Arguments.ModifiedUnixNanoseconds
-	}
-	mutations := e.listMutation(Mutation{
-		Keyspace: keys.Objects, Version: result.Version, ModifiedUnixNanoseconds: result.ModifiedUnixNanoseconds, Body: p.Body,
-		EnqueuesPrevious: p.EnqueuePrevious,
-	})
-	return e.recordChange((*wire.Write)(p), zephyrv1.ChangeKind_CHANGE_KIND_PUT, &mutations[0], e.Previous)
+	object := createVersion((*wire.Write)(p), e, result)
+	e.addMutation(object)
+	return e.recordChange((*wire.Write)(p), zephyrv1.ChangeKind_CHANGE_KIND_PUT, &object, e.Previous)
 }
 
 func (p *put) AppendFinalValue(buffer []byte, result *wire.WriteResult) ([]byte, bool) {
-	return keys.AppendValue(buffer, result.Version, result.ModifiedUnixNanoseconds, p.Body), true
+	return keys.AppendRevisedValue(buffer, result.Version, getStoredRevision((*wire.Write)(p), result.Version), result.ModifiedUnixNanoseconds, p.Body), true
 }
 
 func (p *put) DescribeFailure(result *wire.WriteResult) string {
@@ -83,12 +69,17 @@ func (p *put) DescribeFailure(result *wire.WriteResult) string {
 // deletion removes the object at its anchor.
 type deletion wire.Write
 
-// EncodeDelete sets the operation of write, which has none.
+// EncodeDelete sets the operation of write, which has none. It appends the body of a delete marker to write.Body.
 func EncodeDelete(write *wire.Write, request *zephyrv1.DeleteRequest) {
 	write.IsDelete, write.IfVersion = true, request.GetIfVersion()
 	write.ReturnPrevious, write.EnqueuePrevious = request.ReturnPrevious, request.EnqueuePrevious
-	if keys.HasVersion5Condition(request) {
-		write.Arguments = encodeConditions(request)
+	if !method.HasVersion5DeleteField(request) {
+		return
+	}
+	write.Arguments = encodeConditions(request)
+	write.Arguments.Versioning, write.Arguments.ModifiedUnixNanoseconds = request.Versioning, encodeModifiedAt(request.ModifiedAt)
+	if hasVersioning(write) {
+		write.Body = keys.AppendMarkerBody(write.Body, request)
 	}
 	encodeChangeLabel(write, request.ChangeLabel)
 }
@@ -100,12 +91,13 @@ func (d *deletion) BuildRequest(accountName, requestID string) *wire.Message {
 		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(d)),
 		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
 		IfVersion: encodeOptional(d.IfVersion), ReturnPrevious: d.ReturnPrevious, EnqueuePrevious: d.EnqueuePrevious, ChangeLabel: string(arguments.GetChangeLabel()),
+		ModifiedAt: decodeModifiedAt(arguments), Versioning: arguments.GetVersioning(), SourceVersion: decodeBody(d.Key, d.Body).SourceVersion,
 	})
 }
 
 func (d *deletion) GetCost() Cost {
 	cost := getObjectCost((*wire.Write)(d))
-	cost.FreesSpace = true
+	cost.FreesSpace = !cost.ReadsHistory
 	return cost
 }
 
@@ -115,8 +107,13 @@ func (d *deletion) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation 
 	if !evaluateReplacement((*wire.Write)(d), e, result) {
 		return nil
 	}
-	e.listMutation(Mutation{Keyspace: keys.Objects, IsDelete: true, EnqueuesPrevious: d.EnqueuePrevious})
-	return e.recordChange((*wire.Write)(d), zephyrv1.ChangeKind_CHANGE_KIND_DELETE, nil, e.Previous)
+	e.addMutation(Mutation{Keyspace: keys.Objects, IsDelete: true})
+	if !hasVersioning((*wire.Write)(d)) {
+		return e.recordChange((*wire.Write)(d), zephyrv1.ChangeKind_CHANGE_KIND_DELETE, nil, e.Previous)
+	}
+	marker := moveToHistory(e, createVersion((*wire.Write)(d), e, result))
+	e.addMutation(marker)
+	return e.recordChange((*wire.Write)(d), zephyrv1.ChangeKind_CHANGE_KIND_DELETE_MARKER, &marker, e.Previous)
 }
 
 func (d *deletion) AppendFinalValue(buffer []byte, _ *wire.WriteResult) ([]byte, bool) {
@@ -130,22 +127,71 @@ func (d *deletion) DescribeFailure(result *wire.WriteResult) string {
 // The functions below serve all operations on an object.
 
 func getObjectCost(write *wire.Write) Cost {
-	copiesPrevious := write.ReturnPrevious || write.EnqueuePrevious || HasChangeLabel(write)
+	copiesPrevious := write.ReturnPrevious || write.EnqueuePrevious || HasChangeLabel(write) || hasVersioning(write)
 	return Cost{
-		ReadsPrevious:  requiresObject(write) || write.IfAbsent || copiesPrevious,
+		ReadsPrevious: requiresObject(write) || write.IfAbsent || copiesPrevious, ReadsHistory: hasVersioning(write),
 		CopiesPrevious: copiesPrevious, ReturnsPrevious: write.ReturnPrevious,
 	}
 }
 
-// evaluateReplacement sets result for a write that replaces or deletes e.Previous, and reports whether its conditions hold.
+// evaluateReplacement sets result for a write that replaces or deletes e.Previous, and reports whether it succeeds.
+// If so, it has added all mutations but those of the new version and of the anchor's object.
 func evaluateReplacement(write *wire.Write, e *Evaluation, result *wire.WriteResult) bool {
-	if !evaluateConditions(write, e, result) {
+	var isAccepted bool
+	removed := e.Previous
+	if hasVersioning(write) {
+		removed, isAccepted = extendHistory(write, e, result)
+	} else {
+		isAccepted = evaluateConditions(write, e.Previous, e, result)
+	}
+	if !isAccepted {
 		return false
+	}
+	if write.EnqueuePrevious {
+		e.enqueueGarbage(removed, write.Body)
 	}
 	if write.ReturnPrevious && len(e.Previous) > 0 {
 		result.Previous = bytes.Clone(e.Previous)
 	}
 	return true
+}
+
+// createVersion returns the body of write as the anchor's object, under a new version, and adds that to result.
+func createVersion(write *wire.Write, e *Evaluation, result *wire.WriteResult) Mutation {
+	result.Version, result.ModifiedUnixNanoseconds = e.takeVersion(), e.UnixNanoseconds
+	if hasModifiedAt(write.Arguments) {
+		result.ModifiedUnixNanoseconds = *write.Arguments.ModifiedUnixNanoseconds
+	}
+	return Mutation{
+		Keyspace: keys.Objects, Version: result.Version, Revision: getStoredRevision(write, result.Version),
+		ModifiedUnixNanoseconds: result.ModifiedUnixNanoseconds, Body: write.Body,
+	}
+}
+
+// getStoredRevision returns the argument of keys.AppendRevisedValue for the version that write creates.
+func getStoredRevision(write *wire.Write, version uint64) uint64 {
+	if hasModifiedAt(write.Arguments) {
+		return version
+	}
+	return 0
+}
+
+func hasModifiedAt(arguments *wire.WriteArguments) bool {
+	return arguments != nil && arguments.ModifiedUnixNanoseconds != nil
+}
+
+func encodeModifiedAt(modifiedAt *timestamppb.Timestamp) *int64 {
+	if modifiedAt == nil {
+		return nil
+	}
+	return new(modifiedAt.AsTime().UnixNano())
+}
+
+func decodeModifiedAt(arguments *wire.WriteArguments) *timestamppb.Timestamp {
+	if !hasModifiedAt(arguments) {
+		return nil
+	}
+	return timestamppb.New(time.Unix(0, *arguments.ModifiedUnixNanoseconds))
 }
 
 // decodeBody decodes a body or a stored value, which keys.AppendBody has encoded for key.
@@ -157,12 +203,12 @@ func decodeBody(key, body []byte) *zephyrv1.Object {
 	return object
 }
 
-// encodeOptional returns the optional field of a request for a number that is 0 if unset.
-func encodeOptional(number uint64) *uint64 {
-	if number == 0 {
+// encodeOptional returns the optional field of a request for a value that is zero if unset.
+func encodeOptional[Value comparable](value Value) *Value {
+	if value == *new(Value) {
 		return nil
 	}
-	return &number
+	return &value
 }
 
 func getFirstSentAt(write *wire.Write) *timestamppb.Timestamp {

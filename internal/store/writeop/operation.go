@@ -21,7 +21,7 @@ type Operation interface {
 	// is among them if the operation can change the answer of a Get, and it invalidates the cached object.
 	AppendKeyHashes(hashes []uint64) []uint64
 	// Evaluate sets result, which is empty, and returns the changes. A failed condition returns none. Every replica
-	// calls it, so it may depend only on the operation and on e. The mutations are valid until the next call with e.
+	// calls it, so it may depend only on the operation and on e. The mutations are valid until e.Reset.
 	Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation
 
 	// BuildRequest returns a request that has this encoding, for the cache of another cell.
@@ -39,6 +39,8 @@ func Decode(write *wire.Write) Operation {
 	switch {
 	case write.Arguments.GetUpdate() != nil:
 		return (*update)(write)
+	case write.Arguments.GetDeleteVersion() != nil:
+		return (*versionDeletion)(write)
 	case IsAcknowledgement(write):
 		return (*acknowledgement)(write)
 	case write.IsDelete:
@@ -52,6 +54,8 @@ func Decode(write *wire.Write) Operation {
 type Cost struct {
 	// ReadsPrevious makes every replica read the object at the anchor.
 	ReadsPrevious bool
+	// ReadsHistory makes every replica also read the head of the anchor's history. It requires ReadsPrevious.
+	ReadsHistory bool
 	// CopiesPrevious means that the operation stores a copy of that object. See admission.MaxCopyingWrites.
 	CopiesPrevious bool
 	// ReturnsPrevious means that the result, and so the deduplication record, has that object or a changed copy.

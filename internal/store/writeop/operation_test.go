@@ -41,8 +41,8 @@ type identifiedRequest[Request any] interface {
 
 // requireFieldsEncoded sets the fields of a request one by one. Each must survive forwarding, and change
 // the payload hash unless it identifies the request.
-func requireFieldsEncoded[Request any, Pointer identifiedRequest[Request]](t *testing.T, m method.Typed[Request], encode func(*wire.Write, *Request)) {
-	identityFields := []protoreflect.Name{"bucket", "key", "account", "request_id", "first_sent_at"}
+func requireFieldsEncoded[Request any, Pointer identifiedRequest[Request]](t *testing.T, m method.Typed[Request], encode func(*wire.Write, *Request), requiredFields ...protoreflect.Name) {
+	identityFields := append([]protoreflect.Name{"bucket", "key", "account", "request_id", "first_sent_at"}, requiredFields...)
 	request := Pointer(new(Request))
 	reflected := request.ProtoReflect()
 	fields := reflected.Descriptor().Fields()
@@ -74,6 +74,7 @@ func TestEveryFieldIsEncodedHashedAndForwarded(t *testing.T) {
 	requireFieldsEncoded(t, method.Put, EncodePut)
 	requireFieldsEncoded(t, method.Delete, EncodeDelete)
 	requireFieldsEncoded(t, method.Update, EncodeUpdate)
+	requireFieldsEncoded(t, method.DeleteVersion, EncodeDeleteVersion, "version")
 
 	entry := &zephyrv1.ObjectVersion{Bucket: "b", Key: "k", Version: 7}
 	ack := &wire.Write{Key: keys.Encode(entry.Bucket, entry.Key)}
@@ -93,6 +94,7 @@ func TestPlainWritesReadNothingAndAllocateNothing(t *testing.T) {
 		e, result := &Evaluation{}, &wire.WriteResult{}
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			HashPayload(write)
+			e.Reset()
 			Decode(write).Evaluate(e, result)
 		}))
 	}

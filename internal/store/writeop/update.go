@@ -12,7 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
-// update changes some fields of the object at its anchor, and gives it a new revision. Only a replica can
+// update changes some fields of one version of its anchor, and gives it a new revision. Only a replica can
 // merge those with the others, so its result has the whole new value, in WriteResult.Previous.
 type update wire.Write
 
@@ -25,7 +25,7 @@ func EncodeUpdate(write *wire.Write, request *zephyrv1.UpdateRequest) {
 	write.Body = keys.AppendBody(write.Body, &zephyrv1.PutRequest{UserMetadata: request.SetMetadata})
 	write.IfVersion, write.EnqueuePrevious, write.Arguments = request.GetIfVersion(), request.EnqueuePrevious, encodeConditions(request)
 	write.Arguments.Update = &wire.UpdateArguments{
-		Version: request.GetVersion(), Location: bytes.Clone(request.Location), Attributes: bytes.Clone(request.Attributes),
+		Selector: EncodeSelector(request), Location: bytes.Clone(request.Location), Attributes: bytes.Clone(request.Attributes),
 		RemoveMetadata: removedNames,
 	}
 	encodeChangeLabel(write, request.ChangeLabel)
@@ -44,7 +44,8 @@ func (u *update) BuildRequest(accountName, requestID string) *wire.Message {
 	arguments, change := u.Arguments, u.Arguments.Update
 	return method.Update.Wrap(&zephyrv1.UpdateRequest{
 		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(u)),
-		Version: encodeOptional(change.Version), Location: change.Location, Attributes: change.Attributes,
+		Version: encodeOptional(change.Selector.GetVersion()), NullVersion: change.Selector.GetNullVersion(),
+		SourceVersion: encodeOptional(string(change.Selector.GetSourceVersion())), Location: change.Location, Attributes: change.Attributes,
 		SetMetadata: decodeBody(u.Key, u.Body).UserMetadata, RemoveMetadata: ListRemovedNames(change),
 		IfExists: arguments.IfExists, IfRevision: encodeOptional(arguments.IfRevision), IfChecksum: arguments.IfChecksum, IfLocation: arguments.IfLocation,
 		IfVersion: encodeOptional(u.IfVersion), EnqueuePrevious: u.EnqueuePrevious, ChangeLabel: string(arguments.ChangeLabel),
@@ -52,20 +53,24 @@ func (u *update) BuildRequest(accountName, requestID string) *wire.Message {
 }
 
 func (u *update) GetCost() Cost {
-	return Cost{ReadsPrevious: true, CopiesPrevious: true, ReturnsPrevious: true}
+	return Cost{ReadsPrevious: true, ReadsHistory: u.Arguments.Update.Selector != nil, CopiesPrevious: true, ReturnsPrevious: true}
 }
 
 func (u *update) AppendKeyHashes(hashes []uint64) []uint64 { return append(hashes, keys.Hash(u.Key)) }
 
 func (u *update) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
-	if !evaluateConditions((*wire.Write)(u), e, result) {
+	target := e.Previous
+	if selector := u.Arguments.Update.Selector; selector != nil {
+		target = e.openHistory(u.Key).FindVersion(selector)
+	}
+	if !evaluateConditions((*wire.Write)(u), target, e, result) {
 		return nil
 	}
-	if version := u.Arguments.Update.Version; len(e.Previous) == 0 || version != 0 && version != keys.GetVersion(e.Previous) {
+	current := decodeBody(u.Key, target)
+	if len(target) == 0 || current.IsDeleteMarker {
 		result.Code = wire.Code_CODE_NOT_FOUND
 		return nil
 	}
-	current := decodeBody(u.Key, e.Previous)
 	merged := u.mergeFields(current)
 	if keys.ValidateMetadata("user_metadata", merged.UserMetadata) != nil {
 		result.Code, result.Reason = wire.Code_CODE_INVALID_ARGUMENT, wire.Reason_REASON_METADATA_LIMIT
@@ -74,12 +79,16 @@ func (u *update) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 	next := Mutation{
 		Keyspace: keys.Objects, Version: current.Version, Revision: e.takeVersion(),
 		ModifiedUnixNanoseconds: current.ModifiedAt.AsTime().UnixNano(), Body: keys.AppendBody(nil, merged),
-		// Unlike a Put, an Update of an object without a location replaces no bytes.
-		EnqueuesPrevious: u.EnqueuePrevious && len(current.Location) > 0,
+	}
+	if u.EnqueuePrevious && len(current.Location) > 0 { // Unlike a Put, an Update of an object without a location replaces no bytes.
+		e.enqueueGarbage(target, next.Body)
+	}
+	if current.Version != keys.GetVersion(e.Previous) {
+		next = moveToHistory(e, next)
 	}
 	result.Previous = keys.AppendRevisedValue(nil, next.Version, next.Revision, next.ModifiedUnixNanoseconds, next.Body)
-	e.listMutation(next)
-	return e.recordChange((*wire.Write)(u), zephyrv1.ChangeKind_CHANGE_KIND_UPDATE, &next, e.Previous)
+	e.addMutation(next)
+	return e.recordChange((*wire.Write)(u), zephyrv1.ChangeKind_CHANGE_KIND_UPDATE, &next, target)
 }
 
 // mergeFields returns the fields of the updated body.
@@ -87,6 +96,10 @@ func (u *update) mergeFields(current *zephyrv1.Object) *zephyrv1.PutRequest {
 	change := u.Arguments.Update
 	merged := &zephyrv1.PutRequest{
 		Size: current.Size, Checksum: current.Checksum, Location: current.Location, Attributes: current.Attributes, UserMetadata: map[string]string{},
+		SourceVersion: current.SourceVersion,
+	}
+	if current.IsVersioned {
+		merged.Versioning = zephyrv1.Versioning_VERSIONING_ENABLED
 	}
 	if change.Location != nil {
 		merged.Location = change.Location
@@ -107,13 +120,13 @@ func (u *update) AppendFinalValue(buffer []byte, result *wire.WriteResult) ([]by
 }
 
 func (u *update) DescribeFailure(result *wire.WriteResult) string {
-	switch version := u.Arguments.Update.Version; {
+	switch {
 	case result.Reason == wire.Reason_REASON_METADATA_LIMIT:
 		return fmt.Sprintf("user_metadata would exceed its limit of %d bytes with the entries of set_metadata", keys.MaxUserMetadataBytes)
 	case result.Code == wire.Code_CODE_FAILED_PRECONDITION:
 		return describeFailedCondition((*wire.Write)(u), result.Reason)
-	case version != 0:
-		return fmt.Sprintf("version %d of %s does not exist", version, keys.Format(u.Key))
+	case u.Arguments.Update.Selector != nil:
+		return keys.Format(u.Key) + " has no such version, or it is a delete marker"
 	default:
 		return keys.Format(u.Key) + " does not exist"
 	}

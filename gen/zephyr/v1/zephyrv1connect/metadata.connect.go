@@ -45,6 +45,15 @@ const (
 	MetadataServiceBatchProcedure = "/zephyr.v1.MetadataService/Batch"
 	// MetadataServiceListProcedure is the fully-qualified name of the MetadataService's List RPC.
 	MetadataServiceListProcedure = "/zephyr.v1.MetadataService/List"
+	// MetadataServiceGetVersionProcedure is the fully-qualified name of the MetadataService's
+	// GetVersion RPC.
+	MetadataServiceGetVersionProcedure = "/zephyr.v1.MetadataService/GetVersion"
+	// MetadataServiceDeleteVersionProcedure is the fully-qualified name of the MetadataService's
+	// DeleteVersion RPC.
+	MetadataServiceDeleteVersionProcedure = "/zephyr.v1.MetadataService/DeleteVersion"
+	// MetadataServiceListVersionsProcedure is the fully-qualified name of the MetadataService's
+	// ListVersions RPC.
+	MetadataServiceListVersionsProcedure = "/zephyr.v1.MetadataService/ListVersions"
 	// MetadataServiceListGarbageProcedure is the fully-qualified name of the MetadataService's
 	// ListGarbage RPC.
 	MetadataServiceListGarbageProcedure = "/zephyr.v1.MetadataService/ListGarbage"
@@ -76,6 +85,13 @@ type MetadataServiceClient interface {
 	Batch(context.Context, *connect.Request[v1.BatchRequest]) (*connect.Response[v1.BatchResponse], error)
 	// List returns one page of keys in UTF-8 byte order.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
+	// GetVersion returns one version of a key, which may be a delete marker, or not_found.
+	GetVersion(context.Context, *connect.Request[v1.GetVersionRequest]) (*connect.Response[v1.GetVersionResponse], error)
+	// DeleteVersion removes one version for good. If that was the latest, the next one becomes the latest.
+	// Without a condition, a missing version is a success.
+	DeleteVersion(context.Context, *connect.Request[v1.DeleteVersionRequest]) (*connect.Response[v1.DeleteVersionResponse], error)
+	// ListVersions returns one page of versions in the order of their keys, and newest first within a key.
+	ListVersions(context.Context, *connect.Request[v1.ListVersionsRequest]) (*connect.Response[v1.ListVersionsResponse], error)
 	// ListGarbage returns one page of the objects that writes with enqueue_previous have replaced,
 	// ordered by bucket, key and version.
 	ListGarbage(context.Context, *connect.Request[v1.ListGarbageRequest]) (*connect.Response[v1.ListGarbageResponse], error)
@@ -136,6 +152,24 @@ func NewMetadataServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(metadataServiceMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
+		getVersion: connect.NewClient[v1.GetVersionRequest, v1.GetVersionResponse](
+			httpClient,
+			baseURL+MetadataServiceGetVersionProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("GetVersion")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteVersion: connect.NewClient[v1.DeleteVersionRequest, v1.DeleteVersionResponse](
+			httpClient,
+			baseURL+MetadataServiceDeleteVersionProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("DeleteVersion")),
+			connect.WithClientOptions(opts...),
+		),
+		listVersions: connect.NewClient[v1.ListVersionsRequest, v1.ListVersionsResponse](
+			httpClient,
+			baseURL+MetadataServiceListVersionsProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("ListVersions")),
+			connect.WithClientOptions(opts...),
+		),
 		listGarbage: connect.NewClient[v1.ListGarbageRequest, v1.ListGarbageResponse](
 			httpClient,
 			baseURL+MetadataServiceListGarbageProcedure,
@@ -171,17 +205,20 @@ func NewMetadataServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // metadataServiceClient implements MetadataServiceClient.
 type metadataServiceClient struct {
-	get         *connect.Client[v1.GetRequest, v1.GetResponse]
-	put         *connect.Client[v1.PutRequest, v1.PutResponse]
-	delete      *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
-	update      *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
-	batch       *connect.Client[v1.BatchRequest, v1.BatchResponse]
-	list        *connect.Client[v1.ListRequest, v1.ListResponse]
-	listGarbage *connect.Client[v1.ListGarbageRequest, v1.ListGarbageResponse]
-	ackGarbage  *connect.Client[v1.AckGarbageRequest, v1.AckGarbageResponse]
-	listChanges *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
-	ackChanges  *connect.Client[v1.AckChangesRequest, v1.AckChangesResponse]
-	listSpans   *connect.Client[v1.ListSpansRequest, v1.ListSpansResponse]
+	get           *connect.Client[v1.GetRequest, v1.GetResponse]
+	put           *connect.Client[v1.PutRequest, v1.PutResponse]
+	delete        *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
+	update        *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
+	batch         *connect.Client[v1.BatchRequest, v1.BatchResponse]
+	list          *connect.Client[v1.ListRequest, v1.ListResponse]
+	getVersion    *connect.Client[v1.GetVersionRequest, v1.GetVersionResponse]
+	deleteVersion *connect.Client[v1.DeleteVersionRequest, v1.DeleteVersionResponse]
+	listVersions  *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
+	listGarbage   *connect.Client[v1.ListGarbageRequest, v1.ListGarbageResponse]
+	ackGarbage    *connect.Client[v1.AckGarbageRequest, v1.AckGarbageResponse]
+	listChanges   *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
+	ackChanges    *connect.Client[v1.AckChangesRequest, v1.AckChangesResponse]
+	listSpans     *connect.Client[v1.ListSpansRequest, v1.ListSpansResponse]
 }
 
 // Get calls zephyr.v1.MetadataService.Get.
@@ -212,6 +249,21 @@ func (c *metadataServiceClient) Batch(ctx context.Context, req *connect.Request[
 // List calls zephyr.v1.MetadataService.List.
 func (c *metadataServiceClient) List(ctx context.Context, req *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
 	return c.list.CallUnary(ctx, req)
+}
+
+// GetVersion calls zephyr.v1.MetadataService.GetVersion.
+func (c *metadataServiceClient) GetVersion(ctx context.Context, req *connect.Request[v1.GetVersionRequest]) (*connect.Response[v1.GetVersionResponse], error) {
+	return c.getVersion.CallUnary(ctx, req)
+}
+
+// DeleteVersion calls zephyr.v1.MetadataService.DeleteVersion.
+func (c *metadataServiceClient) DeleteVersion(ctx context.Context, req *connect.Request[v1.DeleteVersionRequest]) (*connect.Response[v1.DeleteVersionResponse], error) {
+	return c.deleteVersion.CallUnary(ctx, req)
+}
+
+// ListVersions calls zephyr.v1.MetadataService.ListVersions.
+func (c *metadataServiceClient) ListVersions(ctx context.Context, req *connect.Request[v1.ListVersionsRequest]) (*connect.Response[v1.ListVersionsResponse], error) {
+	return c.listVersions.CallUnary(ctx, req)
 }
 
 // ListGarbage calls zephyr.v1.MetadataService.ListGarbage.
@@ -253,6 +305,13 @@ type MetadataServiceHandler interface {
 	Batch(context.Context, *connect.Request[v1.BatchRequest]) (*connect.Response[v1.BatchResponse], error)
 	// List returns one page of keys in UTF-8 byte order.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
+	// GetVersion returns one version of a key, which may be a delete marker, or not_found.
+	GetVersion(context.Context, *connect.Request[v1.GetVersionRequest]) (*connect.Response[v1.GetVersionResponse], error)
+	// DeleteVersion removes one version for good. If that was the latest, the next one becomes the latest.
+	// Without a condition, a missing version is a success.
+	DeleteVersion(context.Context, *connect.Request[v1.DeleteVersionRequest]) (*connect.Response[v1.DeleteVersionResponse], error)
+	// ListVersions returns one page of versions in the order of their keys, and newest first within a key.
+	ListVersions(context.Context, *connect.Request[v1.ListVersionsRequest]) (*connect.Response[v1.ListVersionsResponse], error)
 	// ListGarbage returns one page of the objects that writes with enqueue_previous have replaced,
 	// ordered by bucket, key and version.
 	ListGarbage(context.Context, *connect.Request[v1.ListGarbageRequest]) (*connect.Response[v1.ListGarbageResponse], error)
@@ -309,6 +368,24 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 		connect.WithSchema(metadataServiceMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
+	metadataServiceGetVersionHandler := connect.NewUnaryHandler(
+		MetadataServiceGetVersionProcedure,
+		svc.GetVersion,
+		connect.WithSchema(metadataServiceMethods.ByName("GetVersion")),
+		connect.WithHandlerOptions(opts...),
+	)
+	metadataServiceDeleteVersionHandler := connect.NewUnaryHandler(
+		MetadataServiceDeleteVersionProcedure,
+		svc.DeleteVersion,
+		connect.WithSchema(metadataServiceMethods.ByName("DeleteVersion")),
+		connect.WithHandlerOptions(opts...),
+	)
+	metadataServiceListVersionsHandler := connect.NewUnaryHandler(
+		MetadataServiceListVersionsProcedure,
+		svc.ListVersions,
+		connect.WithSchema(metadataServiceMethods.ByName("ListVersions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	metadataServiceListGarbageHandler := connect.NewUnaryHandler(
 		MetadataServiceListGarbageProcedure,
 		svc.ListGarbage,
@@ -353,6 +430,12 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 			metadataServiceBatchHandler.ServeHTTP(w, r)
 		case MetadataServiceListProcedure:
 			metadataServiceListHandler.ServeHTTP(w, r)
+		case MetadataServiceGetVersionProcedure:
+			metadataServiceGetVersionHandler.ServeHTTP(w, r)
+		case MetadataServiceDeleteVersionProcedure:
+			metadataServiceDeleteVersionHandler.ServeHTTP(w, r)
+		case MetadataServiceListVersionsProcedure:
+			metadataServiceListVersionsHandler.ServeHTTP(w, r)
 		case MetadataServiceListGarbageProcedure:
 			metadataServiceListGarbageHandler.ServeHTTP(w, r)
 		case MetadataServiceAckGarbageProcedure:
@@ -394,6 +477,18 @@ func (UnimplementedMetadataServiceHandler) Batch(context.Context, *connect.Reque
 
 func (UnimplementedMetadataServiceHandler) List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.List is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) GetVersion(context.Context, *connect.Request[v1.GetVersionRequest]) (*connect.Response[v1.GetVersionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.GetVersion is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) DeleteVersion(context.Context, *connect.Request[v1.DeleteVersionRequest]) (*connect.Response[v1.DeleteVersionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.DeleteVersion is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) ListVersions(context.Context, *connect.Request[v1.ListVersionsRequest]) (*connect.Response[v1.ListVersionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.ListVersions is not implemented"))
 }
 
 func (UnimplementedMetadataServiceHandler) ListGarbage(context.Context, *connect.Request[v1.ListGarbageRequest]) (*connect.Response[v1.ListGarbageResponse], error) {

@@ -7,6 +7,7 @@
 package wire
 
 import (
+	v1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -199,7 +200,9 @@ type Scan struct {
 	SummaryOnly bool   `protobuf:"varint,5,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
 	// If set, the scan lists the records of a queue. start_key is then the object key of queue.start_key,
 	// and only max_items applies besides.
-	Queue         *GarbageScan `protobuf:"bytes,40,opt,name=queue,proto3" json:"queue,omitempty"`
+	Queue *GarbageScan `protobuf:"bytes,40,opt,name=queue,proto3" json:"queue,omitempty"`
+	// If set, the scan reads versions. start_key is then the object key of versions.start_key.
+	Versions      *VersionScan `protobuf:"bytes,41,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +275,13 @@ func (x *Scan) GetSummaryOnly() bool {
 func (x *Scan) GetQueue() *GarbageScan {
 	if x != nil {
 		return x.Queue
+	}
+	return nil
+}
+
+func (x *Scan) GetVersions() *VersionScan {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -357,6 +367,124 @@ func (x *GarbageScan) GetMinAgeNanoseconds() int64 {
 	return 0
 }
 
+// VersionScan lists the versions from start_key on. The items of its page are an encoded
+// zephyr.v1.ListVersionsResponse, and the resume_key is the next start_key.
+type VersionScan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A position in the keyspace of histories, where the current object has that of its version.
+	StartKey []byte `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// If set, the scan reads only this version of the first key. The items of its page are an encoded
+	// zephyr.v1.GetVersionResponse, or empty if there is no such version.
+	Selector      *VersionSelector `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionScan) Reset() {
+	*x = VersionScan{}
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionScan) ProtoMessage() {}
+
+func (x *VersionScan) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionScan.ProtoReflect.Descriptor instead.
+func (*VersionScan) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VersionScan) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *VersionScan) GetSelector() *VersionSelector {
+	if x != nil {
+		return x.Selector
+	}
+	return nil
+}
+
+// VersionSelector names a version of a key with one of its fields, or the latest with none.
+type VersionSelector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	NullVersion   bool                   `protobuf:"varint,2,opt,name=null_version,json=nullVersion,proto3" json:"null_version,omitempty"`
+	SourceVersion []byte                 `protobuf:"bytes,3,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionSelector) Reset() {
+	*x = VersionSelector{}
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionSelector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionSelector) ProtoMessage() {}
+
+func (x *VersionSelector) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionSelector.ProtoReflect.Descriptor instead.
+func (*VersionSelector) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VersionSelector) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *VersionSelector) GetNullVersion() bool {
+	if x != nil {
+		return x.NullVersion
+	}
+	return false
+}
+
+func (x *VersionSelector) GetSourceVersion() []byte {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return nil
+}
+
 type ScanPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the encoding of package listing. Items can be concatenated.
@@ -374,7 +502,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +514,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +527,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScanPage) GetItems() []byte {
@@ -448,7 +576,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +588,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +601,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteRequest) GetRangeId() uint64 {
@@ -522,7 +650,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +662,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +675,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Write) GetKey() []byte {
@@ -666,11 +794,15 @@ type WriteArguments struct {
 	IfRevision uint64 `protobuf:"varint,2,opt,name=if_revision,json=ifRevision,proto3" json:"if_revision,omitempty"`
 	IfChecksum []byte `protobuf:"bytes,3,opt,name=if_checksum,json=ifChecksum,proto3,oneof" json:"if_checksum,omitempty"`
 	IfLocation []byte `protobuf:"bytes,4,opt,name=if_location,json=ifLocation,proto3,oneof" json:"if_location,omitempty"`
-	// Of a put: the object's modified_at, in place of the time of the log entry.
+	// The modified_at of the object or delete marker, in place of the time of the log entry.
 	ModifiedUnixNanoseconds *int64 `protobuf:"zigzag64,5,opt,name=modified_unix_nanoseconds,json=modifiedUnixNanoseconds,proto3,oneof" json:"modified_unix_nanoseconds,omitempty"`
 	// If set, the write is an Update, and its body has only the entries of set_metadata.
-	Update      *UpdateArguments `protobuf:"bytes,6,opt,name=update,proto3" json:"update,omitempty"`
-	ChangeLabel []byte           `protobuf:"bytes,20,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	Update *UpdateArguments `protobuf:"bytes,6,opt,name=update,proto3" json:"update,omitempty"`
+	// Of a put or a delete. The body of a delete is then that of its marker.
+	Versioning v1.Versioning `protobuf:"varint,7,opt,name=versioning,proto3,enum=zephyr.v1.Versioning" json:"versioning,omitempty"`
+	// If set, the write is a DeleteVersion.
+	DeleteVersion *VersionSelector `protobuf:"bytes,8,opt,name=delete_version,json=deleteVersion,proto3" json:"delete_version,omitempty"`
+	ChangeLabel   []byte           `protobuf:"bytes,20,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	// If there are any, the write deletes the change records of its key with these revisions, and leaves the key alone.
 	AcknowledgedRevisions []uint64 `protobuf:"varint,21,rep,packed,name=acknowledged_revisions,json=acknowledgedRevisions,proto3" json:"acknowledged_revisions,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -679,7 +811,7 @@ type WriteArguments struct {
 
 func (x *WriteArguments) Reset() {
 	*x = WriteArguments{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +823,7 @@ func (x *WriteArguments) String() string {
 func (*WriteArguments) ProtoMessage() {}
 
 func (x *WriteArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +836,7 @@ func (x *WriteArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArguments.ProtoReflect.Descriptor instead.
 func (*WriteArguments) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteArguments) GetIfExists() bool {
@@ -749,6 +881,20 @@ func (x *WriteArguments) GetUpdate() *UpdateArguments {
 	return nil
 }
 
+func (x *WriteArguments) GetVersioning() v1.Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return v1.Versioning(0)
+}
+
+func (x *WriteArguments) GetDeleteVersion() *VersionSelector {
+	if x != nil {
+		return x.DeleteVersion
+	}
+	return nil
+}
+
 func (x *WriteArguments) GetChangeLabel() []byte {
 	if x != nil {
 		return x.ChangeLabel
@@ -765,10 +911,10 @@ func (x *WriteArguments) GetAcknowledgedRevisions() []uint64 {
 
 type UpdateArguments struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 for the current version.
-	Version    uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Location   []byte `protobuf:"bytes,2,opt,name=location,proto3,oneof" json:"location,omitempty"`
-	Attributes []byte `protobuf:"bytes,3,opt,name=attributes,proto3,oneof" json:"attributes,omitempty"`
+	// Absent for the current object.
+	Selector   *VersionSelector `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
+	Location   []byte           `protobuf:"bytes,2,opt,name=location,proto3,oneof" json:"location,omitempty"`
+	Attributes []byte           `protobuf:"bytes,3,opt,name=attributes,proto3,oneof" json:"attributes,omitempty"`
 	// Sorted, without repetitions.
 	RemoveMetadata [][]byte `protobuf:"bytes,4,rep,name=remove_metadata,json=removeMetadata,proto3" json:"remove_metadata,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -777,7 +923,7 @@ type UpdateArguments struct {
 
 func (x *UpdateArguments) Reset() {
 	*x = UpdateArguments{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +935,7 @@ func (x *UpdateArguments) String() string {
 func (*UpdateArguments) ProtoMessage() {}
 
 func (x *UpdateArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,14 +948,14 @@ func (x *UpdateArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateArguments.ProtoReflect.Descriptor instead.
 func (*UpdateArguments) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *UpdateArguments) GetVersion() uint64 {
+func (x *UpdateArguments) GetSelector() *VersionSelector {
 	if x != nil {
-		return x.Version
+		return x.Selector
 	}
-	return 0
+	return nil
 }
 
 func (x *UpdateArguments) GetLocation() []byte {
@@ -846,7 +992,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1004,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1017,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteResponse) GetWitnessEpoch() uint32 {
@@ -901,7 +1047,7 @@ type WriteResult struct {
 	// DEADLINE_EXCEEDED (first_sent_at outside the deduplication window), RESOURCE_EXHAUSTED
 	// (shed) or UNAVAILABLE (an earlier attempt is still in flight, or the range's version is still too low).
 	Code Code `protobuf:"varint,1,opt,name=code,proto3,enum=zephyr.wire.v1.Code" json:"code,omitempty"`
-	// Set for a successful put.
+	// Set for a successful put, and for a delete that has added a marker.
 	Version                 uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	ModifiedUnixNanoseconds int64  `protobuf:"varint,3,opt,name=modified_unix_nanoseconds,json=modifiedUnixNanoseconds,proto3" json:"modified_unix_nanoseconds,omitempty"`
 	// The stored value that the write returns: the replaced one, or the new one of an Update.
@@ -921,7 +1067,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1079,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1092,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResult) GetCode() Code {
@@ -1009,7 +1155,7 @@ var File_zephyr_wire_v1_data_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x19zephyr/wire/v1/data.proto\x12\x0ezephyr.wire.v1\x1a\x1azephyr/wire/v1/error.proto\"\xf0\x01\n" +
+	"\x19zephyr/wire/v1/data.proto\x12\x0ezephyr.wire.v1\x1a\x18zephyr/v1/metadata.proto\x1a\x1azephyr/wire/v1/error.proto\"\xf0\x01\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\x12!\n" +
@@ -1022,20 +1168,28 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
 	"\fshed_indexes\x18\x03 \x03(\rR\vshedIndexes\x12,\n" +
-	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\xcc\x01\n" +
+	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\x85\x02\n" +
 	"\x04Scan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x03 \x01(\fR\tdelimiter\x12\x1b\n" +
 	"\tmax_items\x18\x04 \x01(\rR\bmaxItems\x12!\n" +
 	"\fsummary_only\x18\x05 \x01(\bR\vsummaryOnly\x121\n" +
-	"\x05queue\x18( \x01(\v2\x1b.zephyr.wire.v1.GarbageScanR\x05queue\"\xda\x01\n" +
+	"\x05queue\x18( \x01(\v2\x1b.zephyr.wire.v1.GarbageScanR\x05queue\x127\n" +
+	"\bversions\x18) \x01(\v2\x1b.zephyr.wire.v1.VersionScanR\bversions\"\xda\x01\n" +
 	"\vGarbageScan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12A\n" +
 	"\x1dmax_replaced_unix_nanoseconds\x18\x03 \x01(\x03R\x1amaxReplacedUnixNanoseconds\x12\"\n" +
 	"\rmax_ack_bytes\x18\x04 \x01(\rR\vmaxAckBytes\x12.\n" +
-	"\x13min_age_nanoseconds\x18\x05 \x01(\x03R\x11minAgeNanoseconds\"\x97\x01\n" +
+	"\x13min_age_nanoseconds\x18\x05 \x01(\x03R\x11minAgeNanoseconds\"g\n" +
+	"\vVersionScan\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12;\n" +
+	"\bselector\x18\x02 \x01(\v2\x1f.zephyr.wire.v1.VersionSelectorR\bselector\"u\n" +
+	"\x0fVersionSelector\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
+	"\fnull_version\x18\x02 \x01(\bR\vnullVersion\x12%\n" +
+	"\x0esource_version\x18\x03 \x01(\fR\rsourceVersion\"\x97\x01\n" +
 	"\bScanPage\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12\x1d\n" +
 	"\n" +
@@ -1064,7 +1218,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x11payload_hash_high\x18\x0e \x01(\x06R\x0fpayloadHashHigh\x12?\n" +
 	"\x1cfirst_sent_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x19firstSentUnixMilliseconds\x12\x18\n" +
-	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xac\x03\n" +
+	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xab\x04\n" +
 	"\x0eWriteArguments\x12\x1b\n" +
 	"\tif_exists\x18\x01 \x01(\bR\bifExists\x12\x1f\n" +
 	"\vif_revision\x18\x02 \x01(\x04R\n" +
@@ -1074,14 +1228,18 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\vif_location\x18\x04 \x01(\fH\x01R\n" +
 	"ifLocation\x88\x01\x01\x12?\n" +
 	"\x19modified_unix_nanoseconds\x18\x05 \x01(\x12H\x02R\x17modifiedUnixNanoseconds\x88\x01\x01\x127\n" +
-	"\x06update\x18\x06 \x01(\v2\x1f.zephyr.wire.v1.UpdateArgumentsR\x06update\x12!\n" +
+	"\x06update\x18\x06 \x01(\v2\x1f.zephyr.wire.v1.UpdateArgumentsR\x06update\x125\n" +
+	"\n" +
+	"versioning\x18\a \x01(\x0e2\x15.zephyr.v1.VersioningR\n" +
+	"versioning\x12F\n" +
+	"\x0edelete_version\x18\b \x01(\v2\x1f.zephyr.wire.v1.VersionSelectorR\rdeleteVersion\x12!\n" +
 	"\fchange_label\x18\x14 \x01(\fR\vchangeLabel\x125\n" +
 	"\x16acknowledged_revisions\x18\x15 \x03(\x04R\x15acknowledgedRevisionsB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
 	"\f_if_locationB\x1c\n" +
-	"\x1a_modified_unix_nanoseconds\"\xb6\x01\n" +
-	"\x0fUpdateArguments\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\x1a_modified_unix_nanoseconds\"\xd9\x01\n" +
+	"\x0fUpdateArguments\x12;\n" +
+	"\bselector\x18\x01 \x01(\v2\x1f.zephyr.wire.v1.VersionSelectorR\bselector\x12\x1f\n" +
 	"\blocation\x18\x02 \x01(\fH\x00R\blocation\x88\x01\x01\x12#\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\fH\x01R\n" +
@@ -1116,37 +1274,45 @@ func file_zephyr_wire_v1_data_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_data_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_zephyr_wire_v1_data_proto_goTypes = []any{
 	(*ReadRequest)(nil),     // 0: zephyr.wire.v1.ReadRequest
 	(*ReadResponse)(nil),    // 1: zephyr.wire.v1.ReadResponse
 	(*Scan)(nil),            // 2: zephyr.wire.v1.Scan
 	(*GarbageScan)(nil),     // 3: zephyr.wire.v1.GarbageScan
-	(*ScanPage)(nil),        // 4: zephyr.wire.v1.ScanPage
-	(*WriteRequest)(nil),    // 5: zephyr.wire.v1.WriteRequest
-	(*Write)(nil),           // 6: zephyr.wire.v1.Write
-	(*WriteArguments)(nil),  // 7: zephyr.wire.v1.WriteArguments
-	(*UpdateArguments)(nil), // 8: zephyr.wire.v1.UpdateArguments
-	(*WriteResponse)(nil),   // 9: zephyr.wire.v1.WriteResponse
-	(*WriteResult)(nil),     // 10: zephyr.wire.v1.WriteResult
-	(Code)(0),               // 11: zephyr.wire.v1.Code
-	(Reason)(0),             // 12: zephyr.wire.v1.Reason
+	(*VersionScan)(nil),     // 4: zephyr.wire.v1.VersionScan
+	(*VersionSelector)(nil), // 5: zephyr.wire.v1.VersionSelector
+	(*ScanPage)(nil),        // 6: zephyr.wire.v1.ScanPage
+	(*WriteRequest)(nil),    // 7: zephyr.wire.v1.WriteRequest
+	(*Write)(nil),           // 8: zephyr.wire.v1.Write
+	(*WriteArguments)(nil),  // 9: zephyr.wire.v1.WriteArguments
+	(*UpdateArguments)(nil), // 10: zephyr.wire.v1.UpdateArguments
+	(*WriteResponse)(nil),   // 11: zephyr.wire.v1.WriteResponse
+	(*WriteResult)(nil),     // 12: zephyr.wire.v1.WriteResult
+	(v1.Versioning)(0),      // 13: zephyr.v1.Versioning
+	(Code)(0),               // 14: zephyr.wire.v1.Code
+	(Reason)(0),             // 15: zephyr.wire.v1.Reason
 }
 var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.ReadRequest.scan:type_name -> zephyr.wire.v1.Scan
-	4,  // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
+	6,  // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
 	3,  // 2: zephyr.wire.v1.Scan.queue:type_name -> zephyr.wire.v1.GarbageScan
-	6,  // 3: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
-	7,  // 4: zephyr.wire.v1.Write.arguments:type_name -> zephyr.wire.v1.WriteArguments
-	8,  // 5: zephyr.wire.v1.WriteArguments.update:type_name -> zephyr.wire.v1.UpdateArguments
-	10, // 6: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
-	11, // 7: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
-	12, // 8: zephyr.wire.v1.WriteResult.reason:type_name -> zephyr.wire.v1.Reason
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 3: zephyr.wire.v1.Scan.versions:type_name -> zephyr.wire.v1.VersionScan
+	5,  // 4: zephyr.wire.v1.VersionScan.selector:type_name -> zephyr.wire.v1.VersionSelector
+	8,  // 5: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
+	9,  // 6: zephyr.wire.v1.Write.arguments:type_name -> zephyr.wire.v1.WriteArguments
+	10, // 7: zephyr.wire.v1.WriteArguments.update:type_name -> zephyr.wire.v1.UpdateArguments
+	13, // 8: zephyr.wire.v1.WriteArguments.versioning:type_name -> zephyr.v1.Versioning
+	5,  // 9: zephyr.wire.v1.WriteArguments.delete_version:type_name -> zephyr.wire.v1.VersionSelector
+	5,  // 10: zephyr.wire.v1.UpdateArguments.selector:type_name -> zephyr.wire.v1.VersionSelector
+	12, // 11: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
+	14, // 12: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
+	15, // 13: zephyr.wire.v1.WriteResult.reason:type_name -> zephyr.wire.v1.Reason
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_data_proto_init() }
@@ -1155,15 +1321,15 @@ func file_zephyr_wire_v1_data_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_error_proto_init()
-	file_zephyr_wire_v1_data_proto_msgTypes[7].OneofWrappers = []any{}
-	file_zephyr_wire_v1_data_proto_msgTypes[8].OneofWrappers = []any{}
+	file_zephyr_wire_v1_data_proto_msgTypes[9].OneofWrappers = []any{}
+	file_zephyr_wire_v1_data_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_data_proto_rawDesc), len(file_zephyr_wire_v1_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

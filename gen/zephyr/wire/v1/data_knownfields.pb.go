@@ -51,11 +51,43 @@ func (m *Scan) CheckKnownFields() error {
 	if err := m.GetQueue().CheckKnownFields(); err != nil {
 		return err
 	}
+	if err := m.GetVersions().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 
 // CheckKnownFields implements knownfields.Checker.
 func (m *GarbageScan) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *VersionScan) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetSelector().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *VersionSelector) CheckKnownFields() error {
 	if m == nil {
 		return nil
 	}
@@ -127,6 +159,14 @@ func (m *WriteArguments) CheckKnownFields() error {
 	if err := m.GetUpdate().CheckKnownFields(); err != nil {
 		return err
 	}
+	switch value := m.GetVersioning(); value {
+	case 0, 1, 2:
+	default:
+		return knownfields.NewEnumError("zephyr.wire.v1.WriteArguments.versioning", int32(value))
+	}
+	if err := m.GetDeleteVersion().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 
@@ -139,6 +179,9 @@ func (m *UpdateArguments) CheckKnownFields() error {
 		if err := knownfields.CheckTopLevel(m); err != nil {
 			return err
 		}
+	}
+	if err := m.GetSelector().CheckKnownFields(); err != nil {
+		return err
 	}
 	return nil
 }
@@ -177,7 +220,7 @@ func (m *WriteResult) CheckKnownFields() error {
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.code", int32(value))
 	}
 	switch value := m.GetReason(); value {
-	case 0, 1, 2, 3, 4:
+	case 0, 1, 2, 3, 4, 5, 6:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.reason", int32(value))
 	}

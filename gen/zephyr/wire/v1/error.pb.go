@@ -115,6 +115,10 @@ const (
 	Reason_REASON_MISMATCH Reason = 3
 	// INVALID_ARGUMENT: the merged user_metadata of an Update exceeds its limit.
 	Reason_REASON_METADATA_LIMIT Reason = 4
+	// FAILED_PRECONDITION: a version of the key already has the write's source_version.
+	Reason_REASON_VERSION_EXISTS Reason = 5
+	// INVALID_ARGUMENT: the key's history has reached its limit.
+	Reason_REASON_HISTORY_LIMIT Reason = 6
 )
 
 // Enum value maps for Reason.
@@ -125,6 +129,8 @@ var (
 		2: "REASON_EXISTS",
 		3: "REASON_MISMATCH",
 		4: "REASON_METADATA_LIMIT",
+		5: "REASON_VERSION_EXISTS",
+		6: "REASON_HISTORY_LIMIT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":    0,
@@ -132,6 +138,8 @@ var (
 		"REASON_EXISTS":         2,
 		"REASON_MISMATCH":       3,
 		"REASON_METADATA_LIMIT": 4,
+		"REASON_VERSION_EXISTS": 5,
+		"REASON_HISTORY_LIMIT":  6,
 	}
 )
 
@@ -303,13 +311,15 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x0fCODE_NOT_LEADER\x10\b\x12\x17\n" +
 	"\x13CODE_RANGE_MISMATCH\x10\t\x12\x1a\n" +
 	"\x16CODE_REPOSITORY_FAILED\x10\n" +
-	"*v\n" +
+	"*\xab\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_ABSENT\x10\x01\x12\x11\n" +
 	"\rREASON_EXISTS\x10\x02\x12\x13\n" +
 	"\x0fREASON_MISMATCH\x10\x03\x12\x19\n" +
-	"\x15REASON_METADATA_LIMIT\x10\x04B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x15REASON_METADATA_LIMIT\x10\x04\x12\x19\n" +
+	"\x15REASON_VERSION_EXISTS\x10\x05\x12\x18\n" +
+	"\x14REASON_HISTORY_LIMIT\x10\x06B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_error_proto_rawDescOnce sync.Once

@@ -73,6 +73,9 @@ type Message struct {
 	//	*Message_ListGarbage
 	//	*Message_AckGarbage
 	//	*Message_Update
+	//	*Message_GetVersion
+	//	*Message_DeleteVersion
+	//	*Message_ListVersions
 	//	*Message_ListChanges
 	//	*Message_AckChanges
 	//	*Message_ListSpans
@@ -501,6 +504,33 @@ func (x *Message) GetUpdate() *v1.UpdateRequest {
 	return nil
 }
 
+func (x *Message) GetGetVersion() *v1.GetVersionRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_GetVersion); ok {
+			return x.GetVersion
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetDeleteVersion() *v1.DeleteVersionRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_DeleteVersion); ok {
+			return x.DeleteVersion
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetListVersions() *v1.ListVersionsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ListVersions); ok {
+			return x.ListVersions
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetListChanges() *v1.ListChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_ListChanges); ok {
@@ -737,6 +767,18 @@ type Message_Update struct {
 	Update *v1.UpdateRequest `protobuf:"bytes,43,opt,name=update,proto3,oneof"`
 }
 
+type Message_GetVersion struct {
+	GetVersion *v1.GetVersionRequest `protobuf:"bytes,44,opt,name=get_version,json=getVersion,proto3,oneof"`
+}
+
+type Message_DeleteVersion struct {
+	DeleteVersion *v1.DeleteVersionRequest `protobuf:"bytes,45,opt,name=delete_version,json=deleteVersion,proto3,oneof"`
+}
+
+type Message_ListVersions struct {
+	ListVersions *v1.ListVersionsRequest `protobuf:"bytes,46,opt,name=list_versions,json=listVersions,proto3,oneof"`
+}
+
 type Message_ListChanges struct {
 	ListChanges *v1.ListChangesRequest `protobuf:"bytes,47,opt,name=list_changes,json=listChanges,proto3,oneof"`
 }
@@ -826,6 +868,12 @@ func (*Message_ListGarbage) isMessage_Body() {}
 func (*Message_AckGarbage) isMessage_Body() {}
 
 func (*Message_Update) isMessage_Body() {}
+
+func (*Message_GetVersion) isMessage_Body() {}
+
+func (*Message_DeleteVersion) isMessage_Body() {}
+
+func (*Message_ListVersions) isMessage_Body() {}
 
 func (*Message_ListChanges) isMessage_Body() {}
 
@@ -919,7 +967,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xc5\x18\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x97\x1a\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -967,7 +1015,11 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\flist_garbage\x18) \x01(\v2\x1d.zephyr.v1.ListGarbageRequestH\x00R\vlistGarbage\x12?\n" +
 	"\vack_garbage\x18* \x01(\v2\x1c.zephyr.v1.AckGarbageRequestH\x00R\n" +
 	"ackGarbage\x122\n" +
-	"\x06update\x18+ \x01(\v2\x18.zephyr.v1.UpdateRequestH\x00R\x06update\x12B\n" +
+	"\x06update\x18+ \x01(\v2\x18.zephyr.v1.UpdateRequestH\x00R\x06update\x12?\n" +
+	"\vget_version\x18, \x01(\v2\x1c.zephyr.v1.GetVersionRequestH\x00R\n" +
+	"getVersion\x12H\n" +
+	"\x0edelete_version\x18- \x01(\v2\x1f.zephyr.v1.DeleteVersionRequestH\x00R\rdeleteVersion\x12E\n" +
+	"\rlist_versions\x18. \x01(\v2\x1e.zephyr.v1.ListVersionsRequestH\x00R\flistVersions\x12B\n" +
 	"\flist_changes\x18/ \x01(\v2\x1d.zephyr.v1.ListChangesRequestH\x00R\vlistChanges\x12?\n" +
 	"\vack_changes\x180 \x01(\v2\x1c.zephyr.v1.AckChangesRequestH\x00R\n" +
 	"ackChanges\x12<\n" +
@@ -1000,49 +1052,52 @@ func file_zephyr_wire_v1_message_proto_rawDescGZIP() []byte {
 
 var file_zephyr_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_zephyr_wire_v1_message_proto_goTypes = []any{
-	(*Message)(nil),               // 0: zephyr.wire.v1.Message
-	(*Ping)(nil),                  // 1: zephyr.wire.v1.Ping
-	(*RequestRegistration)(nil),   // 2: zephyr.wire.v1.RequestRegistration
-	(*Error)(nil),                 // 3: zephyr.wire.v1.Error
-	(*v1.GetRequest)(nil),         // 4: zephyr.v1.GetRequest
-	(*GetReply)(nil),              // 5: zephyr.wire.v1.GetReply
-	(*v1.PutRequest)(nil),         // 6: zephyr.v1.PutRequest
-	(*v1.DeleteRequest)(nil),      // 7: zephyr.v1.DeleteRequest
-	(*WriteReply)(nil),            // 8: zephyr.wire.v1.WriteReply
-	(*v1.ListRequest)(nil),        // 9: zephyr.v1.ListRequest
-	(*ListReply)(nil),             // 10: zephyr.wire.v1.ListReply
-	(*ReadRequest)(nil),           // 11: zephyr.wire.v1.ReadRequest
-	(*ReadResponse)(nil),          // 12: zephyr.wire.v1.ReadResponse
-	(*WriteRequest)(nil),          // 13: zephyr.wire.v1.WriteRequest
-	(*WriteResponse)(nil),         // 14: zephyr.wire.v1.WriteResponse
-	(*StoreBatch)(nil),            // 15: zephyr.wire.v1.StoreBatch
-	(*CheckRequest)(nil),          // 16: zephyr.wire.v1.CheckRequest
-	(*CheckResponse)(nil),         // 17: zephyr.wire.v1.CheckResponse
-	(*AnnounceRequest)(nil),       // 18: zephyr.wire.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),      // 19: zephyr.wire.v1.AnnounceResponse
-	(*InitRequest)(nil),           // 20: zephyr.wire.v1.InitRequest
-	(*InitResponse)(nil),          // 21: zephyr.wire.v1.InitResponse
-	(*WatchRouting)(nil),          // 22: zephyr.wire.v1.WatchRouting
-	(*RoutingUpdate)(nil),         // 23: zephyr.wire.v1.RoutingUpdate
-	(*Control)(nil),               // 24: zephyr.wire.v1.Control
-	(*ControlResponse)(nil),       // 25: zephyr.wire.v1.ControlResponse
-	(*StoreRequest)(nil),          // 26: zephyr.wire.v1.StoreRequest
-	(*Route)(nil),                 // 27: zephyr.wire.v1.Route
-	(*RangeState)(nil),            // 28: zephyr.wire.v1.RangeState
-	(*v1.VerifyResponse)(nil),     // 29: zephyr.v1.VerifyResponse
-	(*v1.ExportPartResponse)(nil), // 30: zephyr.v1.ExportPartResponse
-	(*ProbeResponse)(nil),         // 31: zephyr.wire.v1.ProbeResponse
-	(*ImportTarget)(nil),          // 32: zephyr.wire.v1.ImportTarget
-	(*RecoveryStatus)(nil),        // 33: zephyr.wire.v1.RecoveryStatus
-	(*EvidenceRequest)(nil),       // 34: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),      // 35: zephyr.wire.v1.EvidenceResponse
-	(*StoreDescription)(nil),      // 36: zephyr.wire.v1.StoreDescription
-	(*v1.ListGarbageRequest)(nil), // 37: zephyr.v1.ListGarbageRequest
-	(*v1.AckGarbageRequest)(nil),  // 38: zephyr.v1.AckGarbageRequest
-	(*v1.UpdateRequest)(nil),      // 39: zephyr.v1.UpdateRequest
-	(*v1.ListChangesRequest)(nil), // 40: zephyr.v1.ListChangesRequest
-	(*v1.AckChangesRequest)(nil),  // 41: zephyr.v1.AckChangesRequest
-	(*v1.ListSpansRequest)(nil),   // 42: zephyr.v1.ListSpansRequest
+	(*Message)(nil),                 // 0: zephyr.wire.v1.Message
+	(*Ping)(nil),                    // 1: zephyr.wire.v1.Ping
+	(*RequestRegistration)(nil),     // 2: zephyr.wire.v1.RequestRegistration
+	(*Error)(nil),                   // 3: zephyr.wire.v1.Error
+	(*v1.GetRequest)(nil),           // 4: zephyr.v1.GetRequest
+	(*GetReply)(nil),                // 5: zephyr.wire.v1.GetReply
+	(*v1.PutRequest)(nil),           // 6: zephyr.v1.PutRequest
+	(*v1.DeleteRequest)(nil),        // 7: zephyr.v1.DeleteRequest
+	(*WriteReply)(nil),              // 8: zephyr.wire.v1.WriteReply
+	(*v1.ListRequest)(nil),          // 9: zephyr.v1.ListRequest
+	(*ListReply)(nil),               // 10: zephyr.wire.v1.ListReply
+	(*ReadRequest)(nil),             // 11: zephyr.wire.v1.ReadRequest
+	(*ReadResponse)(nil),            // 12: zephyr.wire.v1.ReadResponse
+	(*WriteRequest)(nil),            // 13: zephyr.wire.v1.WriteRequest
+	(*WriteResponse)(nil),           // 14: zephyr.wire.v1.WriteResponse
+	(*StoreBatch)(nil),              // 15: zephyr.wire.v1.StoreBatch
+	(*CheckRequest)(nil),            // 16: zephyr.wire.v1.CheckRequest
+	(*CheckResponse)(nil),           // 17: zephyr.wire.v1.CheckResponse
+	(*AnnounceRequest)(nil),         // 18: zephyr.wire.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),        // 19: zephyr.wire.v1.AnnounceResponse
+	(*InitRequest)(nil),             // 20: zephyr.wire.v1.InitRequest
+	(*InitResponse)(nil),            // 21: zephyr.wire.v1.InitResponse
+	(*WatchRouting)(nil),            // 22: zephyr.wire.v1.WatchRouting
+	(*RoutingUpdate)(nil),           // 23: zephyr.wire.v1.RoutingUpdate
+	(*Control)(nil),                 // 24: zephyr.wire.v1.Control
+	(*ControlResponse)(nil),         // 25: zephyr.wire.v1.ControlResponse
+	(*StoreRequest)(nil),            // 26: zephyr.wire.v1.StoreRequest
+	(*Route)(nil),                   // 27: zephyr.wire.v1.Route
+	(*RangeState)(nil),              // 28: zephyr.wire.v1.RangeState
+	(*v1.VerifyResponse)(nil),       // 29: zephyr.v1.VerifyResponse
+	(*v1.ExportPartResponse)(nil),   // 30: zephyr.v1.ExportPartResponse
+	(*ProbeResponse)(nil),           // 31: zephyr.wire.v1.ProbeResponse
+	(*ImportTarget)(nil),            // 32: zephyr.wire.v1.ImportTarget
+	(*RecoveryStatus)(nil),          // 33: zephyr.wire.v1.RecoveryStatus
+	(*EvidenceRequest)(nil),         // 34: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),        // 35: zephyr.wire.v1.EvidenceResponse
+	(*StoreDescription)(nil),        // 36: zephyr.wire.v1.StoreDescription
+	(*v1.ListGarbageRequest)(nil),   // 37: zephyr.v1.ListGarbageRequest
+	(*v1.AckGarbageRequest)(nil),    // 38: zephyr.v1.AckGarbageRequest
+	(*v1.UpdateRequest)(nil),        // 39: zephyr.v1.UpdateRequest
+	(*v1.GetVersionRequest)(nil),    // 40: zephyr.v1.GetVersionRequest
+	(*v1.DeleteVersionRequest)(nil), // 41: zephyr.v1.DeleteVersionRequest
+	(*v1.ListVersionsRequest)(nil),  // 42: zephyr.v1.ListVersionsRequest
+	(*v1.ListChangesRequest)(nil),   // 43: zephyr.v1.ListChangesRequest
+	(*v1.AckChangesRequest)(nil),    // 44: zephyr.v1.AckChangesRequest
+	(*v1.ListSpansRequest)(nil),     // 45: zephyr.v1.ListSpansRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	3,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -1084,14 +1139,17 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	37, // 36: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
 	38, // 37: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
 	39, // 38: zephyr.wire.v1.Message.update:type_name -> zephyr.v1.UpdateRequest
-	40, // 39: zephyr.wire.v1.Message.list_changes:type_name -> zephyr.v1.ListChangesRequest
-	41, // 40: zephyr.wire.v1.Message.ack_changes:type_name -> zephyr.v1.AckChangesRequest
-	42, // 41: zephyr.wire.v1.Message.list_spans:type_name -> zephyr.v1.ListSpansRequest
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	40, // 39: zephyr.wire.v1.Message.get_version:type_name -> zephyr.v1.GetVersionRequest
+	41, // 40: zephyr.wire.v1.Message.delete_version:type_name -> zephyr.v1.DeleteVersionRequest
+	42, // 41: zephyr.wire.v1.Message.list_versions:type_name -> zephyr.v1.ListVersionsRequest
+	43, // 42: zephyr.wire.v1.Message.list_changes:type_name -> zephyr.v1.ListChangesRequest
+	44, // 43: zephyr.wire.v1.Message.ack_changes:type_name -> zephyr.v1.AckChangesRequest
+	45, // 44: zephyr.wire.v1.Message.list_spans:type_name -> zephyr.v1.ListSpansRequest
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -1150,6 +1208,9 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_ListGarbage)(nil),
 		(*Message_AckGarbage)(nil),
 		(*Message_Update)(nil),
+		(*Message_GetVersion)(nil),
+		(*Message_DeleteVersion)(nil),
+		(*Message_ListVersions)(nil),
 		(*Message_ListChanges)(nil),
 		(*Message_AckChanges)(nil),
 		(*Message_ListSpans)(nil),

@@ -211,6 +211,21 @@ func (m *Message) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Message_GetVersion); isSet {
+		if err := choice.GetVersion.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*Message_DeleteVersion); isSet {
+		if err := choice.DeleteVersion.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*Message_ListVersions); isSet {
+		if err := choice.ListVersions.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	if choice, isSet := m.Body.(*Message_ListChanges); isSet {
 		if err := choice.ListChanges.CheckKnownFields(); err != nil {
 			return err

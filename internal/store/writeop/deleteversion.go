@@ -1,0 +1,89 @@
+package writeop
+
+import (
+	"bytes"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/method"
+)
+
+// versionDeletion removes one version of its anchor for good. If that is the latest, it promotes the next.
+type versionDeletion wire.Write
+
+// EncodeDeleteVersion sets the operation of write, which has none.
+func EncodeDeleteVersion(write *wire.Write, request *zephyrv1.DeleteVersionRequest) {
+	write.IfVersion, write.EnqueuePrevious, write.Arguments = request.GetIfVersion(), request.EnqueuePrevious, encodeConditions(request)
+	write.Arguments.DeleteVersion = EncodeSelector(request)
+	encodeChangeLabel(write, request.ChangeLabel)
+}
+
+func (d *versionDeletion) BuildRequest(accountName, requestID string) *wire.Message {
+	bucket, key := keys.Decode(d.Key)
+	arguments, selector := d.Arguments, d.Arguments.DeleteVersion
+	return method.DeleteVersion.Wrap(&zephyrv1.DeleteVersionRequest{
+		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(d)),
+		Version: encodeOptional(selector.Version), NullVersion: selector.NullVersion, SourceVersion: encodeOptional(string(selector.SourceVersion)),
+		IfExists: arguments.IfExists, IfRevision: encodeOptional(arguments.IfRevision), IfChecksum: arguments.IfChecksum, IfLocation: arguments.IfLocation,
+		IfVersion: encodeOptional(d.IfVersion), EnqueuePrevious: d.EnqueuePrevious, ChangeLabel: string(arguments.ChangeLabel),
+	})
+}
+
+func (d *versionDeletion) GetCost() Cost {
+	return Cost{ReadsPrevious: true, ReadsHistory: true, CopiesPrevious: true, ReturnsPrevious: true, FreesSpace: true}
+}
+
+func (d *versionDeletion) AppendKeyHashes(hashes []uint64) []uint64 {
+	return append(hashes, keys.Hash(d.Key))
+}
+
+func (d *versionDeletion) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
+	h := e.openHistory(d.Key)
+	removed := h.FindVersion(d.Arguments.DeleteVersion)
+	if !evaluateConditions((*wire.Write)(d), removed, e, result) || len(removed) == 0 {
+		return nil
+	}
+	result.Previous = bytes.Clone(removed)
+	version := keys.GetVersion(removed)
+	isLatest := version == h.GetLatestVersion()
+	if version != keys.GetVersion(h.Current) {
+		h.removeRecord(e, version)
+	}
+	if sourceVersion := keys.DecodeVersionFields(removed).SourceVersion; len(sourceVersion) > 0 {
+		e.addMutation(Mutation{Keyspace: keys.History, Suffix: e.retainAppended(keys.AppendSourceSuffix(e.arena, sourceVersion)), IsDelete: true})
+	}
+	var promoted *Mutation
+	if isLatest {
+		object := h.promotePredecessor(e, version)
+		if e.addMutation(object); !object.IsDelete {
+			promoted = &object
+		}
+	}
+	if d.EnqueuePrevious {
+		e.enqueueGarbage(removed, nil)
+	}
+	h.storeHead(e)
+	return e.recordChange((*wire.Write)(d), zephyrv1.ChangeKind_CHANGE_KIND_DELETE_VERSION, promoted, removed)
+}
+
+// promotePredecessor makes the newest version below version the latest, and returns the next state of the anchor's object.
+func (h *History) promotePredecessor(e *Evaluation, version uint64) Mutation {
+	promoted := h.findPredecessor(version)
+	if len(promoted) == 0 || keys.DecodeVersionFields(promoted).IsDeleteMarker {
+		h.Head.LatestMarker = keys.GetVersion(promoted)
+		return Mutation{Keyspace: keys.Objects, IsDelete: true}
+	}
+	h.removeRecord(e, keys.GetVersion(promoted))
+	object := Mutation{Keyspace: keys.Objects, Version: keys.GetVersion(promoted), Revision: e.takeVersion()}
+	object.ModifiedUnixNanoseconds, object.Body = keys.SplitValue(promoted)
+	return object
+}
+
+func (d *versionDeletion) AppendFinalValue([]byte, *wire.WriteResult) ([]byte, bool) {
+	return nil, false
+}
+
+func (d *versionDeletion) DescribeFailure(result *wire.WriteResult) string {
+	return describeFailedCondition((*wire.Write)(d), result.Reason)
+}
