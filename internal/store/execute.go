@@ -9,14 +9,17 @@ import (
 )
 
 func (s *Store) newReplicaEnvironment() *replica.Environment {
-	return &replica.Environment{
+	environment := &replica.Environment{
 		Clock: s.loop, Random: s.loop.Rand(), Peers: s.peers, OnReplicationStall: s.handleReplicationStall,
 		IsLost: s.recovery.IsLost, IsWitnessRevoked: s.peers.IsWitnessRevoked, GetMaxUnappliedBytes: s.applier.getMaxUnappliedBytes,
 		CanProtect:   s.protection.CanProtect,
 		HasHadLeader: s.replicas.hasHadLeader, FindRouteBefore: s.replicas.findRouteBefore,
 		ClusterVersion:   s.config.Identity.GetClusterVersion(),
 		AllocateRangeIDs: func(count int) uint64 { return s.rangeIDs.allocate(s.self.Id, count) },
+		EntryPool:        replica.EntryPool{MaxBytes: s.config.MaxLogMemoryBytes / entryPoolDivisor},
 	}
+	s.log.entryPool = &environment.EntryPool
+	return environment
 }
 
 // execute passes each action of r to the component that carries it out. The cases here occur with every

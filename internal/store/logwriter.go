@@ -26,6 +26,8 @@ type logWriter struct {
 
 	file    *raftlog.Log
 	trigger *event.Trigger
+	// entryPool reuses no entry to which a batch may refer.
+	entryPool *replica.EntryPool
 
 	// open is the batch that is filling, and other the one that is, or last was, being written.
 	open, other *logBatch
@@ -143,6 +145,7 @@ func (w *logWriter) writeBatch(batch *logBatch) {
 
 func (w *logWriter) finishWrite(batch *logBatch, durablePosition *wire.DurableLogPosition) {
 	w.syncedNumber, w.isWriting = batch.number, false
+	w.entryPool.HandleBatchSynced()
 	if batch.advancesDurablePosition {
 		w.durablePosition = durablePosition
 		w.bytesSinceCheckpoint += batch.Len()

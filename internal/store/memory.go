@@ -12,6 +12,8 @@ import (
 
 const (
 	recordMemoryDivisor = 4
+	// The buffers for new entries take 1/entryPoolDivisor of the logs' limit. They replace garbage, so no budget counts them.
+	entryPoolDivisor = 16
 	// minRecordLimit lets even a small store keep the deduplication records of 20,000 writes per second.
 	minRecordLimit = 1 << 20
 	// Memory is borrowed in steps, because each evicts cached pages whatever their use.

@@ -20,6 +20,7 @@ const (
 	maxBatchBytes = 256 << 10
 	// announcementOverheadBytes bounds the encoded size of an announcement without its key hashes.
 	announcementOverheadBytes = 40
+	maxIdleCallCount          = 4
 )
 
 // stream carries one store's announcements to one witness ID.
@@ -54,6 +55,19 @@ type stream struct {
 	isFenced  bool
 	isRevoked bool
 	isClosed  bool
+
+	// idleCalls, message, body and request are reusable memory.
+	idleCalls []*announceCall
+	message   wire.Message
+	body      wire.Message_AnnounceRequest
+	request   wire.AnnounceRequest
+}
+
+// announceCall is one wire.AnnounceRequest in flight.
+type announceCall struct {
+	batch        []delivery
+	hasBaselines bool
+	onReply      func(reply *wire.Message)
 }
 
 // delivery is one entry on its way to one witness.
@@ -115,7 +129,7 @@ func (s *stream) flush() {
 	}
 	queue := slices.DeleteFunc(s.queue, func(d delivery) bool { return !d.entry.isPending() })
 	initReplies := s.initReplies
-	s.queue, s.initReplies, s.historyBytes = make([]delivery, 0, len(queue)), nil, 0
+	s.queue, s.initReplies, s.historyBytes = nil, nil, 0
 	switch {
 	case s.isRevoked:
 		for _, d := range queue {
@@ -130,9 +144,11 @@ func (s *stream) flush() {
 		}
 		s.retransmitter.ScheduleAfter(retransmitDelay)
 	default:
-		for len(queue) > 0 || len(s.baselines) > 0 || s.needsKeepalive {
-			queue = s.sendBatch(queue)
+		for unsent := queue; len(unsent) > 0 || len(s.baselines) > 0 || s.needsKeepalive; {
+			unsent = s.sendBatch(unsent)
 		}
+		clear(queue)
+		s.queue = append(queue[:0], s.queue...)
 		if len(initReplies) > 0 {
 			response := &wire.InitResponse{Tags: initReplies}
 			s.peer.Send(&wire.Message{Body: &wire.Message_InitResponse{InitResponse: response}})
@@ -142,22 +158,40 @@ func (s *stream) flush() {
 
 // sendBatch sends a prefix of queue in one call, and returns the rest.
 func (s *stream) sendBatch(queue []delivery) []delivery {
-	announcements := make([]*wire.Announcement, 0, len(queue))
+	announcements := s.request.Announcements[:0]
 	for size := 0; len(announcements) < len(queue) && size < maxBatchBytes; {
 		announcement := queue[len(announcements)].entry.announcement
 		announcements = append(announcements, announcement)
 		size += announcementOverheadBytes + 8*len(announcement.KeyHashes)
 	}
-	batch := queue[:len(announcements)]
-	request := &wire.AnnounceRequest{
+	call := s.takeCall()
+	call.batch, call.hasBaselines = append(call.batch, queue[:len(announcements)]...), len(s.baselines) > 0
+	s.request = wire.AnnounceRequest{
 		WitnessId: s.witnessID, StoreId: s.loop.GetIdentity().NodeID, Announcements: announcements, SessionId: s.sessionID, Baselines: s.baselines,
 	}
-	hasBaselines := len(s.baselines) > 0
+	s.message, s.body.AnnounceRequest = wire.Message{Body: &s.body}, &s.request
 	s.needsKeepalive, s.baselines = false, nil
 	s.callCount++
-	s.peer.Call(&wire.Message{Body: &wire.Message_AnnounceRequest{AnnounceRequest: request}}, announceTimeout,
-		func(reply *wire.Message) { s.handleReply(batch, hasBaselines, reply) })
-	return queue[len(batch):]
+	s.peer.Call(&s.message, announceTimeout, call.onReply)
+	clear(announcements)
+	return queue[len(announcements):]
+}
+
+func (s *stream) takeCall() (call *announceCall) {
+	if last := len(s.idleCalls) - 1; last >= 0 {
+		call, s.idleCalls = s.idleCalls[last], s.idleCalls[:last]
+		return call
+	}
+	call = &announceCall{}
+	call.onReply = func(reply *wire.Message) {
+		s.handleReply(call.batch, call.hasBaselines, reply)
+		s.loop.RecycleMessage(reply)
+		clear(call.batch)
+		if call.batch = call.batch[:0]; len(s.idleCalls) < maxIdleCallCount {
+			s.idleCalls = append(s.idleCalls, call)
+		}
+	}
+	return call
 }
 
 func (s *stream) handleReply(batch []delivery, hasBaselines bool, reply *wire.Message) {

@@ -100,6 +100,8 @@ func resetBody(message *wire.Message) bool {
 		body.CheckResponse.ResetVT()
 	case *wire.Message_AnnounceRequest:
 		body.AnnounceRequest.ResetVT()
+	case *wire.Message_AnnounceResponse:
+		body.AnnounceResponse.Reset()
 	default:
 		m := method.Find(message)
 		if m == nil || m.Reset == nil {

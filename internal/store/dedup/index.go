@@ -18,7 +18,12 @@ const (
 	sequenceMask = 1<<sequenceBits - 1
 	slotBytes    = 8
 	minSlotCount = 32
+	// A rebuild keeps a shard's memory if its size is right within 1/resizeDivisor, so a steady load leaves no garbage.
+	resizeDivisor = 16
 )
+
+// scratchPool has buffers for the live slots of one shard.
+var scratchPool = sync.Pool{New: func() any { return new([]slot) }}
 
 // fingerprintSeed keeps clients from choosing requests with equal fingerprints.
 var fingerprintSeed = maphash.MakeSeed()
@@ -115,10 +120,12 @@ func (x *index) findSequences(f fingerprint) (sequences []uint64) {
 	return sequences
 }
 
-// rebuildShard drops the expired slots, and gives each other one RecordBytes. It requires the shard's mutex.
+// rebuildShard drops the expired slots, and gives each other one about RecordBytes. It requires the shard's mutex.
 func (x *index) rebuildShard(shardIndex int) {
 	s, first, next := &x.shards[shardIndex], x.window.first.Load(), x.window.next.Load()
-	live := s.slots[:0]
+	scratch := scratchPool.Get().(*[]slot)
+	defer scratchPool.Put(scratch)
+	live := (*scratch)[:0]
 	for _, content := range s.slots {
 		if content != 0 && content.getLowestSequence(first) < next {
 			live = append(live, content)
@@ -126,8 +133,13 @@ func (x *index) rebuildShard(shardIndex int) {
 	}
 	// The shards start with different sizes, or they would all grow at the same moment.
 	slotCount := max(len(live)*RecordBytes/slotBytes, minSlotCount+minSlotCount/2*shardIndex/shardCount)
-	x.slotCount.Add(int64(slotCount - len(s.slots)))
-	s.slots, s.usedCount = make([]slot, slotCount), 0
+	if growth := slotCount - len(s.slots); max(growth, -growth) > slotCount/resizeDivisor {
+		x.slotCount.Add(int64(growth))
+		s.slots = make([]slot, slotCount)
+	} else {
+		clear(s.slots)
+	}
+	s.usedCount, *scratch = 0, live
 	for _, content := range live {
 		s.addSlot(content)
 	}

@@ -33,6 +33,10 @@ type outbox struct {
 	byteCount int
 	// bytesSincePing counts what has been sent.
 	bytesSincePing int
+	// frame has body, which has batch.
+	frame wire.Message
+	body  wire.Message_StoreBatch
+	batch wire.StoreBatch
 }
 
 // extendPool adds an element to pool, which it allocates unless the capacity holds one.
@@ -75,9 +79,10 @@ func countMessageBytes(message *wire.RaftMessage) int {
 	return byteCount
 }
 
-// flush sends the messages with the other fields of header, in at least one batch.
-func (o *outbox) flush(header *wire.StoreBatch) {
-	frame := &wire.Message{Body: &wire.Message_StoreBatch{StoreBatch: header}}
+// flush sends the messages with the other fields of o.batch, in at least one frame.
+func (o *outbox) flush() {
+	frame, header := &o.frame, &o.batch
+	o.frame, o.body.StoreBatch = wire.Message{Body: &o.body}, header
 	firstIndex, byteCount := 0, 0
 	for index, message := range o.messages {
 		messageBytes := countMessageBytes(message)

@@ -61,26 +61,26 @@ func (t *Tracker) flush() {
 	}
 	for _, p := range t.ordered {
 		if p.isHeartbeatDue || len(p.control.messages) > 0 {
-			header := t.newBatchHeader(p, false)
+			t.setBatchHeader(p, false)
 			if p.isHeartbeatDue {
-				header.Heartbeat, p.isHeartbeatDue = t.newHeartbeat(p), false
+				p.control.batch.Heartbeat, p.isHeartbeatDue = t.newHeartbeat(p), false
 			}
-			p.control.flush(header)
+			p.control.flush()
 		}
 		if len(p.bulk.messages) > 0 {
-			p.bulk.flush(t.newBatchHeader(p, true))
+			t.setBatchHeader(p, true)
+			p.bulk.flush()
 		}
 	}
 }
 
-func (t *Tracker) newBatchHeader(p *peer, isBulk bool) *wire.StoreBatch {
-	durablePosition := t.config.GetDurablePosition()
-	header := &wire.StoreBatch{From: t.config.GetSelf(), ToStoreId: p.member.Id, BootEpoch: durablePosition.BootEpoch, IsBulk: isBulk}
+func (t *Tracker) setBatchHeader(p *peer, isBulk bool) {
+	header, durablePosition := &p.getOutbox(isBulk).batch, t.config.GetDurablePosition()
+	*header = wire.StoreBatch{From: t.config.GetSelf(), ToStoreId: p.member.Id, BootEpoch: durablePosition.BootEpoch, IsBulk: isBulk}
 	header.ClusterVersion = t.loop.GetIdentity().ClusterVersion.Encode()
 	if p.hasConfirmed && t.config.CanAdvertisePosition() { // Sent any earlier, it could replace the proof of a rollback.
 		header.DurablePosition = durablePosition
 	}
-	return header
 }
 
 func (t *Tracker) newHeartbeat(p *peer) *wire.StoreHeartbeat {

@@ -86,4 +86,13 @@ func (r *Replica) finishApply() {
 }
 
 // TruncateLog forgets the applied entries up to index. A member that lacks one will get a snapshot.
-func (r *Replica) TruncateLog(index uint64) { r.log.Truncate(min(index, r.applied.Index())) }
+func (r *Replica) TruncateLog(index uint64) {
+	index = min(index, r.applied.Index())
+	// The successor of a stopped replica shares its entries.
+	if afterIndex := max(r.log.GetBase().Index(), r.log.lastInheritedIndex); afterIndex < index && !r.IsStopped() {
+		for _, entry := range r.log.GetEntries(afterIndex, index) {
+			r.env.EntryPool.retire(entry.Data)
+		}
+	}
+	r.log.Truncate(index)
+}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raft"
@@ -25,9 +23,9 @@ func (s *Send) EncodeHeader(encoded *wire.RaftMessage, rangeID uint64) {
 }
 
 // decodeMessage appends the entries to buffer. It copies their data, so message can be recycled.
-func decodeMessage(message *wire.RaftMessage, buffer []raft.Entry) raft.Message {
+func decodeMessage(message *wire.RaftMessage, buffer []raft.Entry, pool *EntryPool) raft.Message {
 	for _, entry := range message.Entries {
-		buffer = append(buffer, raft.Entry{Position: routing.Position(entry.Position), Data: bytes.Clone(entry.Data)})
+		buffer = append(buffer, raft.Entry{Position: routing.Position(entry.Position), Data: append(pool.take(len(entry.Data))[:0], entry.Data...)})
 	}
 	return raft.Message{
 		Type: raft.MessageType(message.Type), From: message.From, To: message.To, Term: message.Term,

@@ -18,8 +18,8 @@ const (
 	adminEntryKind byte = 2
 )
 
-func encodeCommand(command *wire.Command) []byte {
-	data := make([]byte, 1+command.SizeVT())
+func encodeCommand(command *wire.Command, pool *EntryPool) []byte {
+	data := pool.take(1 + command.SizeVT())
 	data[0] = writeEntryKind
 	if hasAdminOperation(command) || len(command.Writes) == 0 {
 		data[0] = adminEntryKind

@@ -58,6 +58,8 @@ type Environment struct {
 	AllocateRangeIDs func(count int) (firstID uint64)
 	// ClusterVersion is the one that the store has persisted. [Replica.HandleClusterVersionChange] follows a change.
 	ClusterVersion clusterversion.Version
+	// EntryPool has the memory of all entries that a replica proposes or receives.
+	EntryPool EntryPool
 
 	// campaignCount counts the campaigns since StartTick.
 	campaignCount int

@@ -107,7 +107,7 @@ func (l *Leader) Propose(command *wire.Command) Actions {
 func (l *Leader) appendCommand(command *wire.Command) {
 	r := l.replica
 	command.WitnessEpoch, command.UnixNanoseconds = r.GetSummary().WitnessEpoch, r.env.Clock.WallTime().UnixNano()
-	r.raft.Propose(encodeCommand(command))
+	r.raft.Propose(encodeCommand(command, &r.env.EntryPool))
 	r.wake()
 }
 

@@ -20,6 +20,8 @@ type memoryLog struct {
 	// lastUnloadedIndex is that of the last entry that was unloaded at the start. Such entries are
 	// truncated once they are applied, so a member that lacks one gets a snapshot.
 	lastUnloadedIndex uint64
+	// lastInheritedIndex is the last index at the start. The data of each entry above it is from the EntryPool.
+	lastInheritedIndex uint64
 }
 
 type loggedChange struct {
@@ -44,6 +46,7 @@ func newMemoryLog(recovered *raftlog.Recovered, applied routing.Position) (log m
 	}
 	state.Commit = max(state.Commit, applied.Index())
 	log.Log = raft.NewLog(state, base, entries)
+	log.lastInheritedIndex = log.GetLastIndex()
 	log.recordChanges(entries)
 	for _, entry := range entries {
 		if entry.IsUnloaded() {

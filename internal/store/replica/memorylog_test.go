@@ -55,7 +55,7 @@ func TestEpochNamesTheWitnessesOfADescriptorInTheLog(t *testing.T) {
 	next := &wire.Descriptor{Generation: 2, WitnessEpoch: 2, Witnesses: []*wire.Member{{Id: 2}}}
 	var log memoryLog
 	log.recordChanges([]raft.Entry{
-		{Position: routing.NewPosition(1, 2), Data: encodeCommand(&wire.Command{Change: &wire.Change{BaseGeneration: 1, Range: next}})},
+		{Position: routing.NewPosition(1, 2), Data: encodeCommand(&wire.Command{Change: &wire.Change{BaseGeneration: 1, Range: next}}, &EntryPool{})},
 	})
 	require.EqualValues(t, 1, log.findWitnesses(applied, 1)[0].Id)
 	require.EqualValues(t, 2, log.findWitnesses(applied, 2)[0].Id)

@@ -126,7 +126,7 @@ func (r *Replica) handleMissing(member *wire.Replica) {
 }
 
 func (r *Replica) receiveFromMember(encoded *wire.RaftMessage) {
-	message := decodeMessage(encoded, r.env.entryBuffer[:0])
+	message := decodeMessage(encoded, r.env.entryBuffer[:0], &r.env.EntryPool)
 	if r.isSkipPending() && (message.Type != raft.MsgPreVote || r.HasLiveQuorum()) {
 		r.adoptConstraintTerm()
 	}
