@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -180,6 +181,42 @@ func BenchmarkMainJob(b *testing.B) {
 	b.ReportMetric(h.getBytesPerKey(), "idle-disk-bytes/key")
 	require.NoError(b, h.engine.Compact(storage.AllKeys))
 	b.ReportMetric(h.getBytesPerKey(), "compacted-disk-bytes/key")
+}
+
+// BenchmarkCachedLookups reads like a cache's loop: in batches, between which other work has filled the CPU's caches. It
+// reports a compacted tree, and one with -write-count writes in its delta. Run it with -benchtime 1x.
+func BenchmarkCachedLookups(b *testing.B) {
+	const batchSize, batchCount = 48, 20_000
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	h := newHarness(b, true)
+	h.commitWrites(*keyCountFlag, func() (key, value []byte) {
+		return h.drawPut(h.drawAccount(func(t *tenant) float64 { return t.keyShare }))
+	})
+	require.NoError(b, h.engine.Compact(storage.AllKeys))
+	otherMemory := make([]byte, 64<<20)
+	measureLookups := func(phase string) {
+		var buffer []byte
+		durations := make([]time.Duration, batchCount)
+		for batchIndex := range durations {
+			var lookups [batchSize]storage.Lookup
+			for index := range lookups {
+				_, lookups[index].Key = h.drawKey(func(t *tenant) float64 { return t.readShare })
+			}
+			clear(otherMemory[batchIndex%256<<18:][:1<<18])
+			start := time.Now()
+			buffer = h.engine.TryGet(lookups[:], buffer[:0])
+			durations[batchIndex] = time.Since(start)
+			_, err := h.engine.Get(lookups[:], nil) // It fills the cache for later batches.
+			require.NoError(b, err)
+		}
+		slices.Sort(durations[batchCount/2:])
+		b.ReportMetric(float64(durations[batchCount*3/4])/batchSize, phase+"-ns/get")
+		b.ReportMetric(float64(len(h.engine.treeWriter.getTree().getDelta())), phase+"-runs")
+	}
+	measureLookups("compacted")
+	h.commitWrites(*writeCountFlag, h.drawWrite)
+	measureLookups("delta")
 }
 
 // BenchmarkUniform imports keys, and then overwrites and reads random ones. With a small -cache-bytes
