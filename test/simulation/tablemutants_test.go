@@ -11,5 +11,6 @@ var tableMutants = []mutant{
 	{"table-metadata-is-not-compared", tablePackage, replace("storage/table", "case !bytes.HasSuffix(data, f.appendTrailer(nil)):", "case false:")},
 	{"table-is-not-synced", tablePackage, replace("storage/blockio", "w.handle.SyncData()", "nil")},
 	{"pinned-block-is-evicted", blockioPackage, replace("storage/blockio", "state&pinMask != 0 || ", "")},
+	{"hint-outlasts-its-block", blockioPackage, replace("storage/blockio", "c.hintEpoch.Add(1)", "")},
 	{"pin-skips-key-check", blockioPackage, replace("storage/blockio", "if header.key == key {", "if true {")},
 }

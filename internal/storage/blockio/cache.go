@@ -40,6 +40,8 @@ const (
 	// useUnit and useMask are a saturating count of the hits, which eviction decrements.
 	useUnit = 1 << 24
 	useMask = 3 * useUnit
+	// isHinted is set once a BlockHint has named the frame's block.
+	isHinted = 1 << 26
 	// isReadable is set while the frame has the block of its key. Pin requires it.
 	isReadable = 1 << 31
 )
@@ -71,6 +73,8 @@ type Cache struct {
 	// headers is indexed by Frame.
 	headers []frameHeader
 	slots   slotTable
+	// hintEpoch rises before the frame of a hinted block is reused.
+	hintEpoch atomic.Uint32
 
 	_ [64]byte // keeps the fields above in the CPU caches of readers
 
@@ -256,8 +260,12 @@ func (c *Cache) freeWhenUnpinned(frame Frame) {
 // tryFree moves a frame that has a key to the free queue, unless it is pinned.
 func (c *Cache) tryFree(frame Frame) bool {
 	header := &c.headers[frame]
-	if state := header.state.Load(); state&pinMask != 0 || !header.state.CompareAndSwap(state, 0) {
+	state := header.state.Load()
+	if state&pinMask != 0 || !header.state.CompareAndSwap(state, 0) {
 		return false
+	}
+	if state&isHinted != 0 {
+		c.hintEpoch.Add(1)
 	}
 	c.slots.removeFrame(hashKey(header.key), frame)
 	c.moveFrame(frame, freeQueue)

@@ -197,3 +197,20 @@ func TestPinnedBlocksAreStableUnderConcurrentChanges(t *testing.T) {
 	cache.Remove(0, keyCount)
 	require.Zero(t, cache.GetStatistics().BlockBytes)
 }
+
+func TestHintLastsUntilItsBlockLeaves(t *testing.T) {
+	cache := newCache(t, 8)
+	var hint BlockHint
+	var line [LineBytes]byte
+	require.False(t, cache.CopyHintedLine(&line, &hint, 0))
+	cache.Insert(1, makeBlock(1), Filter)
+	_, frame := cache.Pin(1, cache.Find(1), true)
+	cache.SetHint(&hint, frame)
+	cache.Unpin(frame)
+
+	accessBlocks(t, cache, 100, 200, Probation)
+	require.True(t, cache.CopyHintedLine(&line, &hint, 2*LineBytes))
+	require.Equal(t, makeBlock(1)[2*LineBytes:][:LineBytes], line[:])
+	cache.Remove(1, 1)
+	require.False(t, cache.CopyHintedLine(&line, &hint, 0))
+}

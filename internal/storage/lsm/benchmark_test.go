@@ -207,11 +207,10 @@ func BenchmarkCachedLookups(b *testing.B) {
 			start := time.Now()
 			buffer = h.engine.TryGet(lookups[:], buffer[:0])
 			durations[batchIndex] = time.Since(start)
-			_, err := h.engine.Get(lookups[:], nil) // It fills the cache for later batches.
-			require.NoError(b, err)
+			require.True(b, lookups[0].IsDone, "-memory-bytes is too low")
 		}
-		slices.Sort(durations[batchCount/2:])
-		b.ReportMetric(float64(durations[batchCount*3/4])/batchSize, phase+"-ns/get")
+		slices.Sort(durations) // A low percentile varies least with the load of other CPUs.
+		b.ReportMetric(float64(durations[batchCount/50])/batchSize, phase+"-ns/get")
 		b.ReportMetric(float64(len(h.engine.treeWriter.getTree().getDelta())), phase+"-runs")
 	}
 	measureLookups("compacted")

@@ -104,7 +104,7 @@ func (e *Engine) startMemTable(minCapacity int) error {
 		return err
 	}
 	v := e.versions.current.Load()
-	e.versions.publish(slices.Concat([]*memTable{t}, v.memTables), v.tree, nil, nil)
+	e.versions.publish(slices.Concat([]*memTable{t}, v.memTables), v.tree, v.directory, nil, nil)
 	e.flusher.wake.notify()
 	return nil
 }

@@ -124,7 +124,7 @@ func (e *Engine) load(names []string, content *manifestContent) (err error) {
 	e.preloader.initialize(e)
 
 	t := content.buildTree(func(metadata table.Metadata) *file { return newFile(e.files.OpenFile(metadata)) })
-	e.versions.publish([]*memTable{first}, t, t.listMissing(nil), nil)
+	e.versions.publish([]*memTable{first}, t, newFileDirectory(t), t.listMissing(nil), nil)
 	e.treeWriter.salt = e.chooseSalt()
 	e.treeWriter.nextFileNumber.Store(content.nextFileNumber)
 	if len(t) > 0 {

@@ -14,7 +14,6 @@ type readBatch struct {
 	// pending has the lookups that no memtable answers, and fileLookups their searches in files.
 	pending     []*storage.Lookup
 	fileLookups []table.Lookup
-	files       []*table.File
 	keys        []memtable.HashedKey
 }
 
@@ -47,7 +46,9 @@ func (e *Engine) startReadBatch(lookups []storage.Lookup, buffer []byte) (*readB
 		buffer = []byte{} // An empty value is not nil.
 	}
 	buffer = b.searchMemTables(b.version.memTables, lookups, buffer)
-	b.selectFiles(b.version.tree)
+	for _, lookup := range b.pending {
+		b.fileLookups = append(b.fileLookups, table.Lookup{Key: lookup.Key, Files: b.version.directory.findFiles(lookup.Key)})
+	}
 	return b, buffer
 }
 
@@ -89,25 +90,12 @@ func (b *readBatch) searchMemTables(tables []*memTable, lookups []storage.Lookup
 	return buffer
 }
 
-func (b *readBatch) selectFiles(t tree) {
-	for _, lookup := range b.pending {
-		start := len(b.files)
-		for _, r := range t {
-			if e := r.findExtent(lookup.Key); e != nil {
-				e.file.Prefetch()
-				b.files = append(b.files, e.file.File)
-			}
-		}
-		b.fileLookups = append(b.fileLookups, table.Lookup{Key: lookup.Key, Files: b.files[start:]})
-	}
-}
-
 func (b *readBatch) release() {
 	b.version = nil
 	clear(b.pending)
 	clear(b.fileLookups)
 	clear(b.keys)
-	b.pending, b.fileLookups, b.files, b.keys = b.pending[:0], b.fileLookups[:0], b.files[:0], b.keys[:0]
+	b.pending, b.fileLookups, b.keys = b.pending[:0], b.fileLookups[:0], b.keys[:0]
 	readBatchPool.Put(b)
 }
 

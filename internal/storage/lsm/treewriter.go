@@ -130,7 +130,7 @@ func (w *treeWriter) commitTree(next tree, flushed *memTable, hasNewKeys bool) e
 		}
 		return e.damage.convertWriteError(err)
 	}
-	added, removed := next.listMissing(previous), previous.listMissing(next)
+	directory, added, removed := newFileDirectory(next), next.listMissing(previous), previous.listMissing(next)
 	e.commitMutex.Lock()
 	memTables := e.versions.current.Load().memTables
 	if flushed != nil {
@@ -140,7 +140,7 @@ func (w *treeWriter) commitTree(next tree, flushed *memTable, hasNewKeys bool) e
 		e.emptySpans.forgetAll()
 		e.prefixWatches.EndAll()
 	}
-	e.versions.publish(memTables, next, added, removed)
+	e.versions.publish(memTables, next, directory, added, removed)
 	e.commitMutex.Unlock()
 	e.damage.refresh()
 	return nil

@@ -26,6 +26,8 @@ type version struct {
 	// memTables is newest first. The version holds a reference to each.
 	memTables []*memTable
 	tree      tree
+	// directory is that of tree.
+	directory *fileDirectory
 	// pins counts the short reads, plus 1 while the version is current.
 	pins referenceCount
 }
@@ -100,8 +102,8 @@ func (s *versionSet) reportUnpin() {
 
 // publish makes a version current. added and removed are the differences of its tree from the current
 // one. Calls must not overlap.
-func (s *versionSet) publish(memTables []*memTable, t tree, added, removed []runExtent) {
-	next := &version{memTables: memTables, tree: t}
+func (s *versionSet) publish(memTables []*memTable, t tree, directory *fileDirectory, added, removed []runExtent) {
+	next := &version{memTables: memTables, tree: t, directory: directory}
 	next.pins.Store(1)
 	for _, table := range memTables {
 		table.references.Add(1)

@@ -8,9 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
-	"unsafe"
 
-	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/blockio"
 	"github.com/zephyrline/zephyr/internal/storage/page"
@@ -29,6 +27,8 @@ type File struct {
 
 // rootIndex holds a small root itself, so that one prefetch loads it.
 type rootIndex struct {
+	// filterHints has one element per block of the filter.
+	filterHints []blockio.BlockHint
 	index
 	memory [168]byte
 }
@@ -40,11 +40,6 @@ func (s *Store) OpenFile(metadata Metadata) *File {
 
 func (s *Store) openPath(path string, metadata Metadata) *File {
 	return &File{Metadata: metadata, firstCacheKey: blockio.Key(s.fileCount.Add(1)) << 32, store: s, source: blockio.File{Path: path}}
-}
-
-// Prefetch starts to load what a lookup reads first into the CPU's cache.
-func (f *File) Prefetch() {
-	prefetch.BytesForRead(&f.indexStart, int(unsafe.Offsetof(f.source)-unsafe.Offsetof(f.indexStart)))
 }
 
 // Close releases the memory and the descriptor of the file. It is idempotent.
@@ -238,7 +233,7 @@ func (f *File) getIndexPriority(block uint32) blockio.Priority {
 }
 
 func (f *File) setRoot(encoded []byte) {
-	root := new(rootIndex)
+	root := &rootIndex{filterHints: make([]blockio.BlockHint, f.rootStart-f.filterStart)}
 	if root.index = append(root.memory[:0], encoded...); f.root.CompareAndSwap(nil, root) {
 		f.store.addRootBytes(len(root.index))
 	}

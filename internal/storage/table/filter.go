@@ -4,6 +4,8 @@ import (
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/zephyrline/zephyr/internal/storage/blockio"
 )
 
 // A filter is a Bloom filter in which all bits of a key are in one cache line. The first line of each
@@ -11,7 +13,7 @@ import (
 const (
 	filterBitsPerKey = 12
 	filterProbeCount = 7
-	lineBytes        = 64
+	lineBytes        = blockio.LineBytes
 	linesPerBlock    = blockBytes/lineBytes - 1
 )
 

@@ -127,9 +127,12 @@ func (b *lookupBatch) startLookups(lookups []Lookup) {
 	for index := range lookups {
 		if lookup := &lookups[index]; !lookup.IsDone && lookup.Err == nil {
 			b.cursors[index] = cursor{Lookup: lookup}
-			b.cursors[index].startFile()
+			b.cursors[index].prefetchFilters(b.store.cache)
 			active = append(active, &b.cursors[index])
 		}
+	}
+	for _, c := range active {
+		c.startFile()
 	}
 	b.runFromCache(active)
 }
@@ -186,6 +189,9 @@ func (b *lookupBatch) stepFromCache(c *cursor) bool {
 		return false
 	}
 	defer b.store.cache.Unpin(c.frame)
+	if c.stage == stageFilter {
+		b.store.cache.SetHint(&c.file.root.Load().filterHints[c.needed.start-c.file.filterStart], c.frame)
+	}
 	if c.needed.count == 1 {
 		b.step(c, c.block[:])
 		return true
@@ -293,28 +299,54 @@ func (c *cursor) skipFile() {
 	c.startFile()
 }
 
+// prefetchFilters prepares startFile for all files. The key is usually in the last, which has no filter.
+func (c *cursor) prefetchFilters(cache *blockio.Cache) {
+	for _, file := range c.Files {
+		switch root := file.root.Load(); {
+		case root == nil:
+		case file.filterStart == file.rootStart:
+			prefetch.ForRead(root)
+		default:
+			block, offset := c.locateFilterLine(file)
+			cache.PrefetchHintedLine(&root.filterHints[block], offset)
+		}
+	}
+}
+
+func (c *cursor) locateFilterLine(file *File) (block, offset uint32) {
+	if c.hash == 0 {
+		c.hash = hashKey(c.Key)
+	}
+	return locateFilterLine(c.hash, file.rootStart-file.filterStart)
+}
+
+// startFile moves to the first of the files that no hinted filter excludes.
 func (c *cursor) startFile() {
-	if len(c.Files) == 0 {
-		c.finish(nil)
+	var line filterLine
+	for ; len(c.Files) > 0; c.Files = c.Files[1:] {
+		c.file = c.Files[0]
+		root := c.file.root.Load()
+		if root == nil {
+			// The root proves that this is the expected file, so it precedes the filter.
+			c.requestFrame(stageRoot, c.file.getRootExtent())
+			return
+		}
+		if c.file.filterStart != c.file.rootStart {
+			block, offset := c.locateFilterLine(c.file)
+			isCopied := c.file.store.cache.CopyHintedLine((*[lineBytes]byte)(&line), &root.filterHints[block], offset)
+			if !isCopied {
+				c.offset = offset
+				c.requestFrame(stageFilter, extent{c.file.filterStart + block, 1})
+				return
+			}
+			if !line.mayContain(c.hash) {
+				continue
+			}
+		}
+		c.searchRoot()
 		return
 	}
-	c.file = c.Files[0]
-	switch {
-	case c.file.root.Load() == nil:
-		// The root proves that this is the expected file, so it precedes the filter.
-		c.requestFrame(stageRoot, c.file.getRootExtent())
-	case c.file.filterStart == c.file.rootStart:
-		c.searchRoot()
-	default:
-		if c.hash == 0 {
-			c.hash = hashKey(c.Key)
-		}
-		// The key is usually in the last file, which has no filter to wait for.
-		prefetch.ForRead(c.Files[len(c.Files)-1].root.Load())
-		var block uint32
-		block, c.offset = locateFilterLine(c.hash, c.file.rootStart-c.file.filterStart)
-		c.requestFrame(stageFilter, extent{c.file.filterStart + block, 1})
-	}
+	c.finish(nil)
 }
 
 func (c *cursor) searchRoot() {
