@@ -32,7 +32,7 @@ func TestEveryFieldIsSent(t *testing.T) {
 	remove := &zephyrv1.DeleteRequest{
 		Bucket: "b", Key: "k", Account: "a", IfVersion: new(uint64(4)), ReturnPrevious: true, EnqueuePrevious: true, RequestId: "r", FirstSentAt: now,
 	}
-	for request, fieldCount := range map[proto.Message]int{get: 3, put: 19, remove: 12} {
+	for request, fieldCount := range map[proto.Message]int{get: 3, put: 22, remove: 16} {
 		require.Equal(t, fieldCount, request.ProtoReflect().Descriptor().Fields().Len())
 	}
 	f.client.Get(get, 0, recordResult[wire.GetReply](f))
