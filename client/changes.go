@@ -78,6 +78,8 @@ type AckChangesRequest struct {
 	Entries []Change
 	// Account defaults to the bucket of each entry.
 	Account string
+	// IsBackground is as in GetRequest.
+	IsBackground bool
 }
 
 // ListChanges returns one page of the change queue, ordered by bucket, key and revision. A change is
@@ -158,7 +160,7 @@ func (c *Client) AckChanges(ctx context.Context, request AckChangesRequest) erro
 	}
 	return acknowledgeInBatches(revisions, func(batch []*zephyrv1.ObjectRevision) error {
 		call := ackChangesMethod.allocateCall()
-		call.request = zephyrv1.AckChangesRequest{Entries: batch, Account: request.Account}
+		call.request = zephyrv1.AckChangesRequest{Entries: batch, Account: request.Account, IsBackground: request.IsBackground}
 		_, err := ackChangesMethod.execute(ctx, c, call)
 		return err
 	})

@@ -61,6 +61,8 @@ type AckGarbageRequest struct {
 	Entries []GarbageEntry
 	// Account defaults to the bucket of each entry.
 	Account string
+	// IsBackground is as in GetRequest.
+	IsBackground bool
 }
 
 // ListGarbage returns one page of the garbage queue, ordered by bucket, key and version. An entry is
@@ -100,7 +102,7 @@ func (c *Client) AckGarbage(ctx context.Context, request AckGarbageRequest) erro
 	}
 	return acknowledgeInBatches(versions, func(batch []*zephyrv1.ObjectVersion) error {
 		call := ackGarbageMethod.allocateCall()
-		call.request = zephyrv1.AckGarbageRequest{Entries: batch, Account: request.Account}
+		call.request = zephyrv1.AckGarbageRequest{Entries: batch, Account: request.Account, IsBackground: request.IsBackground}
 		_, err := ackGarbageMethod.execute(ctx, c, call)
 		return err
 	})

@@ -9,9 +9,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
-// ListRequest selects keys, as S3's ListObjectsV2 does. Bucket and Account are as in GetRequest.
+// ListRequest selects keys, as S3's ListObjectsV2 does. Bucket, Account and IsBackground are as in GetRequest.
 type ListRequest struct {
 	Bucket, Account string
+	IsBackground    bool
 
 	Prefix string
 	// Delimiter groups the keys that contain it after Prefix into common prefixes.
@@ -47,7 +48,7 @@ type ListItem struct {
 func (c *Client) List(ctx context.Context, request ListRequest) (*ListPage, error) {
 	call := listMethod.allocateCall()
 	call.request = zephyrv1.ListRequest{
-		Bucket: request.Bucket, Account: request.Account,
+		Bucket: request.Bucket, Account: request.Account, IsBackground: request.IsBackground,
 		Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
 		MaxKeys: int32(max(min(request.MaxKeys, keys.MaxListKeys), -1<<31)), PageToken: request.PageToken, SummaryOnly: request.SummaryOnly,
 	}

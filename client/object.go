@@ -40,11 +40,14 @@ type GetRequest struct {
 	Key string
 	// Account is the unit of fair queueing under overload. It defaults to Bucket.
 	Account string
+	// IsBackground makes the request use only spare capacity. Under load it waits, and is refused first.
+	IsBackground bool
 }
 
-// PutRequest describes a write. Bucket, Key and Account are as in GetRequest.
+// PutRequest describes a write. Bucket, Key, Account and IsBackground are as in GetRequest.
 type PutRequest struct {
 	Bucket, Key, Account string
+	IsBackground         bool
 
 	Size uint64
 	// Checksum has up to 64 bytes.
@@ -100,6 +103,7 @@ type PutResult struct {
 // DeleteRequest describes a delete. Its fields are as in PutRequest.
 type DeleteRequest struct {
 	Bucket, Key, Account string
+	IsBackground         bool
 	// Versioning, if set, makes the write add a delete marker, with SourceVersion and ModifiedAt.
 	Versioning    Versioning
 	SourceVersion string
@@ -138,7 +142,7 @@ func (c *Client) Get(ctx context.Context, request GetRequest) (*Object, error) {
 }
 
 func (r *GetRequest) encode(encoded *zephyrv1.GetRequest) {
-	*encoded = zephyrv1.GetRequest{Bucket: r.Bucket, Key: r.Key, Account: r.Account}
+	*encoded = zephyrv1.GetRequest{Bucket: r.Bucket, Key: r.Key, Account: r.Account, IsBackground: r.IsBackground}
 }
 
 // decodeResult takes ownership of value.
@@ -163,7 +167,7 @@ func (c *Client) Put(ctx context.Context, request PutRequest) (*PutResult, error
 
 func (r *PutRequest) encode(encoded *zephyrv1.PutRequest) {
 	*encoded = zephyrv1.PutRequest{
-		Bucket: r.Bucket, Key: r.Key, Account: r.Account,
+		Bucket: r.Bucket, Key: r.Key, Account: r.Account, IsBackground: r.IsBackground,
 		Size: r.Size, Checksum: r.Checksum, Location: r.Location, UserMetadata: r.UserMetadata, Attributes: r.Attributes, ModifiedAt: encodeTime(r.ModifiedAt),
 		Versioning: zephyrv1.Versioning(r.Versioning), SourceVersion: r.SourceVersion, IfVersion: r.IfVersion, IfAbsent: r.IfAbsent,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
@@ -196,7 +200,7 @@ func (c *Client) Delete(ctx context.Context, request DeleteRequest) (*DeleteResu
 
 func (r *DeleteRequest) encode(encoded *zephyrv1.DeleteRequest) {
 	*encoded = zephyrv1.DeleteRequest{
-		Bucket: r.Bucket, Key: r.Key, Account: r.Account, IfVersion: r.IfVersion,
+		Bucket: r.Bucket, Key: r.Key, Account: r.Account, IsBackground: r.IsBackground, IfVersion: r.IfVersion,
 		Versioning: zephyrv1.Versioning(r.Versioning), SourceVersion: r.SourceVersion, ModifiedAt: encodeTime(r.ModifiedAt),
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),

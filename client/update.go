@@ -15,6 +15,7 @@ var updateMethod = method[zephyrv1.UpdateRequest, wire.WriteReply, *wire.WriteRe
 // UpdateRequest describes a change of some fields of an object. The fields without a comment are as in PutRequest.
 type UpdateRequest struct {
 	Bucket, Key, Account string
+	IsBackground         bool
 	// At most one of these three names the version to update, to which the conditions then apply. The
 	// default is the current object.
 	Version       *uint64
@@ -54,7 +55,7 @@ func (c *Client) Update(ctx context.Context, request UpdateRequest) (*Object, er
 
 func (r *UpdateRequest) encode(encoded *zephyrv1.UpdateRequest) {
 	*encoded = zephyrv1.UpdateRequest{
-		Bucket: r.Bucket, Key: r.Key, Account: r.Account, Version: r.Version, NullVersion: r.NullVersion, SourceVersion: r.SourceVersion,
+		Bucket: r.Bucket, Key: r.Key, Account: r.Account, IsBackground: r.IsBackground, Version: r.Version, NullVersion: r.NullVersion, SourceVersion: r.SourceVersion,
 		Location: encodeOptional(r.Location), Attributes: encodeOptional(r.Attributes), SetMetadata: r.SetMetadata, RemoveMetadata: r.RemoveMetadata,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		IfVersion: r.IfVersion, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),

@@ -42,9 +42,10 @@ const (
 	VersioningSuspended = Versioning(zephyrv1.Versioning_VERSIONING_SUSPENDED)
 )
 
-// GetVersionRequest names a version. Bucket, Key and Account are as in GetRequest.
+// GetVersionRequest names a version. Bucket, Key, Account and IsBackground are as in GetRequest.
 type GetVersionRequest struct {
 	Bucket, Key, Account string
+	IsBackground         bool
 	// At most one of these three is set. Without any, the request names the latest version.
 	Version       *uint64
 	NullVersion   bool
@@ -61,6 +62,7 @@ type VersionEntry struct {
 // the conditions apply to that version.
 type DeleteVersionRequest struct {
 	Bucket, Key, Account string
+	IsBackground         bool
 	// Exactly one of these three is set.
 	Version       *uint64
 	NullVersion   bool
@@ -87,6 +89,7 @@ type DeleteVersionResult struct {
 // ListVersionsRequest selects versions, as S3's ListObjectVersions does. The fields without a comment are as in ListRequest.
 type ListVersionsRequest struct {
 	Bucket, Account string
+	IsBackground    bool
 
 	Prefix, Delimiter, StartAfter string
 	// StartAfterVersion, if not nil, adds the versions of the key StartAfter that are below it.
@@ -109,7 +112,7 @@ type VersionPage struct {
 func (c *Client) GetVersion(ctx context.Context, request GetVersionRequest) (*VersionEntry, error) {
 	call := getVersionMethod.allocateCall()
 	call.request = zephyrv1.GetVersionRequest{
-		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
+		Bucket: request.Bucket, Key: request.Key, Account: request.Account, IsBackground: request.IsBackground,
 		Version: request.Version, NullVersion: request.NullVersion, SourceVersion: request.SourceVersion,
 	}
 	reply, err := getVersionMethod.execute(ctx, c, call)
@@ -144,7 +147,7 @@ func (c *Client) DeleteVersion(ctx context.Context, request DeleteVersionRequest
 
 func (r *DeleteVersionRequest) encode(encoded *zephyrv1.DeleteVersionRequest) {
 	*encoded = zephyrv1.DeleteVersionRequest{
-		Bucket: r.Bucket, Key: r.Key, Account: r.Account, Version: r.Version, NullVersion: r.NullVersion, SourceVersion: r.SourceVersion,
+		Bucket: r.Bucket, Key: r.Key, Account: r.Account, IsBackground: r.IsBackground, Version: r.Version, NullVersion: r.NullVersion, SourceVersion: r.SourceVersion,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		IfVersion: r.IfVersion, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
 	}
@@ -154,7 +157,7 @@ func (r *DeleteVersionRequest) encode(encoded *zephyrv1.DeleteVersionRequest) {
 func (c *Client) ListVersions(ctx context.Context, request ListVersionsRequest) (*VersionPage, error) {
 	call := listVersionsMethod.allocateCall()
 	call.request = zephyrv1.ListVersionsRequest{
-		Bucket: request.Bucket, Account: request.Account,
+		Bucket: request.Bucket, Account: request.Account, IsBackground: request.IsBackground,
 		Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter, StartAfterVersion: request.StartAfterVersion,
 		MaxKeys: encodeMaxEntries(request.MaxKeys), PageToken: request.PageToken, SummaryOnly: request.SummaryOnly,
 	}

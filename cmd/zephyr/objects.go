@@ -19,6 +19,7 @@ import (
 const (
 	requestTimeout = 10 * time.Second
 
+	backgroundHelp      = "use only spare capacity"
 	accountHelp         = "unit of fair queueing (default: the bucket)"
 	attributesHelp      = "up to 256 bytes that a summary listing keeps"
 	returnPreviousHelp  = "also print the object as it was before"
@@ -31,6 +32,7 @@ func newGetCommand() *cobra.Command {
 	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
 	request := &zephyrv1.GetRequest{}
 	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
+	command.Flags().BoolVar(&request.IsBackground, "background", false, backgroundHelp)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -69,6 +71,7 @@ func newPutCommand() *cobra.Command {
 	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
+	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -106,6 +109,7 @@ func newDeleteCommand() *cobra.Command {
 	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
+	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {

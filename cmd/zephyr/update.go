@@ -30,6 +30,7 @@ func newUpdateCommand() *cobra.Command {
 	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
+	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {

@@ -24,6 +24,7 @@ func newGetVersionCommand() *cobra.Command {
 	request := &zephyrv1.GetVersionRequest{}
 	getSelector := addSelectorFlags(command, "print")
 	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
+	command.Flags().BoolVar(&request.IsBackground, "background", false, backgroundHelp)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -63,6 +64,7 @@ func newDeleteVersionCommand() *cobra.Command {
 	command.Flags().StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
 	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
+	command.Flags().BoolVar(&request.IsBackground, "background", false, backgroundHelp)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -102,6 +104,7 @@ and N for the null version. Paging is as for "zephyr list".`,
 	startAfterVersion := flags.Uint64("start-after-version", 0, "also list the versions of that key below this `VERSION`")
 	flags.StringVar(&request.PageToken, "page-token", "", "continue at this next_page_token")
 	flags.StringVar(&request.Account, "account", "", accountHelp)
+	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
 	flags.BoolVar(&request.SummaryOnly, "summary-only", false, "with --json, leave out each version's location and user metadata")
 	var maxItemCount int
 	flags.Var((*positiveCount)(&maxItemCount), "max-keys", "stop after this many versions and common prefixes (default: no limit)")

@@ -19,6 +19,9 @@ const (
 	maxQueueTime = maxAge / 2
 	// One request counts for at most 1/maxCostDivisor of Config.MaxInFlightCost.
 	maxCostDivisor = 4
+	// maxBackgroundCost bounds the background work that a loop runs, and so what a foreground request can find ahead
+	// of it in the sockets and the stores.
+	maxBackgroundCost = 256
 	// pageSampleCount is the inverse weight of a page in admitter.meanPageBytes.
 	pageSampleCount = 16
 )
@@ -40,7 +43,10 @@ type admitter struct {
 	server, timer *event.Trigger
 	isPosted      bool
 
-	runningCost, maxRunningCost int
+	// contendingCount counts the operations in queue that wait only for the loop. While there is none, a new one need not queue.
+	contendingCount int
+	// backgroundCost is a part of runningCost.
+	runningCost, backgroundCost, maxRunningCost int
 	// stalled shares the memory of the stalled operations among the pairs of a range and an account.
 	stalled *admission.FairBudget
 	// freeCost is what the iteration at iterationAt may still start, times two.
@@ -54,7 +60,15 @@ func newAdmitter(loop event.Loop, config *Config) *admitter {
 	a := &admitter{loop: loop, maxRunningCost: config.MaxInFlightCost, stalled: admission.NewFairBudget(max(config.MaxInFlightCost, defaultMaxInFlightCost))}
 	a.queue = admission.NewQueue(max(config.MaxInFlightCost, defaultMaxInFlightCost), admission.MaxStandingWait, func(o *operation, wait time.Duration) {
 		o.queueWait = max(wait, admission.MaxStandingWait)
-		o.shed(shedByCache)
+		a.countContender(o, -1)
+		switch {
+		case o.limit != nil && !o.limit.hasToken(loop.Now()):
+			o.shed(shedByAccountLimit)
+		case o.class == admission.ClassBackground:
+			o.shed(shedAsBackground)
+		default:
+			o.shed(shedByCache)
+		}
 	})
 	a.server, a.timer = event.NewTrigger(loop, a.serveQueue), event.NewTrigger(loop, a.serveQueue)
 	return a
@@ -68,13 +82,22 @@ func (a *admitter) capCost(cost int) int { return min(cost, max(1, a.maxRunningC
 func (a *admitter) submit(o *operation) {
 	now := a.beginIteration()
 	a.freeCost += o.cost
-	if (a.queue.IsEmpty() || o.hopCount >= 2) && a.tryStart(o, 0) == admission.Started {
+	if (a.queue.IsEmpty() || o.hopCount >= 2 || a.contendingCount == 0 && o.isContender()) && a.tryStart(o, 0) == admission.Started {
 		return
 	}
 	work := o.getWork(uint32(o.method.Kind))
 	work.Deadline = min(o.deadline, now+maxQueueTime)
 	a.queue.Push(work, o, now)
+	a.countContender(o, 1)
 	a.server.Schedule()
+}
+
+func (o *operation) isContender() bool { return o.limit == nil && o.class != admission.ClassBackground }
+
+func (a *admitter) countContender(o *operation, delta int) {
+	if o.isContender() {
+		a.contendingCount += delta
+	}
 }
 
 func (a *admitter) beginIteration() (now time.Duration) {
@@ -91,8 +114,12 @@ func (a *admitter) tryStart(o *operation, wait time.Duration) admission.Verdict 
 		// Two caches have admitted it already. One of them may be this one, where it would wait for itself.
 	case a.freeCost <= 0 || a.runningCost >= a.maxRunningCost:
 		return admission.ResourceFull
-	case o.method.Class == admission.ClassBackground && 2*a.runningCost >= a.maxRunningCost:
-		return admission.ResourceFull
+	case o.class == admission.ClassBackground && 2*a.runningCost >= a.maxRunningCost,
+		// Two caches that forward to each other would otherwise both wait.
+		o.class == admission.ClassBackground && o.hopCount == 0 && a.backgroundCost >= maxBackgroundCost:
+		return admission.FlowBlocked
+	case o.limit != nil && !o.limit.hasToken(a.iterationAt):
+		return admission.FlowBlocked
 	}
 	if o.deferredBytes > 0 && !o.client.TryReserve(o.deferredBytes) {
 		return admission.FlowBlocked
@@ -103,7 +130,10 @@ func (a *admitter) tryStart(o *operation, wait time.Duration) admission.Verdict 
 	if o.method.Kind == method.KindPage {
 		a.freeCost -= 2 * a.meanPageBytes / admission.BytesPerCost
 	}
-	a.runningCost += a.capCost(o.cost)
+	a.addRunningCost(o, 1)
+	if o.limit != nil {
+		o.limit.chargeRequest()
+	}
 	o.worker.poller.add(o)
 	if g, isGet := o.task.(*get); isGet {
 		o.worker.entries.enqueueGet(g)
@@ -113,8 +143,25 @@ func (a *admitter) tryStart(o *operation, wait time.Duration) admission.Verdict 
 	return admission.Started
 }
 
+func (a *admitter) addRunningCost(o *operation, sign int) {
+	cost := sign * a.capCost(o.cost)
+	if a.runningCost += cost; o.class == admission.ClassBackground {
+		a.backgroundCost += cost
+	}
+}
+
+// tryStartWaiting is tryStart for an operation in the queue, which may have ended and been reused when that returns.
+func (a *admitter) tryStartWaiting(o *operation, wait time.Duration) admission.Verdict {
+	isContender := o.isContender()
+	verdict := a.tryStart(o, wait)
+	if verdict == admission.Started && isContender {
+		a.contendingCount--
+	}
+	return verdict
+}
+
 func (a *admitter) serveQueue() {
-	a.queue.Serve(a.beginIteration(), a.tryStart)
+	a.queue.Serve(a.beginIteration(), a.tryStartWaiting)
 	if a.queue.IsEmpty() {
 		return
 	}
@@ -149,7 +196,7 @@ func (a *admitter) release(o *operation) {
 	if o.stage == stageStalled {
 		a.stalled.Release(o.stallKey, o.cost)
 	} else {
-		a.runningCost -= a.capCost(o.cost)
+		a.addRunningCost(o, -1)
 	}
 	if !a.queue.IsEmpty() {
 		a.server.Schedule()
@@ -158,6 +205,7 @@ func (a *admitter) release(o *operation) {
 
 // failWaiting ends the operations that have not started.
 func (a *admitter) failWaiting(text string) {
+	a.contendingCount = 0
 	for _, o := range a.queue.Extract(func(*operation) bool { return true }) {
 		o.fail(wire.Code_CODE_UNAVAILABLE, text)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -46,11 +47,19 @@ func (o *operation) awaitCredit(sender *admission.Sender[pendingCall], work admi
 type batchOwner struct {
 	account     uint32
 	isExclusive bool
+	// isBackground separates the batches of the classes.
+	isBackground bool
 }
 
-func getBatchOwner(account uint32, ticket *admission.Ticket) batchOwner {
+func (w *worker) getBatchOwner(work admission.Work, ticket *admission.Ticket) (owner batchOwner) {
 	if ticket.IsHeavy() {
-		return batchOwner{account, true}
+		owner.account, owner.isExclusive = work.Account, true
 	}
-	return batchOwner{}
+	owner.isBackground = w.isSentAsBackground(work.Class)
+	return owner
+}
+
+// isSentAsBackground returns wire.Message.IsBackground for work of class. A node of version 4 lacks that field.
+func (w *worker) isSentAsBackground(class admission.Class) bool {
+	return class == admission.ClassBackground && w.loop.GetIdentity().ClusterVersion >= clusterversion.V5
 }

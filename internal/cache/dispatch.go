@@ -2,6 +2,7 @@ package cache
 
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -50,11 +51,24 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 		w.rejectInvalid(r, err)
 		return
 	}
-	if m.MinVersion > clusterversion.Oldest {
-		if refusal := clusterversion.Require(w.loop.GetIdentity().ClusterVersion, m.MinVersion, "the call "+m.Name); refusal != nil {
+	minVersion := m.MinVersion
+	if r.class = m.Class; message.IsBackground || m.IsBackground(message) {
+		r.class, minVersion = admission.ClassBackground, max(minVersion, clusterversion.V5)
+	}
+	if minVersion > clusterversion.Oldest {
+		if refusal := clusterversion.Require(w.loop.GetIdentity().ClusterVersion, minVersion, "the call "+m.Name+" or one of its fields"); refusal != nil {
 			w.sendReply(r, rpc.WrapError(refusal), 0)
 			return
 		}
+	}
+	if r.hopCount == 0 {
+		r.limit = w.limiter.findLimit(m, message)
+	}
+	if r.limit != nil && r.limit.clusterRate == 0 {
+		reply := w.refuse(shedByAccountLimit)
+		reply.GetError().RetryAfterMilliseconds = blockedRetryMilliseconds
+		w.sendReply(r, reply, 0)
+		return
 	}
 	w.handlers[m.Index](r, message)
 }

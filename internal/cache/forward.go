@@ -95,6 +95,7 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 			done(reply)
 		}
 	}
+	message.IsBackground = o.worker.isSentAsBackground(o.class)
 	if hop.cache != nil {
 		o.worker.stats.forwards.Add(1)
 		message.HopCount = o.hopCount + 1

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/readpath"
@@ -108,7 +109,7 @@ func (l *localReader) newRead(replica *readpath.Replica, pending *fetch, now tim
 	if pending.scan == nil {
 		request.Keys = append(request.Keys, pending.key)
 	}
-	item := readpath.NewRead(replica, request, rpc.IncomingCall{Deadline: now + readTimeout}, l.onDone)
+	item := readpath.NewRead(replica, request, rpc.IncomingCall{Deadline: now + readTimeout, IsBackground: pending.work.Class == admission.ClassBackground}, l.onDone)
 	item.Context, item.WaitDeadline = pending, now+localWaitTimeout
 	return item
 }

@@ -62,7 +62,7 @@ func newMembership(workers []*worker, config *Config) *membership {
 		ClusterID:       config.ClusterID,
 		Logger:          config.Logger,
 		FillHeartbeat:   m.fillHeartbeat,
-		OnResponse:      m.probeStores,
+		OnResponse:      m.handleResponse,
 		OnClusterFound:  m.bindWorkers,
 		OnRoutingUpdate: m.distributeUpdate,
 
@@ -97,8 +97,13 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 		m.measured, m.measuredAt = current, m.loop.Now()
 		m.updateUnreachableStores()
 	}
-	m.report.IsServing = m.isServing()
+	m.report.IsServing, m.report.LimitUsages = m.isServing(), sumLimitUsages(m.workers)
 	heartbeat.Cache = proto.CloneOf(&m.report)
+}
+
+func (m *membership) handleResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
+	m.probeStores(response)
+	m.distributeLimits(response)
 }
 
 // bindWorkers gives the other loops the cluster ID that the link has given to its own.

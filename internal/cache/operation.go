@@ -81,7 +81,7 @@ func (o *operation) start() { o.worker.admitter.submit(o) }
 
 // getWork describes the operation to a queue or a sender.
 func (o *operation) getWork(lane uint32) admission.Work {
-	return admission.Work{Account: o.account, Lane: lane, Class: o.method.Class, Cost: max(1, o.cost), Deadline: o.deadline}
+	return admission.Work{Account: o.account, Lane: lane, Class: o.class, Cost: max(1, o.cost), Deadline: o.deadline}
 }
 
 // getStoreWork is getWork for the current attempt's call to a store.

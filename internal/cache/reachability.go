@@ -38,7 +38,7 @@ func (r *router) listUnreachableStores(members []*wire.Node) (ids []uint32) {
 }
 
 // probeStores collects CacheReport.reachable_store_ids for the next heartbeats.
-func (m *membership) probeStores(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
+func (m *membership) probeStores(response *wire.HeartbeatResponse) {
 	m.report.ReachableStoreIds = slices.DeleteFunc(m.report.ReachableStoreIds, func(id uint32) bool {
 		return !slices.ContainsFunc(response.ProbedStores, func(store *wire.Member) bool { return store.Id == id })
 	})

@@ -70,7 +70,7 @@ func (b *readBatch) prefetchFetches() {
 }
 
 func (f *fetcher) enqueueFetch(pending *fetch, store *storeClient, ticket admission.Ticket) {
-	batch := f.findBatch(pending, store, getBatchOwner(pending.work.Account, &ticket))
+	batch := f.findBatch(pending, store, f.worker.getBatchOwner(pending.work, &ticket))
 	batch.fetches, batch.tickets = append(batch.fetches, pending), append(batch.tickets, ticket)
 	batch.request.Accounts = append(batch.request.Accounts, pending.work.Account)
 	if pending.scan == nil {
@@ -92,7 +92,7 @@ func (f *fetcher) findBatch(pending *fetch, store *storeClient, owner batchOwner
 		batch.message.Body = &wire.Message_ReadRequest{ReadRequest: &batch.request}
 		batch.onReply = func(reply *wire.Message) { f.handleReply(batch, reply) }
 	}
-	batch.target, batch.store, batch.owner = target, store, owner
+	batch.target, batch.store, batch.owner, batch.message.IsBackground = target, store, owner, owner.isBackground
 	request := &batch.request
 	request.RangeId, request.WitnessEpoch = target.tag.RangeID, target.tag.WitnessEpoch
 	request.MinPosition, request.UseReadIndex, request.Scan = uint64(pending.minPosition), pending.isFallback, pending.scan

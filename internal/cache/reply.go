@@ -4,6 +4,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
@@ -29,6 +30,9 @@ type request struct {
 	hopCount   uint32
 	mayBeLost  bool
 	isIndirect bool
+	class      admission.Class
+	// limit is nil unless the account has one, and this is the first cache of the request.
+	limit *accountLimit
 	// reservedBytes is held in client's budget until the reply. deferredBytes is added to it at admission.
 	reservedBytes, deferredBytes int
 }

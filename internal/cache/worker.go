@@ -33,6 +33,7 @@ type worker struct {
 	load    loadMeter
 
 	admitter   *admitter
+	limiter    limiter
 	senders    admission.SenderCounter
 	isStopping bool
 	// spanListingCount counts the calls of ListSpans that wait for controllers.

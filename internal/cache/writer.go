@@ -80,7 +80,7 @@ func (w *writer) enqueueWrite(pending *write) {
 }
 
 func (w *writer) addToBatch(pending *write, ticket admission.Ticket) {
-	owner := getBatchOwner(pending.account, &ticket)
+	owner := pending.worker.getBatchOwner(pending.getWork(0), &ticket)
 	batch := pending.target.findOpenWrite(pending.store, owner)
 	if batch == nil || batch.sizeBytes >= maxWriteBatchBytes || batch.previousCount == admission.MaxCopyingWrites {
 		batch = w.openBatch(pending.target, pending.store, owner)
@@ -109,7 +109,7 @@ func (w *writer) openBatch(target *rangeState, store *storeClient, owner batchOw
 		batch.onReply = func(reply *wire.Message) { w.handleReply(batch, reply) }
 	}
 	batch.target, batch.store, batch.request.RangeId = target, store, target.tag.RangeID
-	batch.sizeBytes, batch.previousCount = 0, 0
+	batch.sizeBytes, batch.previousCount, batch.message.IsBackground = 0, 0, owner.isBackground
 	batch.owner, batch.previous, target.openWrite = owner, target.openWrite, batch
 	w.open = append(w.open, batch)
 	if w.load.isCrowded {

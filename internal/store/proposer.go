@@ -82,7 +82,7 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 
 func (p *proposer) queueWrites(batch *writeBatch, account uint32) {
 	work := getWriteWork(batch.rangeID, account, batch.cost)
-	batch.account, work.Deadline = account, batch.call.Deadline
+	batch.account, work.Class, work.Deadline = account, batch.call.GetClass(), batch.call.Deadline
 	p.waiting.Push(work, batch, p.loop.Now())
 	p.server.Schedule()
 }

@@ -9,3 +9,8 @@ import (
 func (o *Operator) ChangeSetting(change *zephyrv1.ChangeSettingRequest, done func(reply *wire.Message)) {
 	o.controllers.Call(&wire.Control{Body: &wire.Control_ChangeSetting{ChangeSetting: change}}, operatorTimeout, done)
 }
+
+// ChangeLimit sets or removes an account's limit.
+func (o *Operator) ChangeLimit(change *zephyrv1.ChangeLimitRequest, done func(reply *wire.Message)) {
+	o.controllers.Call(&wire.Control{Body: &wire.Control_ChangeLimit{ChangeLimit: change}}, operatorTimeout, done)
+}

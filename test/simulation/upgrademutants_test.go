@@ -6,7 +6,7 @@ var upgradeMutants = []mutant{
 	{"ranges-of-two-versions-merge", "internal/base/routing", replace("base/routing", "left.StateMachineVersion == right.StateMachineVersion && ", "")},
 	{"unknown-entry-is-applied", statePackage, replace("store/apply", "cmp.Or(command.CheckKnownFields(), ", "cmp.Or(")},
 	{"old-node-stays-connected", "internal/net/transport", replace("base/event", "peerVersion < i.ClusterVersion", "false")},
-	{"delayed-setting-applies", scenariosPackage, replace("control/controller", "change.GetIfRevision() != c.settings.GetRevision()", "false")},
+	{"delayed-setting-applies", scenariosPackage, replace("control/controller", "expectedRevision != c.settings.GetRevision()", "false")},
 }
 
 func init() { mutants = append(mutants, upgradeMutants...) }

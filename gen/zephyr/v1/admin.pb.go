@@ -2169,7 +2169,7 @@ var File_zephyr_v1_admin_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\"\x12\n" +
+	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\x1a\x16zephyr/v1/limits.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\x96\t\n" +
@@ -2359,7 +2359,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x1b\n" +
 	"\tleader_id\x18\x03 \x01(\rR\bleaderId\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress2\x96\b\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress2\xaf\t\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.zephyr.v1.GetStatusRequest\x1a\x1c.zephyr.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -2376,7 +2376,10 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x10GetUpgradeStatus\x12\".zephyr.v1.GetUpgradeStatusRequest\x1a#.zephyr.v1.GetUpgradeStatusResponse\x12X\n" +
 	"\x0fFinalizeUpgrade\x12!.zephyr.v1.FinalizeUpgradeRequest\x1a\".zephyr.v1.FinalizeUpgradeResponse\x12O\n" +
 	"\fListSettings\x12\x1e.zephyr.v1.ListSettingsRequest\x1a\x1f.zephyr.v1.ListSettingsResponse\x12R\n" +
-	"\rChangeSetting\x12\x1f.zephyr.v1.ChangeSettingRequest\x1a .zephyr.v1.ChangeSettingResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
+	"\rChangeSetting\x12\x1f.zephyr.v1.ChangeSettingRequest\x1a .zephyr.v1.ChangeSettingResponse\x12I\n" +
+	"\n" +
+	"ListLimits\x12\x1c.zephyr.v1.ListLimitsRequest\x1a\x1d.zephyr.v1.ListLimitsResponse\x12L\n" +
+	"\vChangeLimit\x12\x1d.zephyr.v1.ChangeLimitRequest\x1a\x1e.zephyr.v1.ChangeLimitResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
 var (
 	file_zephyr_v1_admin_proto_rawDescOnce sync.Once
@@ -2426,12 +2429,16 @@ var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*FinalizeUpgradeRequest)(nil),   // 31: zephyr.v1.FinalizeUpgradeRequest
 	(*ListSettingsRequest)(nil),      // 32: zephyr.v1.ListSettingsRequest
 	(*ChangeSettingRequest)(nil),     // 33: zephyr.v1.ChangeSettingRequest
-	(*MaintenanceResponse)(nil),      // 34: zephyr.v1.MaintenanceResponse
-	(*ExportPartResponse)(nil),       // 35: zephyr.v1.ExportPartResponse
-	(*GetUpgradeStatusResponse)(nil), // 36: zephyr.v1.GetUpgradeStatusResponse
-	(*FinalizeUpgradeResponse)(nil),  // 37: zephyr.v1.FinalizeUpgradeResponse
-	(*ListSettingsResponse)(nil),     // 38: zephyr.v1.ListSettingsResponse
-	(*ChangeSettingResponse)(nil),    // 39: zephyr.v1.ChangeSettingResponse
+	(*ListLimitsRequest)(nil),        // 34: zephyr.v1.ListLimitsRequest
+	(*ChangeLimitRequest)(nil),       // 35: zephyr.v1.ChangeLimitRequest
+	(*MaintenanceResponse)(nil),      // 36: zephyr.v1.MaintenanceResponse
+	(*ExportPartResponse)(nil),       // 37: zephyr.v1.ExportPartResponse
+	(*GetUpgradeStatusResponse)(nil), // 38: zephyr.v1.GetUpgradeStatusResponse
+	(*FinalizeUpgradeResponse)(nil),  // 39: zephyr.v1.FinalizeUpgradeResponse
+	(*ListSettingsResponse)(nil),     // 40: zephyr.v1.ListSettingsResponse
+	(*ChangeSettingResponse)(nil),    // 41: zephyr.v1.ChangeSettingResponse
+	(*ListLimitsResponse)(nil),       // 42: zephyr.v1.ListLimitsResponse
+	(*ChangeLimitResponse)(nil),      // 43: zephyr.v1.ChangeLimitResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
@@ -2463,22 +2470,26 @@ var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	31, // 26: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
 	32, // 27: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
 	33, // 28: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
-	1,  // 29: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	10, // 30: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	14, // 31: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	16, // 32: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	18, // 33: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	34, // 34: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
-	20, // 35: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	35, // 36: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	23, // 37: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	25, // 38: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
-	36, // 39: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
-	37, // 40: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
-	38, // 41: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
-	39, // 42: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
-	29, // [29:43] is the sub-list for method output_type
-	15, // [15:29] is the sub-list for method input_type
+	34, // 29: zephyr.v1.AdminService.ListLimits:input_type -> zephyr.v1.ListLimitsRequest
+	35, // 30: zephyr.v1.AdminService.ChangeLimit:input_type -> zephyr.v1.ChangeLimitRequest
+	1,  // 31: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	10, // 32: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	14, // 33: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	16, // 34: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	18, // 35: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	36, // 36: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
+	20, // 37: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	37, // 38: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	23, // 39: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	25, // 40: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	38, // 41: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
+	39, // 42: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
+	40, // 43: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
+	41, // 44: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
+	42, // 45: zephyr.v1.AdminService.ListLimits:output_type -> zephyr.v1.ListLimitsResponse
+	43, // 46: zephyr.v1.AdminService.ChangeLimit:output_type -> zephyr.v1.ChangeLimitResponse
+	31, // [31:47] is the sub-list for method output_type
+	15, // [15:31] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2490,6 +2501,7 @@ func file_zephyr_v1_admin_proto_init() {
 		return
 	}
 	file_zephyr_v1_backup_proto_init()
+	file_zephyr_v1_limits_proto_init()
 	file_zephyr_v1_maintenance_proto_init()
 	file_zephyr_v1_settings_proto_init()
 	file_zephyr_v1_upgrade_proto_init()

@@ -278,7 +278,9 @@ type GetRequest struct {
 	// 1 to 1,024 bytes of UTF-8.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The unit of fair queueing, up to 255 bytes. Defaults to the bucket.
-	Account       string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	Account string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	// The request uses only spare capacity, and is shed first.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *GetRequest) GetAccount() string {
 		return x.Account
 	}
 	return ""
+}
+
+func (x *GetRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 type GetResponse struct {
@@ -420,7 +429,9 @@ type PutRequest struct {
 	// may have. Requires VERSIONING_ENABLED.
 	SourceVersion string `protobuf:"bytes,21,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	// Up to 256 bytes. Unless it is empty, a change with this label enters the change queue atomically with the write.
-	ChangeLabel   string `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	ChangeLabel string `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +620,13 @@ func (x *PutRequest) GetChangeLabel() string {
 	return ""
 }
 
+func (x *PutRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type PutResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -682,6 +700,8 @@ type DeleteRequest struct {
 	SourceVersion string                 `protobuf:"bytes,14,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	ModifiedAt    *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
 	ChangeLabel   string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,6 +848,13 @@ func (x *DeleteRequest) GetChangeLabel() string {
 	return ""
 }
 
+func (x *DeleteRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type DeleteResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Previous *Object                `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
@@ -911,8 +938,10 @@ type UpdateRequest struct {
 	NullVersion     bool                   `protobuf:"varint,17,opt,name=null_version,json=nullVersion,proto3" json:"null_version,omitempty"`
 	SourceVersion   *string                `protobuf:"bytes,18,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
 	ChangeLabel     string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRequest) Reset() {
@@ -1078,6 +1107,13 @@ func (x *UpdateRequest) GetChangeLabel() string {
 	return ""
 }
 
+func (x *UpdateRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type UpdateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Object        *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -1125,7 +1161,9 @@ func (x *UpdateResponse) GetObject() *Object {
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 1,000, with at most one write per key, except that delete_version may name several versions of one.
-	Operations    []*BatchOperation `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	Operations []*BatchOperation `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	// Makes each operation a background request.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1203,13 @@ func (x *BatchRequest) GetOperations() []*BatchOperation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *BatchRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 type BatchOperation struct {
@@ -1565,7 +1610,9 @@ type ListRequest struct {
 	MaxKeys   int32  `protobuf:"varint,6,opt,name=max_keys,json=maxKeys,proto3" json:"max_keys,omitempty"`
 	PageToken string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Leaves out location and user_metadata, as an S3 listing does.
-	SummaryOnly   bool `protobuf:"varint,8,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
+	SummaryOnly bool `protobuf:"varint,8,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1656,6 +1703,13 @@ func (x *ListRequest) GetSummaryOnly() bool {
 	return false
 }
 
+func (x *ListRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type ListResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Objects        []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
@@ -1727,6 +1781,8 @@ type GetVersionRequest struct {
 	Version       *uint64                `protobuf:"varint,4,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	NullVersion   bool                   `protobuf:"varint,5,opt,name=null_version,json=nullVersion,proto3" json:"null_version,omitempty"`
 	SourceVersion *string                `protobuf:"bytes,6,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1801,6 +1857,13 @@ func (x *GetVersionRequest) GetSourceVersion() string {
 		return *x.SourceVersion
 	}
 	return ""
+}
+
+func (x *GetVersionRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 // GetVersionResponse has the fields of VersionEntry.
@@ -1884,8 +1947,10 @@ type DeleteVersionRequest struct {
 	RequestId       string                 `protobuf:"bytes,13,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	FirstSentAt     *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	ChangeLabel     string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteVersionRequest) Reset() {
@@ -2023,6 +2088,13 @@ func (x *DeleteVersionRequest) GetChangeLabel() string {
 	return ""
 }
 
+func (x *DeleteVersionRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type DeleteVersionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The removed version, if it existed.
@@ -2082,8 +2154,10 @@ type ListVersionsRequest struct {
 	SummaryOnly bool   `protobuf:"varint,8,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
 	// If set, the listing also has the versions of the key start_after that are below this one.
 	StartAfterVersion *uint64 `protobuf:"varint,9,opt,name=start_after_version,json=startAfterVersion,proto3,oneof" json:"start_after_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListVersionsRequest) Reset() {
@@ -2177,6 +2251,13 @@ func (x *ListVersionsRequest) GetStartAfterVersion() uint64 {
 		return *x.StartAfterVersion
 	}
 	return 0
+}
+
+func (x *ListVersionsRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 type ListVersionsResponse struct {
@@ -2308,8 +2389,10 @@ type ListGarbageRequest struct {
 	// Leaves out the objects that were replaced more recently.
 	MinAge *durationpb.Duration `protobuf:"bytes,3,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
 	// 0 means 1,000, which is also the cap.
-	MaxEntries    int32  `protobuf:"varint,4,opt,name=max_entries,json=maxEntries,proto3" json:"max_entries,omitempty"`
-	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	MaxEntries int32  `protobuf:"varint,4,opt,name=max_entries,json=maxEntries,proto3" json:"max_entries,omitempty"`
+	PageToken  string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Without effect: the call is always background work.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2377,6 +2460,13 @@ func (x *ListGarbageRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListGarbageRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 type ListGarbageResponse struct {
@@ -2509,7 +2599,9 @@ type AckGarbageRequest struct {
 	// Up to 1,000. One that is not in the queue has no effect.
 	Entries []*ObjectVersion `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Defaults to the bucket of each entry.
-	Account       string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2556,6 +2648,13 @@ func (x *AckGarbageRequest) GetAccount() string {
 		return x.Account
 	}
 	return ""
+}
+
+func (x *AckGarbageRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 type ObjectVersion struct {
@@ -2716,8 +2815,10 @@ type ListChangesRequest struct {
 	// If set, only the changes of these keys are listed.
 	Span *KeySpan `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
 	// 0 means 1,000, which is also the cap.
-	MaxEntries    int32  `protobuf:"varint,4,opt,name=max_entries,json=maxEntries,proto3" json:"max_entries,omitempty"`
-	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	MaxEntries int32  `protobuf:"varint,4,opt,name=max_entries,json=maxEntries,proto3" json:"max_entries,omitempty"`
+	PageToken  string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Without effect: the call is always background work.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2785,6 +2886,13 @@ func (x *ListChangesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListChangesRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 type ListChangesResponse struct {
@@ -2951,7 +3059,9 @@ type AckChangesRequest struct {
 	// Up to 1,000. One that is not in the queue has no effect.
 	Entries []*ObjectRevision `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Defaults to the bucket of each entry.
-	Account       string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2998,6 +3108,13 @@ func (x *AckChangesRequest) GetAccount() string {
 		return x.Account
 	}
 	return ""
+}
+
+func (x *AckChangesRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 type ObjectRevision struct {
@@ -3108,8 +3225,10 @@ type ListSpansRequest struct {
 	// Adjacent ranges share a span until it has about this much data. 0 gives each range its own span.
 	TargetBytes uint64 `protobuf:"varint,5,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
 	// Leaves out the ranges whose change queue is reported as empty. That is only a hint, which may be out of date.
-	HasChanges    bool   `protobuf:"varint,6,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
-	PageToken     string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	HasChanges bool   `protobuf:"varint,6,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
+	PageToken  string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Without effect: the call is always background work.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3193,6 +3312,13 @@ func (x *ListSpansRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListSpansRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type ListSpansResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without has_changes, the spans of all pages tile the selected keys.
@@ -3271,14 +3397,15 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x0esource_version\x18\f \x01(\tR\rsourceVersion\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x0f\x10\x10\"P\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x0f\x10\x10\"u\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
-	"\aaccount\x18\x03 \x01(\tR\aaccount\"8\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"8\n" +
 	"\vGetResponse\x12)\n" +
-	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xcb\a\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xf0\a\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
@@ -3313,7 +3440,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"versioning\x18\x14 \x01(\x0e2\x15.zephyr.v1.VersioningR\n" +
 	"versioning\x12%\n" +
 	"\x0esource_version\x18\x15 \x01(\tR\rsourceVersion\x12!\n" +
-	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x1a?\n" +
+	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
@@ -3323,7 +3451,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\f_if_location\"g\n" +
 	"\vPutResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12-\n" +
-	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xb6\x05\n" +
+	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xdb\x05\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -3349,14 +3477,15 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x0esource_version\x18\x0e \x01(\tR\rsourceVersion\x12;\n" +
 	"\vmodified_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"modifiedAt\x12!\n" +
-	"\fchange_label\x18\x1e \x01(\tR\vchangeLabelB\r\n" +
+	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackgroundB\r\n" +
 	"\v_if_versionB\x0e\n" +
 	"\f_if_revisionB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
 	"\f_if_location\"w\n" +
 	"\x0eDeleteResponse\x12-\n" +
 	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\x126\n" +
-	"\rdelete_marker\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\fdeleteMarker\"\x98\a\n" +
+	"\rdelete_marker\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\fdeleteMarker\"\xbd\a\n" +
 	"\rUpdateRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -3384,7 +3513,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\rfirst_sent_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12!\n" +
 	"\fnull_version\x18\x11 \x01(\bR\vnullVersion\x12*\n" +
 	"\x0esource_version\x18\x12 \x01(\tH\aR\rsourceVersion\x88\x01\x01\x12!\n" +
-	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x1a>\n" +
+	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\x1a>\n" +
 	"\x10SetMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
@@ -3398,11 +3528,12 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\f_if_locationB\x11\n" +
 	"\x0f_source_version\";\n" +
 	"\x0eUpdateResponse\x12)\n" +
-	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"I\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"n\n" +
 	"\fBatchRequest\x129\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x19.zephyr.v1.BatchOperationR\n" +
-	"operations\"\xa3\x02\n" +
+	"operations\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"\xa3\x02\n" +
 	"\x0eBatchOperation\x12)\n" +
 	"\x03get\x18\x01 \x01(\v2\x15.zephyr.v1.GetRequestH\x00R\x03get\x12)\n" +
 	"\x03put\x18\x02 \x01(\v2\x15.zephyr.v1.PutRequestH\x00R\x03put\x122\n" +
@@ -3425,7 +3556,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"BatchError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf3\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x98\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
@@ -3436,25 +3567,27 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\bmax_keys\x18\x06 \x01(\x05R\amaxKeys\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\a \x01(\tR\tpageToken\x12!\n" +
-	"\fsummary_only\x18\b \x01(\bR\vsummaryOnly\"\x92\x01\n" +
+	"\fsummary_only\x18\b \x01(\bR\vsummaryOnly\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"\x92\x01\n" +
 	"\fListResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.zephyr.v1.ObjectR\aobjects\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageTokenJ\x04\b\x0f\x10\x10\"\xe4\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageTokenJ\x04\b\x0f\x10\x10\"\x89\x02\n" +
 	"\x11GetVersionRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x1d\n" +
 	"\aversion\x18\x04 \x01(\x04H\x00R\aversion\x88\x01\x01\x12!\n" +
 	"\fnull_version\x18\x05 \x01(\bR\vnullVersion\x12*\n" +
-	"\x0esource_version\x18\x06 \x01(\tH\x01R\rsourceVersion\x88\x01\x01B\n" +
+	"\x0esource_version\x18\x06 \x01(\tH\x01R\rsourceVersion\x88\x01\x01\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackgroundB\n" +
 	"\n" +
 	"\b_versionB\x11\n" +
 	"\x0f_source_version\"\x86\x01\n" +
 	"\x12GetVersionResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12\x1b\n" +
 	"\tis_latest\x18\x02 \x01(\bR\bisLatest\x12(\n" +
-	"\x10is_delete_marker\x18\x03 \x01(\bR\x0eisDeleteMarker\"\x86\x05\n" +
+	"\x10is_delete_marker\x18\x03 \x01(\bR\x0eisDeleteMarker\"\xab\x05\n" +
 	"\x14DeleteVersionRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -3476,7 +3609,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\r \x01(\tR\trequestId\x12>\n" +
 	"\rfirst_sent_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12!\n" +
-	"\fchange_label\x18\x1e \x01(\tR\vchangeLabelB\n" +
+	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackgroundB\n" +
 	"\n" +
 	"\b_versionB\x11\n" +
 	"\x0f_source_versionB\r\n" +
@@ -3485,7 +3619,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\f_if_checksumB\x0e\n" +
 	"\f_if_location\"F\n" +
 	"\x15DeleteVersionResponse\x12-\n" +
-	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xc8\x02\n" +
+	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xed\x02\n" +
 	"\x13ListVersionsRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
@@ -3497,7 +3631,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\a \x01(\tR\tpageToken\x12!\n" +
 	"\fsummary_only\x18\b \x01(\bR\vsummaryOnly\x123\n" +
-	"\x13start_after_version\x18\t \x01(\x04H\x00R\x11startAfterVersion\x88\x01\x01B\x16\n" +
+	"\x13start_after_version\x18\t \x01(\x04H\x00R\x11startAfterVersion\x88\x01\x01\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackgroundB\x16\n" +
 	"\x14_start_after_version\"\x9c\x01\n" +
 	"\x14ListVersionsResponse\x123\n" +
 	"\bversions\x18\x01 \x03(\v2\x17.zephyr.v1.VersionEntryR\bversions\x12'\n" +
@@ -3506,7 +3641,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\fVersionEntry\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12\x1b\n" +
 	"\tis_latest\x18\x02 \x01(\bR\bisLatest\x12(\n" +
-	"\x10is_delete_marker\x18\x03 \x01(\bR\x0eisDeleteMarker\"\xba\x01\n" +
+	"\x10is_delete_marker\x18\x03 \x01(\bR\x0eisDeleteMarker\"\xdf\x01\n" +
 	"\x12ListGarbageRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x122\n" +
@@ -3514,7 +3649,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\vmax_entries\x18\x04 \x01(\x05R\n" +
 	"maxEntries\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"p\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"p\n" +
 	"\x13ListGarbageResponse\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.zephyr.v1.GarbageEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb9\x01\n" +
@@ -3523,10 +3659,11 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x06object\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12;\n" +
 	"\vreplaced_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"replacedAt\x12)\n" +
-	"\x10original_version\x18\x04 \x01(\x04R\x0foriginalVersion\"a\n" +
+	"\x10original_version\x18\x04 \x01(\x04R\x0foriginalVersion\"\x86\x01\n" +
 	"\x11AckGarbageRequest\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.zephyr.v1.ObjectVersionR\aentries\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\tR\aaccount\"S\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"S\n" +
 	"\rObjectVersion\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -3534,7 +3671,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x12AckGarbageResponse\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xae\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xd3\x01\n" +
 	"\x12ListChangesRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12&\n" +
@@ -3542,7 +3679,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\vmax_entries\x18\x04 \x01(\x05R\n" +
 	"maxEntries\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"j\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"j\n" +
 	"\x13ListChangesResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.zephyr.v1.ChangeR\achanges\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xc1\x02\n" +
@@ -3555,15 +3693,16 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\bprevious\x18\x06 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\x12!\n" +
 	"\fchange_label\x18\a \x01(\tR\vchangeLabel\x12=\n" +
 	"\fcommitted_at\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAtJ\x04\b\b\x10\tJ\x04\b\x0f\x10\x10\"b\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAtJ\x04\b\b\x10\tJ\x04\b\x0f\x10\x10\"\x87\x01\n" +
 	"\x11AckChangesRequest\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.zephyr.v1.ObjectRevisionR\aentries\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\tR\aaccount\"V\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"V\n" +
 	"\x0eObjectRevision\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"\x14\n" +
-	"\x12AckChangesResponse\"\xe7\x01\n" +
+	"\x12AckChangesResponse\"\x8c\x02\n" +
 	"\x10ListSpansRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
@@ -3573,7 +3712,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\vhas_changes\x18\x06 \x01(\bR\n" +
 	"hasChanges\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\a \x01(\tR\tpageToken\"e\n" +
+	"page_token\x18\a \x01(\tR\tpageToken\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"e\n" +
 	"\x11ListSpansResponse\x12(\n" +
 	"\x05spans\x18\x01 \x03(\v2\x12.zephyr.v1.KeySpanR\x05spans\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken*Z\n" +

@@ -78,6 +78,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.Bucket = m.Bucket
 	r.Key = m.Key
 	r.Account = m.Account
+	r.IsBackground = m.IsBackground
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -125,6 +126,7 @@ func (m *PutRequest) CloneVT() *PutRequest {
 	r.Versioning = m.Versioning
 	r.SourceVersion = m.SourceVersion
 	r.ChangeLabel = m.ChangeLabel
+	r.IsBackground = m.IsBackground
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -211,6 +213,7 @@ func (m *DeleteRequest) CloneVT() *DeleteRequest {
 	r.SourceVersion = m.SourceVersion
 	r.ModifiedAt = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.ModifiedAt).CloneVT())
 	r.ChangeLabel = m.ChangeLabel
+	r.IsBackground = m.IsBackground
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
@@ -272,6 +275,7 @@ func (m *UpdateRequest) CloneVT() *UpdateRequest {
 	r.FirstSentAt = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.FirstSentAt).CloneVT())
 	r.NullVersion = m.NullVersion
 	r.ChangeLabel = m.ChangeLabel
+	r.IsBackground = m.IsBackground
 	if rhs := m.Version; rhs != nil {
 		tmpVal := *rhs
 		r.Version = &tmpVal
@@ -353,6 +357,7 @@ func (m *BatchRequest) CloneVT() *BatchRequest {
 		return (*BatchRequest)(nil)
 	}
 	r := new(BatchRequest)
+	r.IsBackground = m.IsBackground
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*BatchOperation, len(rhs))
 		for k, v := range rhs {
@@ -565,6 +570,7 @@ func (m *ListRequest) CloneVT() *ListRequest {
 	r.MaxKeys = m.MaxKeys
 	r.PageToken = m.PageToken
 	r.SummaryOnly = m.SummaryOnly
+	r.IsBackground = m.IsBackground
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -614,6 +620,7 @@ func (m *GetVersionRequest) CloneVT() *GetVersionRequest {
 	r.Key = m.Key
 	r.Account = m.Account
 	r.NullVersion = m.NullVersion
+	r.IsBackground = m.IsBackground
 	if rhs := m.Version; rhs != nil {
 		tmpVal := *rhs
 		r.Version = &tmpVal
@@ -666,6 +673,7 @@ func (m *DeleteVersionRequest) CloneVT() *DeleteVersionRequest {
 	r.RequestId = m.RequestId
 	r.FirstSentAt = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.FirstSentAt).CloneVT())
 	r.ChangeLabel = m.ChangeLabel
+	r.IsBackground = m.IsBackground
 	if rhs := m.Version; rhs != nil {
 		tmpVal := *rhs
 		r.Version = &tmpVal
@@ -733,6 +741,7 @@ func (m *ListVersionsRequest) CloneVT() *ListVersionsRequest {
 	r.MaxKeys = m.MaxKeys
 	r.PageToken = m.PageToken
 	r.SummaryOnly = m.SummaryOnly
+	r.IsBackground = m.IsBackground
 	if rhs := m.StartAfterVersion; rhs != nil {
 		tmpVal := *rhs
 		r.StartAfterVersion = &tmpVal
@@ -806,6 +815,7 @@ func (m *ListGarbageRequest) CloneVT() *ListGarbageRequest {
 	r.MinAge = (*durationpb.Duration)((*durationpb1.Duration)(m.MinAge).CloneVT())
 	r.MaxEntries = m.MaxEntries
 	r.PageToken = m.PageToken
+	r.IsBackground = m.IsBackground
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -867,6 +877,7 @@ func (m *AckGarbageRequest) CloneVT() *AckGarbageRequest {
 	}
 	r := new(AckGarbageRequest)
 	r.Account = m.Account
+	r.IsBackground = m.IsBackground
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*ObjectVersion, len(rhs))
 		for k, v := range rhs {
@@ -956,6 +967,7 @@ func (m *ListChangesRequest) CloneVT() *ListChangesRequest {
 	r.Span = m.Span.CloneVT()
 	r.MaxEntries = m.MaxEntries
 	r.PageToken = m.PageToken
+	r.IsBackground = m.IsBackground
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1021,6 +1033,7 @@ func (m *AckChangesRequest) CloneVT() *AckChangesRequest {
 	}
 	r := new(AckChangesRequest)
 	r.Account = m.Account
+	r.IsBackground = m.IsBackground
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*ObjectRevision, len(rhs))
 		for k, v := range rhs {
@@ -1086,6 +1099,7 @@ func (m *ListSpansRequest) CloneVT() *ListSpansRequest {
 	r.TargetBytes = m.TargetBytes
 	r.HasChanges = m.HasChanges
 	r.PageToken = m.PageToken
+	r.IsBackground = m.IsBackground
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1195,6 +1209,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		return false
 	}
 	if this.Account != that.Account {
+		return false
+	}
+	if this.IsBackground != that.IsBackground {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1307,6 +1324,9 @@ func (this *PutRequest) EqualVT(that *PutRequest) bool {
 	if this.ChangeLabel != that.ChangeLabel {
 		return false
 	}
+	if this.IsBackground != that.IsBackground {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1391,6 +1411,9 @@ func (this *DeleteRequest) EqualVT(that *DeleteRequest) bool {
 		return false
 	}
 	if this.ChangeLabel != that.ChangeLabel {
+		return false
+	}
+	if this.IsBackground != that.IsBackground {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1503,6 +1526,9 @@ func (this *UpdateRequest) EqualVT(that *UpdateRequest) bool {
 	if this.ChangeLabel != that.ChangeLabel {
 		return false
 	}
+	if this.IsBackground != that.IsBackground {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1554,6 +1580,9 @@ func (this *BatchRequest) EqualVT(that *BatchRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.IsBackground != that.IsBackground {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1984,6 +2013,9 @@ func (this *ListRequest) EqualVT(that *ListRequest) bool {
 	if this.SummaryOnly != that.SummaryOnly {
 		return false
 	}
+	if this.IsBackground != that.IsBackground {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2061,6 +2093,9 @@ func (this *GetVersionRequest) EqualVT(that *GetVersionRequest) bool {
 		return false
 	}
 	if p, q := this.SourceVersion, that.SourceVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsBackground != that.IsBackground {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2149,6 +2184,9 @@ func (this *DeleteVersionRequest) EqualVT(that *DeleteVersionRequest) bool {
 	if this.ChangeLabel != that.ChangeLabel {
 		return false
 	}
+	if this.IsBackground != that.IsBackground {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2209,6 +2247,9 @@ func (this *ListVersionsRequest) EqualVT(that *ListVersionsRequest) bool {
 		return false
 	}
 	if p, q := this.StartAfterVersion, that.StartAfterVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsBackground != that.IsBackground {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2312,6 +2353,9 @@ func (this *ListGarbageRequest) EqualVT(that *ListGarbageRequest) bool {
 	if this.PageToken != that.PageToken {
 		return false
 	}
+	if this.IsBackground != that.IsBackground {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2412,6 +2456,9 @@ func (this *AckGarbageRequest) EqualVT(that *AckGarbageRequest) bool {
 	if this.Account != that.Account {
 		return false
 	}
+	if this.IsBackground != that.IsBackground {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2504,6 +2551,9 @@ func (this *ListChangesRequest) EqualVT(that *ListChangesRequest) bool {
 		return false
 	}
 	if this.PageToken != that.PageToken {
+		return false
+	}
+	if this.IsBackground != that.IsBackground {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2618,6 +2668,9 @@ func (this *AckChangesRequest) EqualVT(that *AckChangesRequest) bool {
 	if this.Account != that.Account {
 		return false
 	}
+	if this.IsBackground != that.IsBackground {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2694,6 +2747,9 @@ func (this *ListSpansRequest) EqualVT(that *ListSpansRequest) bool {
 		return false
 	}
 	if this.PageToken != that.PageToken {
+		return false
+	}
+	if this.IsBackground != that.IsBackground {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2904,6 +2960,18 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Account) > 0 {
 		i -= len(m.Account)
 		copy(dAtA[i:], m.Account)
@@ -3000,6 +3068,18 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ChangeLabel) > 0 {
 		i -= len(m.ChangeLabel)
@@ -3277,6 +3357,18 @@ func (m *DeleteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ChangeLabel) > 0 {
 		i -= len(m.ChangeLabel)
 		copy(dAtA[i:], m.ChangeLabel)
@@ -3485,6 +3577,18 @@ func (m *UpdateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ChangeLabel) > 0 {
 		i -= len(m.ChangeLabel)
@@ -3722,6 +3826,18 @@ func (m *BatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Operations) > 0 {
 		for iNdEx := len(m.Operations) - 1; iNdEx >= 0; iNdEx-- {
@@ -4160,6 +4276,18 @@ func (m *ListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SummaryOnly {
 		i--
 		if m.SummaryOnly {
@@ -4311,6 +4439,18 @@ func (m *GetVersionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SourceVersion != nil {
 		i -= len(*m.SourceVersion)
 		copy(dAtA[i:], *m.SourceVersion)
@@ -4449,6 +4589,18 @@ func (m *DeleteVersionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ChangeLabel) > 0 {
 		i -= len(m.ChangeLabel)
@@ -4638,6 +4790,18 @@ func (m *ListVersionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.StartAfterVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StartAfterVersion))
@@ -4858,6 +5022,18 @@ func (m *ListGarbageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.PageToken) > 0 {
 		i -= len(m.PageToken)
 		copy(dAtA[i:], m.PageToken)
@@ -5044,6 +5220,18 @@ func (m *AckGarbageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Account) > 0 {
 		i -= len(m.Account)
 		copy(dAtA[i:], m.Account)
@@ -5227,6 +5415,18 @@ func (m *ListChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.PageToken) > 0 {
 		i -= len(m.PageToken)
@@ -5443,6 +5643,18 @@ func (m *AckChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Account) > 0 {
 		i -= len(m.Account)
 		copy(dAtA[i:], m.Account)
@@ -5579,6 +5791,18 @@ func (m *ListSpansRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.PageToken) > 0 {
 		i -= len(m.PageToken)
@@ -5763,6 +5987,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsBackground {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5871,6 +6098,9 @@ func (m *PutRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsBackground {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5956,6 +6186,9 @@ func (m *DeleteRequest) SizeVT() (n int) {
 	l = len(m.ChangeLabel)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsBackground {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6061,6 +6294,9 @@ func (m *UpdateRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsBackground {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6090,6 +6326,9 @@ func (m *BatchRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsBackground {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6327,6 +6566,9 @@ func (m *ListRequest) SizeVT() (n int) {
 	if m.SummaryOnly {
 		n += 2
 	}
+	if m.IsBackground {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6384,6 +6626,9 @@ func (m *GetVersionRequest) SizeVT() (n int) {
 	if m.SourceVersion != nil {
 		l = len(*m.SourceVersion)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsBackground {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6469,6 +6714,9 @@ func (m *DeleteVersionRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsBackground {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6525,6 +6773,9 @@ func (m *ListVersionsRequest) SizeVT() (n int) {
 	}
 	if m.StartAfterVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StartAfterVersion))
+	}
+	if m.IsBackground {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6601,6 +6852,9 @@ func (m *ListGarbageRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsBackground {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6665,6 +6919,9 @@ func (m *AckGarbageRequest) SizeVT() (n int) {
 	l = len(m.Account)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsBackground {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6743,6 +7000,9 @@ func (m *ListChangesRequest) SizeVT() (n int) {
 	l = len(m.PageToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsBackground {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6824,6 +7084,9 @@ func (m *AckChangesRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsBackground {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6890,6 +7153,9 @@ func (m *ListSpansRequest) SizeVT() (n int) {
 	l = len(m.PageToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsBackground {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7517,6 +7783,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Account = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8374,6 +8660,26 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChangeLabel = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8999,6 +9305,26 @@ func (m *DeleteRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChangeLabel = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9817,6 +10143,26 @@ func (m *UpdateRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChangeLabel = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9989,6 +10335,26 @@ func (m *BatchRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11056,6 +11422,26 @@ func (m *ListRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SummaryOnly = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11425,6 +11811,26 @@ func (m *GetVersionRequest) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.SourceVersion = &s
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12020,6 +12426,26 @@ func (m *DeleteVersionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChangeLabel = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12409,6 +12835,26 @@ func (m *ListVersionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartAfterVersion = &v
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12887,6 +13333,26 @@ func (m *ListGarbageRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PageToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13295,6 +13761,26 @@ func (m *AckGarbageRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Account = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13801,6 +14287,26 @@ func (m *ListChangesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PageToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14328,6 +14834,26 @@ func (m *AckChangesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Account = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14767,6 +15293,26 @@ func (m *ListSpansRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PageToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15527,6 +16073,26 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Account = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16401,6 +16967,26 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChangeLabel = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17044,6 +17630,26 @@ func (m *DeleteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChangeLabel = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17886,6 +18492,26 @@ func (m *UpdateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChangeLabel = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18058,6 +18684,26 @@ func (m *BatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19161,6 +19807,26 @@ func (m *ListRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SummaryOnly = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19554,6 +20220,26 @@ func (m *GetVersionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			s := stringValue
 			m.SourceVersion = &s
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20167,6 +20853,26 @@ func (m *DeleteVersionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChangeLabel = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20580,6 +21286,26 @@ func (m *ListVersionsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StartAfterVersion = &v
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21078,6 +21804,26 @@ func (m *ListGarbageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PageToken = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21498,6 +22244,26 @@ func (m *AckGarbageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Account = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22018,6 +22784,26 @@ func (m *ListChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PageToken = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22565,6 +23351,26 @@ func (m *AckChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Account = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23028,6 +23834,26 @@ func (m *ListSpansRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PageToken = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,13 +1,18 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// maxTokenAge is how long a TokenBucket saves up unused tokens.
-const maxTokenAge = 50 * time.Millisecond
+// defaultMaxTokenAge is that of a TokenBucket without MaxAge.
+const defaultMaxTokenAge = 50 * time.Millisecond
 
 // TokenBucket limits the rate at which a resource starts work. Work is charged after it has started, so the balance
 // can be negative. The zero value has no limit.
 type TokenBucket struct {
+	// MaxAge is how long the bucket saves up unused tokens.
+	MaxAge time.Duration
 	// rate is in tokens per second, or 0 for no limit.
 	rate, tokens float64
 	updatedAt    time.Duration
@@ -42,6 +47,6 @@ func (b *TokenBucket) Charge(count int) {
 }
 
 func (b *TokenBucket) refill(now time.Duration) {
-	b.tokens = min(b.tokens+b.rate*(now-b.updatedAt).Seconds(), b.rate*maxTokenAge.Seconds())
+	b.tokens = min(b.tokens+b.rate*(now-b.updatedAt).Seconds(), b.rate*cmp.Or(b.MaxAge, defaultMaxTokenAge).Seconds())
 	b.updatedAt = now
 }

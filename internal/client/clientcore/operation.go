@@ -31,6 +31,7 @@ type Operation struct {
 	minVersion clusterversion.Version
 	// account is the hash of the account of the request.
 	account uint32
+	class   admission.Class
 	// sentAt is the start of the latest attempt.
 	sentAt time.Duration
 
@@ -67,7 +68,7 @@ func (o *Operation) isWrite() bool { return o.method.Kind == method.KindWrite }
 
 // getWork describes the next attempt to a sender.
 func (o *Operation) getWork() admission.Work {
-	return admission.Work{Account: o.account, Lane: uint32(o.method.Kind), Class: o.method.Class, Cost: o.cost, Deadline: o.latestStart}
+	return admission.Work{Account: o.account, Lane: uint32(o.method.Kind), Class: o.class, Cost: o.cost, Deadline: o.latestStart}
 }
 
 func (o *Operation) complete(reply *wire.Message, failure *wire.Error) {
@@ -152,7 +153,7 @@ func (c *Client) Get(
 		return c.rejectInvalidRequest(getReceiver(done), err)
 	}
 	a := c.allocateGet()
-	a.request.Bucket, a.request.Key, a.request.Account = request.Bucket, request.Key, request.Account
+	a.request.Bucket, a.request.Key, a.request.Account, a.request.IsBackground = request.Bucket, request.Key, request.Account, request.IsBackground
 	o := &a.operation
 	a.body.Get, o.message.Body, o.receiver = &a.request, &a.body, getReceiver(done)
 	c.routeOperation(o, method.Get.Method)
@@ -167,7 +168,7 @@ func (c *Client) Put(
 		return c.rejectInvalidRequest(writeReceiver(done), err)
 	}
 	a := &allocation[wire.Message_Put, zephyrv1.PutRequest]{request: zephyrv1.PutRequest{
-		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
+		Bucket: request.Bucket, Key: request.Key, Account: request.Account, IsBackground: request.IsBackground,
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
 		Attributes: request.Attributes, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
@@ -191,7 +192,7 @@ func (c *Client) Delete(
 		return c.rejectInvalidRequest(writeReceiver(done), err)
 	}
 	a := &allocation[wire.Message_Delete, zephyrv1.DeleteRequest]{request: zephyrv1.DeleteRequest{
-		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
+		Bucket: request.Bucket, Key: request.Key, Account: request.Account, IsBackground: request.IsBackground,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
 		ChangeLabel: request.ChangeLabel, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
 		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
@@ -243,6 +244,9 @@ func (c *Client) routeOperation(o *Operation, m *method.Method) {
 	target := m.GetTarget(&o.message)
 	o.method, o.account = m, keys.HashAccount(0, target.Account, target.Bucket)
 	o.minVersion = m.GetMinVersion(&o.message)
+	if o.class = m.Class; m.IsBackground(&o.message) {
+		o.class = admission.ClassBackground
+	}
 	c.router.locateKey(o, target.Bucket, target.Key)
 	switch m.Kind {
 	case method.KindLookup:

@@ -23,16 +23,16 @@ const (
 func TestEveryFieldIsSent(t *testing.T) {
 	f := newFixture(t, Config{})
 	now := timestamppb.New(f.client.loop.WallTime())
-	get := &zephyrv1.GetRequest{Bucket: "b", Key: "k", Account: "a"}
+	get := &zephyrv1.GetRequest{Bucket: "b", Key: "k", Account: "a", IsBackground: true}
 	put := &zephyrv1.PutRequest{
-		Bucket: "b", Key: "k", Account: "a", Size: 1, Checksum: []byte{2}, Location: []byte{3},
+		Bucket: "b", Key: "k", Account: "a", IsBackground: true, Size: 1, Checksum: []byte{2}, Location: []byte{3},
 		UserMetadata: map[string]string{"n": "v"}, IfVersion: new(uint64(4)), ReturnPrevious: true, EnqueuePrevious: true, RequestId: "r", FirstSentAt: now,
 	}
-	create := &zephyrv1.PutRequest{Bucket: "b", Key: "k", IfAbsent: true, RequestId: "r", FirstSentAt: now}
+	create := &zephyrv1.PutRequest{Bucket: "b", Key: "k", IfAbsent: true, IsBackground: true, RequestId: "r", FirstSentAt: now}
 	remove := &zephyrv1.DeleteRequest{
-		Bucket: "b", Key: "k", Account: "a", IfVersion: new(uint64(4)), ReturnPrevious: true, EnqueuePrevious: true, RequestId: "r", FirstSentAt: now,
+		Bucket: "b", Key: "k", Account: "a", IsBackground: true, IfVersion: new(uint64(4)), ReturnPrevious: true, EnqueuePrevious: true, RequestId: "r", FirstSentAt: now,
 	}
-	for request, fieldCount := range map[proto.Message]int{get: 3, put: 22, remove: 16} {
+	for request, fieldCount := range map[proto.Message]int{get: 4, put: 23, remove: 17} {
 		require.Equal(t, fieldCount, request.ProtoReflect().Descriptor().Fields().Len())
 	}
 	f.client.Get(get, 0, recordResult[wire.GetReply](f))

@@ -6,6 +6,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/control/member"
 )
 
 // Stores stop waiting for a revoked witness, so no cache may use its answers by the time that a
@@ -31,6 +32,9 @@ const driftMarginDivisor = 5
 // grantLease sends response with a lease. response must show the state from after r arrived.
 func (c *cellController) grantLease(r request, response *wire.HeartbeatResponse) {
 	response.LeaseMilliseconds, response.IntervalMilliseconds = uint32(c.config.LeaseDuration.Milliseconds()), c.getIdleInterval()
+	if len(response.LimitUsages) > 0 { // The shares of a limit take a few heartbeats to settle.
+		response.IntervalMilliseconds = min(response.IntervalMilliseconds, uint32(member.HeartbeatInterval.Milliseconds()))
+	}
 	c.term.Range.ConfirmLeadership(func() { c.replyToHeartbeat(r, response) })
 }
 

@@ -84,7 +84,7 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	m.finishConfirmedRevocations()
 	response := &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: m.getCacheRoster(), Members: m.listNodesSince(heartbeat.ConfirmedRosterVersion)}
 	if heartbeat.Cache != nil {
-		response.ProbedStores = c.caches.probedStores
+		response.ProbedStores, response.LimitUsages = c.caches.probedStores, c.caches.getLimitUsages()
 	}
 	c.grantLease(r, response)
 }

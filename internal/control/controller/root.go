@@ -38,11 +38,15 @@ type rootController struct {
 	pairedAt  time.Duration
 	pairing   placement.Pairing
 	caller    *member.Caller
+	// limitUsages is the sum over the cells at limitsSummedAt.
+	limitUsages    []*wire.LimitUsage
+	limitsSummedAt time.Duration
 }
 
 type cellSummary struct {
-	usage      *wire.CellUsage // nil if the cell takes no part in moves
-	receivedAt time.Duration
+	usage       *wire.CellUsage // nil if the cell takes no part in moves
+	limitUsages []*wire.LimitUsage
+	receivedAt  time.Duration
 }
 
 func newRootController(env *environment, state *persistentState) *rootController {
@@ -86,6 +90,8 @@ func (c *rootController) handleRequest(r request, control *wire.Control) {
 		c.replyWithSettings(r)
 	case *wire.Control_ChangeSetting:
 		c.handleChangeSetting(r, body.ChangeSetting)
+	case *wire.Control_ChangeLimit:
+		c.handleChangeLimit(r, body.ChangeLimit)
 	case *wire.Control_ListCells:
 		c.directory.handleListCells(r, body.ListCells)
 	default:
@@ -125,13 +131,14 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 		update.Cells = []*wire.Cell{report.Cell}
 	}
 	c.updateDirectory(update)
-	c.summaries[cell] = cellSummary{usage: report.Usage, receivedAt: c.loop.Now()}
+	c.summaries[cell] = cellSummary{usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now()}
 	c.pairCells()
 
 	c.outrankRevision(report.SettingsRevision)
 	response := c.getMissingChanges(report)
 	response.Settings = settings.GetIfNewer(c.settings, report.SettingsRevision)
 	response.RootAddresses, response.Total, response.MigrationTargets = c.getAddresses(), c.pairing.Total, c.pairing.SpaceTargets[cell]
+	response.LimitUsages = c.sumLimitUsages()
 	response.RootRange, response.ClusterVersion = c.term.Range.GetDescriptor(), c.getClusterVersion().Encode()
 	if report.Cell.State == wire.CellState_CELL_STATE_DRAINING {
 		response.MigrationTargets = c.pairing.DrainTargets

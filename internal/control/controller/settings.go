@@ -45,28 +45,46 @@ func (c *cellController) adoptSettings(received *wire.Settings) {
 // a recovery of the root range has lost writes.
 func (c *rootController) outrankRevision(reportedRevision uint64) {
 	if reportedRevision > c.settings.GetRevision() {
-		c.commitSettings(&wire.Settings{Revision: reportedRevision + 1, Values: c.settings.GetValues()})
+		c.commitSettings(&wire.Settings{Revision: reportedRevision + 1, Values: c.settings.GetValues(), Limits: c.settings.GetLimits()})
 	}
 }
 
 func (c *rootController) handleChangeSetting(r request, change *zephyrv1.ChangeSettingRequest) {
+	definition, err := settings.Validate(change)
+	next := c.settings
+	if err == nil && definition.GetText(c.settings) != change.GetValue() {
+		next = settings.Apply(c.settings, change)
+	}
+	c.finishChange(r, settings.SettingsCommand, change.GetIfRevision(), next, err)
+}
+
+func (c *rootController) handleChangeLimit(r request, change *zephyrv1.ChangeLimitRequest) {
+	var next *wire.Settings
+	err := settings.ValidateLimit(change.GetLimit())
+	if err == nil {
+		next, err = settings.ApplyLimit(c.settings, change.Limit)
+	}
+	c.finishChange(r, settings.LimitCommand, change.GetIfRevision(), next, err)
+}
+
+// finishChange commits next, unless the change of command is invalid or expects another revision.
+func (c *rootController) finishChange(r request, command string, expectedRevision uint64, next *wire.Settings, err error) {
 	// An earlier release does not start a controller whose range has an unknown record.
-	if refusal := clusterversion.Require(c.getClusterVersion(), clusterversion.V5, `"zephyr settings"`); refusal != nil {
+	if refusal := clusterversion.Require(c.getClusterVersion(), clusterversion.V5, command); refusal != nil {
 		r.send(rpc.WrapError(refusal))
 		return
 	}
-	definition, err := settings.Validate(change)
 	switch {
 	case err != nil:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return
-	case definition.GetText(c.settings) == change.GetValue(): // also the repetition of an applied change
-	case change.GetIfRevision() != c.settings.GetRevision():
+	case next == c.settings: // also the repetition of an applied change
+	case expectedRevision != c.settings.GetRevision():
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "the settings have revision %d, expected %d: another change came first",
-			c.settings.GetRevision(), change.GetIfRevision())
+			c.settings.GetRevision(), expectedRevision)
 		return
 	default:
-		c.commitSettings(settings.Apply(c.settings, change))
+		c.commitSettings(next)
 	}
 	c.replyWithSettings(r)
 }

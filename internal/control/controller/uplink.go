@@ -41,6 +41,9 @@ type uplink struct {
 	total                         *wire.CellUsage
 	migrationTargets, loadTargets []*wire.CellUsage
 
+	// limitUsages is from the last response too.
+	limitUsages []*wire.LimitUsage
+
 	// announcedRootAddresses is from the last AnnounceRoot, until the root has answered.
 	announcedRootAddresses []string
 	// isDirectoryCurrent means that the root's last response has left no change of the directory out.
@@ -112,7 +115,7 @@ func (u *uplink) sendReport() {
 	report := &wire.CellReport{
 		ClusterId: c.term.Bootstrap.ClusterId, FounderIncarnation: c.term.Bootstrap.Incarnations[0], Cell: c.caches.published,
 		Spans:            slices.Clone(u.unconfirmedSpans[:min(len(u.unconfirmedSpans), routing.SpansPerUpdate)]),
-		DirectoryVersion: c.directory.header.Version, SettingsRevision: c.settings.GetRevision(),
+		DirectoryVersion: c.directory.header.Version, SettingsRevision: c.settings.GetRevision(), LimitUsages: c.caches.sumLimitUsages(),
 	}
 	if c.scheduler.assessment != nil {
 		report.Usage = c.scheduler.assessment.Usage
@@ -131,6 +134,7 @@ func (u *uplink) callRoot(report *wire.CellReport) {
 	}, reportTimeout, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetCellReport()
 		u.total, u.loadTargets, u.migrationTargets = response.GetTotal(), response.GetLoadTargets(), response.GetMigrationTargets()
+		u.limitUsages = response.GetLimitUsages()
 		u.isDirectoryCurrent = response.GetUpdate().GetIsComplete()
 		if response != nil {
 			u.handleResponse(response)

@@ -6,12 +6,19 @@
 package settings
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// The commands that change the settings, as errors name them.
+const (
+	SettingsCommand = `"zephyr settings"`
+	LimitCommand    = `"zephyr limit"`
 )
 
 // maxValueBytes is far above the length of any sensible value.
@@ -96,11 +103,7 @@ func Validate(change *zephyrv1.ChangeSettingRequest) (*Definition, error) {
 
 // Apply returns the next revision of current, which may be nil, with a valid change.
 func Apply(current *wire.Settings, change *zephyrv1.ChangeSettingRequest) *wire.Settings {
-	next := &wire.Settings{}
-	if current != nil {
-		next = current.CloneVT()
-	}
-	next.Revision++
+	next := newRevision(current)
 	index, isSet := findValue(next, change.Name)
 	if isSet {
 		next.Values = slices.Delete(next.Values, index, index+1)
@@ -108,6 +111,12 @@ func Apply(current *wire.Settings, change *zephyrv1.ChangeSettingRequest) *wire.
 	if change.Value != nil {
 		next.Values = slices.Insert(next.Values, index, &wire.SettingValue{Name: change.Name, Value: *change.Value})
 	}
+	return next
+}
+
+func newRevision(current *wire.Settings) *wire.Settings {
+	next := cmp.Or(current.CloneVT(), &wire.Settings{})
+	next.Revision++
 	return next
 }
 

@@ -63,8 +63,9 @@ type Method struct {
 	Field protowire.Number
 
 	// Validate returns an error that names the first invalid or unknown field of the request.
-	Validate  func(*wire.Message) error
-	GetTarget func(*wire.Message) Target
+	Validate     func(*wire.Message) error
+	GetTarget    func(*wire.Message) Target
+	IsBackground func(*wire.Message) bool
 	// GetMinVersion returns the lowest cluster version that has the call and all fields that the request sets.
 	GetMinVersion func(*wire.Message) clusterversion.Version
 	// EstimateReplyBytes returns the memory that a cache may use to answer the request.
@@ -124,6 +125,7 @@ type definition[Request any] struct {
 type requestPointer[Request any] interface {
 	*Request
 	knownfields.Checker
+	GetIsBackground() bool
 }
 
 // define adds a method to All.
@@ -141,11 +143,12 @@ func define[Request any, Pointer requestPointer[Request]](d definition[Request])
 			return d.validate(request)
 		},
 		GetMinVersion: func(message *wire.Message) clusterversion.Version {
-			if d.hasVersion5Field != nil && d.hasVersion5Field(d.unwrap(message)) {
+			if request := d.unwrap(message); Pointer(request).GetIsBackground() || d.hasVersion5Field != nil && d.hasVersion5Field(request) {
 				return clusterversion.V5
 			}
 			return d.MinVersion
 		},
+		IsBackground:       func(message *wire.Message) bool { return Pointer(d.unwrap(message)).GetIsBackground() },
 		GetTarget:          func(message *wire.Message) Target { return d.getTarget(d.unwrap(message)) },
 		EstimateReplyBytes: func(message *wire.Message) int { return d.estimateReplyBytes(d.unwrap(message)) },
 	}

@@ -20,6 +20,8 @@ type IncomingCall struct {
 	Deadline time.Duration
 	// QueueWait is how long the call has waited in an admission.Queue.
 	QueueWait time.Duration
+	// IsBackground is that of the request's message.
+	IsBackground bool
 
 	// loop is nil unless the reply has a grant.
 	loop       event.Loop
@@ -28,7 +30,15 @@ type IncomingCall struct {
 
 // NewIncomingCall returns the return address of request, which arrived on conn at the loop time now.
 func NewIncomingCall(conn event.Conn, request *wire.Message, now time.Duration) IncomingCall {
-	return IncomingCall{Conn: conn, ID: request.CallId, Deadline: now + GetTimeout(request)}
+	return IncomingCall{Conn: conn, ID: request.CallId, Deadline: now + GetTimeout(request), IsBackground: request.IsBackground}
+}
+
+// GetClass returns the class of a call that serves a client.
+func (c IncomingCall) GetClass() admission.Class {
+	if c.IsBackground {
+		return admission.ClassBackground
+	}
+	return admission.ClassForeground
 }
 
 // WithGrant returns c, which has arrived in this iteration of loop, for a caller that is an admission.Sender.

@@ -16,7 +16,7 @@ import (
 func (s *service) ListSettings(
 	ctx context.Context, _ *connect.Request[zephyrv1.ListSettingsRequest],
 ) (*connect.Response[zephyrv1.ListSettingsResponse], error) {
-	current, err := s.readSettings(ctx)
+	current, err := s.readSettings(ctx, settings.SettingsCommand)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (s *service) ChangeSetting(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	current, err := s.readSettings(ctx)
+	current, err := s.readSettings(ctx, settings.SettingsCommand)
 	if err != nil {
 		return nil, err
 	}
@@ -55,8 +55,8 @@ func (s *service) ChangeSetting(
 	return connect.NewResponse(&zephyrv1.ChangeSettingResponse{Setting: definition.Describe(response.GetSettings())}), nil
 }
 
-func (s *service) readSettings(ctx context.Context) (*wire.Settings, error) {
-	if err := s.requireClusterVersion(clusterversion.V5, `"zephyr settings"`); err != nil {
+func (s *service) readSettings(ctx context.Context, command string) (*wire.Settings, error) {
+	if err := s.requireClusterVersion(clusterversion.V5, command); err != nil {
 		return nil, err
 	}
 	response, err := s.callController(ctx, &wire.Control{Body: &wire.Control_GetSettings{GetSettings: &wire.GetSettings{}}}, electionTimeout)

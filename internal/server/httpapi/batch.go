@@ -99,7 +99,9 @@ func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.Ba
 
 	b := &batch{reservation: call.reservation, results: make([][]byte, len(operations)), finished: make(chan indexedResult, len(operations))}
 	for index, operation := range operations {
-		b.startOperation(s.backend, index, unwrapOperation(operation), timeout)
+		unwrapped := unwrapOperation(operation)
+		unwrapped.request.IsBackground = request.Msg.IsBackground
+		b.startOperation(s.backend, index, unwrapped, timeout)
 	}
 	b.awaitResults(ctx)
 	var fields []byte

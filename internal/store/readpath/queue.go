@@ -66,7 +66,7 @@ func (q *jobQueue) admit(item *Read) {
 	accounts := item.Request.Accounts
 	work := admission.Work{
 		Account: admission.FindMajorityAccount(len(accounts), func(index int) uint32 { return accounts[index] }),
-		Class:   admission.ClassForeground, Cost: len(accounts), Deadline: item.Call.Deadline,
+		Class:   item.Call.GetClass(), Cost: len(accounts), Deadline: item.Call.Deadline,
 	}
 	if scan := item.Request.Scan; scan != nil {
 		work.Cost = min(q.scanCosts.estimateCost(work.Account, scan), maxScanCost)

@@ -61,7 +61,8 @@ func requireFieldsEncoded[Request any, Pointer identifiedRequest[Request]](t *te
 	}
 	previousHash := encodeAndForward()
 	for index := range fields.Len() {
-		if field := fields.Get(index); !reflected.Has(field) {
+		// is_background describes an attempt, and is forwarded in its envelope.
+		if field := fields.Get(index); !reflected.Has(field) && field.Name() != "is_background" {
 			setField(reflected, field)
 			payloadHash := encodeAndForward()
 			require.NotEqual(t, previousHash, payloadHash, field.FullName())

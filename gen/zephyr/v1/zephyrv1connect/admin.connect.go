@@ -66,6 +66,11 @@ const (
 	// AdminServiceChangeSettingProcedure is the fully-qualified name of the AdminService's
 	// ChangeSetting RPC.
 	AdminServiceChangeSettingProcedure = "/zephyr.v1.AdminService/ChangeSetting"
+	// AdminServiceListLimitsProcedure is the fully-qualified name of the AdminService's ListLimits RPC.
+	AdminServiceListLimitsProcedure = "/zephyr.v1.AdminService/ListLimits"
+	// AdminServiceChangeLimitProcedure is the fully-qualified name of the AdminService's ChangeLimit
+	// RPC.
+	AdminServiceChangeLimitProcedure = "/zephyr.v1.AdminService/ChangeLimit"
 )
 
 // AdminServiceClient is a client for the zephyr.v1.AdminService service.
@@ -96,6 +101,9 @@ type AdminServiceClient interface {
 	ListSettings(context.Context, *connect.Request[v1.ListSettingsRequest]) (*connect.Response[v1.ListSettingsResponse], error)
 	// ChangeSetting returns once the change is committed. Nodes learn it within seconds.
 	ChangeSetting(context.Context, *connect.Request[v1.ChangeSettingRequest]) (*connect.Response[v1.ChangeSettingResponse], error)
+	ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error)
+	// ChangeLimit returns once the change is committed. It holds in the whole cluster within 5 s.
+	ChangeLimit(context.Context, *connect.Request[v1.ChangeLimitRequest]) (*connect.Response[v1.ChangeLimitResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the zephyr.v1.AdminService service. By default, it
@@ -193,6 +201,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ChangeSetting")),
 			connect.WithClientOptions(opts...),
 		),
+		listLimits: connect.NewClient[v1.ListLimitsRequest, v1.ListLimitsResponse](
+			httpClient,
+			baseURL+AdminServiceListLimitsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListLimits")),
+			connect.WithClientOptions(opts...),
+		),
+		changeLimit: connect.NewClient[v1.ChangeLimitRequest, v1.ChangeLimitResponse](
+			httpClient,
+			baseURL+AdminServiceChangeLimitProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ChangeLimit")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -212,6 +232,8 @@ type adminServiceClient struct {
 	finalizeUpgrade  *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
 	listSettings     *connect.Client[v1.ListSettingsRequest, v1.ListSettingsResponse]
 	changeSetting    *connect.Client[v1.ChangeSettingRequest, v1.ChangeSettingResponse]
+	listLimits       *connect.Client[v1.ListLimitsRequest, v1.ListLimitsResponse]
+	changeLimit      *connect.Client[v1.ChangeLimitRequest, v1.ChangeLimitResponse]
 }
 
 // GetStatus calls zephyr.v1.AdminService.GetStatus.
@@ -284,6 +306,16 @@ func (c *adminServiceClient) ChangeSetting(ctx context.Context, req *connect.Req
 	return c.changeSetting.CallUnary(ctx, req)
 }
 
+// ListLimits calls zephyr.v1.AdminService.ListLimits.
+func (c *adminServiceClient) ListLimits(ctx context.Context, req *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error) {
+	return c.listLimits.CallUnary(ctx, req)
+}
+
+// ChangeLimit calls zephyr.v1.AdminService.ChangeLimit.
+func (c *adminServiceClient) ChangeLimit(ctx context.Context, req *connect.Request[v1.ChangeLimitRequest]) (*connect.Response[v1.ChangeLimitResponse], error) {
+	return c.changeLimit.CallUnary(ctx, req)
+}
+
 // AdminServiceHandler is an implementation of the zephyr.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
@@ -312,6 +344,9 @@ type AdminServiceHandler interface {
 	ListSettings(context.Context, *connect.Request[v1.ListSettingsRequest]) (*connect.Response[v1.ListSettingsResponse], error)
 	// ChangeSetting returns once the change is committed. Nodes learn it within seconds.
 	ChangeSetting(context.Context, *connect.Request[v1.ChangeSettingRequest]) (*connect.Response[v1.ChangeSettingResponse], error)
+	ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error)
+	// ChangeLimit returns once the change is committed. It holds in the whole cluster within 5 s.
+	ChangeLimit(context.Context, *connect.Request[v1.ChangeLimitRequest]) (*connect.Response[v1.ChangeLimitResponse], error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -405,6 +440,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ChangeSetting")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListLimitsHandler := connect.NewUnaryHandler(
+		AdminServiceListLimitsProcedure,
+		svc.ListLimits,
+		connect.WithSchema(adminServiceMethods.ByName("ListLimits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceChangeLimitHandler := connect.NewUnaryHandler(
+		AdminServiceChangeLimitProcedure,
+		svc.ChangeLimit,
+		connect.WithSchema(adminServiceMethods.ByName("ChangeLimit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/zephyr.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
@@ -435,6 +482,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListSettingsHandler.ServeHTTP(w, r)
 		case AdminServiceChangeSettingProcedure:
 			adminServiceChangeSettingHandler.ServeHTTP(w, r)
+		case AdminServiceListLimitsProcedure:
+			adminServiceListLimitsHandler.ServeHTTP(w, r)
+		case AdminServiceChangeLimitProcedure:
+			adminServiceChangeLimitHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -498,4 +549,12 @@ func (UnimplementedAdminServiceHandler) ListSettings(context.Context, *connect.R
 
 func (UnimplementedAdminServiceHandler) ChangeSetting(context.Context, *connect.Request[v1.ChangeSettingRequest]) (*connect.Response[v1.ChangeSettingResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.ChangeSetting is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.ListLimits is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ChangeLimit(context.Context, *connect.Request[v1.ChangeLimitRequest]) (*connect.Response[v1.ChangeLimitResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.ChangeLimit is not implemented"))
 }

@@ -224,6 +224,7 @@ type Control struct {
 	//	*Control_ChangeSetting
 	//	*Control_Maintenance
 	//	*Control_ListRangeSpans
+	//	*Control_ChangeLimit
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -489,6 +490,15 @@ func (x *Control) GetListRangeSpans() *ListRangeSpans {
 	return nil
 }
 
+func (x *Control) GetChangeLimit() *v1.ChangeLimitRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ChangeLimit); ok {
+			return x.ChangeLimit
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -583,7 +593,7 @@ type Control_FinalizeUpgrade struct {
 }
 
 type Control_GetSettings struct {
-	// Both are answered with the root controller's settings.
+	// These are answered with the root controller's settings.
 	GetSettings *GetSettings `protobuf:"bytes,91,opt,name=get_settings,json=getSettings,proto3,oneof"`
 }
 
@@ -597,6 +607,10 @@ type Control_Maintenance struct {
 
 type Control_ListRangeSpans struct {
 	ListRangeSpans *ListRangeSpans `protobuf:"bytes,120,opt,name=list_range_spans,json=listRangeSpans,proto3,oneof"`
+}
+
+type Control_ChangeLimit struct {
+	ChangeLimit *v1.ChangeLimitRequest `protobuf:"bytes,140,opt,name=change_limit,json=changeLimit,proto3,oneof"`
 }
 
 func (*Control_Heartbeat) isControl_Body() {}
@@ -646,6 +660,8 @@ func (*Control_ChangeSetting) isControl_Body() {}
 func (*Control_Maintenance) isControl_Body() {}
 
 func (*Control_ListRangeSpans) isControl_Body() {}
+
+func (*Control_ChangeLimit) isControl_Body() {}
 
 // FinalizeUpgrade makes the root controller raise the cluster version. It is idempotent.
 type FinalizeUpgrade struct {
@@ -1630,7 +1646,9 @@ type HeartbeatResponse struct {
 	RetiredHolderIds []uint32 `protobuf:"varint,171,rep,packed,name=retired_holder_ids,json=retiredHolderIds,proto3" json:"retired_holder_ids,omitempty"`
 	ClusterVersion   uint32   `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if Heartbeat.settings_revision is older.
-	Settings      *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
+	// For a cache of the cell: the sums over the cluster, or over the cell while the root is down.
+	LimitUsages   []*LimitUsage `protobuf:"bytes,140,rep,name=limit_usages,json=limitUsages,proto3" json:"limit_usages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1843,6 +1861,13 @@ func (x *HeartbeatResponse) GetClusterVersion() uint32 {
 func (x *HeartbeatResponse) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetLimitUsages() []*LimitUsage {
+	if x != nil {
+		return x.LimitUsages
 	}
 	return nil
 }
@@ -2771,7 +2796,8 @@ type CacheReport struct {
 	// The stores of the cell to which the last connection of one of the cache's loops has failed. Ascending.
 	UnreachableStoreIds []uint32 `protobuf:"varint,20,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
 	// Those of HeartbeatResponse.probed_stores that have answered their last ping.
-	ReachableStoreIds []uint32 `protobuf:"varint,21,rep,packed,name=reachable_store_ids,json=reachableStoreIds,proto3" json:"reachable_store_ids,omitempty"`
+	ReachableStoreIds []uint32      `protobuf:"varint,21,rep,packed,name=reachable_store_ids,json=reachableStoreIds,proto3" json:"reachable_store_ids,omitempty"`
+	LimitUsages       []*LimitUsage `protobuf:"bytes,140,rep,name=limit_usages,json=limitUsages,proto3" json:"limit_usages,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2879,6 +2905,13 @@ func (x *CacheReport) GetUnreachableStoreIds() []uint32 {
 func (x *CacheReport) GetReachableStoreIds() []uint32 {
 	if x != nil {
 		return x.ReachableStoreIds
+	}
+	return nil
+}
+
+func (x *CacheReport) GetLimitUsages() []*LimitUsage {
+	if x != nil {
+		return x.LimitUsages
 	}
 	return nil
 }
@@ -3338,8 +3371,9 @@ type CellReport struct {
 	// The cell has every change of the directory up to this version.
 	DirectoryVersion uint64 `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Continues a full listing. directory_version is then the version at which the listing began.
-	ListingKey       []byte `protobuf:"bytes,7,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
-	SettingsRevision uint64 `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	ListingKey       []byte        `protobuf:"bytes,7,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
+	SettingsRevision uint64        `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	LimitUsages      []*LimitUsage `protobuf:"bytes,140,rep,name=limit_usages,json=limitUsages,proto3" json:"limit_usages,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3430,6 +3464,13 @@ func (x *CellReport) GetSettingsRevision() uint64 {
 	return 0
 }
 
+func (x *CellReport) GetLimitUsages() []*LimitUsage {
+	if x != nil {
+		return x.LimitUsages
+	}
+	return nil
+}
+
 type CellReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes after the reported version, or one page of a full listing.
@@ -3447,7 +3488,9 @@ type CellReportResponse struct {
 	LoadTargets    []*CellUsage `protobuf:"bytes,100,rep,name=load_targets,json=loadTargets,proto3" json:"load_targets,omitempty"`
 	ClusterVersion uint32       `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if CellReport.settings_revision is older.
-	Settings      *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The sums over all cells.
+	LimitUsages   []*LimitUsage `protobuf:"bytes,140,rep,name=limit_usages,json=limitUsages,proto3" json:"limit_usages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3548,6 +3591,13 @@ func (x *CellReportResponse) GetClusterVersion() uint32 {
 func (x *CellReportResponse) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *CellReportResponse) GetLimitUsages() []*LimitUsage {
+	if x != nil {
+		return x.LimitUsages
 	}
 	return nil
 }
@@ -4583,7 +4633,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xa6\f\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/limits.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xeb\f\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -4616,7 +4666,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fget_settings\x18[ \x01(\v2\x1b.zephyr.wire.v1.GetSettingsH\x00R\vgetSettings\x12H\n" +
 	"\x0echange_setting\x18\\ \x01(\v2\x1f.zephyr.v1.ChangeSettingRequestH\x00R\rchangeSetting\x12B\n" +
 	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1d.zephyr.v1.MaintenanceRequestH\x00R\vmaintenance\x12J\n" +
-	"\x10list_range_spans\x18x \x01(\v2\x1e.zephyr.wire.v1.ListRangeSpansH\x00R\x0elistRangeSpansB\x06\n" +
+	"\x10list_range_spans\x18x \x01(\v2\x1e.zephyr.wire.v1.ListRangeSpansH\x00R\x0elistRangeSpans\x12C\n" +
+	"\fchange_limit\x18\x8c\x01 \x01(\v2\x1d.zephyr.v1.ChangeLimitRequestH\x00R\vchangeLimitB\x06\n" +
 	"\x04body\"P\n" +
 	"\x0fFinalizeUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
@@ -4693,7 +4744,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\x129\n" +
 	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
-	"\fRosterChange\"\x85\n" +
+	"\fRosterChange\"\xc5\n" +
 	"\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
@@ -4725,7 +4776,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10position_holders\x18\xaa\x01 \x01(\v2\x1f.zephyr.wire.v1.PositionHoldersR\x0fpositionHolders\x12-\n" +
 	"\x12retired_holder_ids\x18\xab\x01 \x03(\rR\x10retiredHolderIds\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
-	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"+\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12>\n" +
+	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsages\"+\n" +
 	"\x0eListRecoveries\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\":\n" +
 	"\fRecoveryList\x12*\n" +
@@ -4806,7 +4858,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xe5\x03\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa5\x04\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
@@ -4819,7 +4871,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\baccounts\x18\b \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
 	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x122\n" +
 	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\x12.\n" +
-	"\x13reachable_store_ids\x18\x15 \x03(\rR\x11reachableStoreIds\"[\n" +
+	"\x13reachable_store_ids\x18\x15 \x03(\rR\x11reachableStoreIds\x12>\n" +
+	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsages\"[\n" +
 	"\tListCells\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
 	"\x0ebrief_for_cell\x18d \x01(\rH\x00R\fbriefForCell\x88\x01\x01B\x11\n" +
@@ -4849,7 +4902,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0fmigrating_range\x18F \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0emigratingRange\x12'\n" +
 	"\x0frestore_version\x18G \x01(\x04R\x0erestoreVersion\"!\n" +
 	"\vLookupSpans\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xe4\x02\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xa4\x03\n" +
 	"\n" +
 	"CellReport\x12\x1d\n" +
 	"\n" +
@@ -4861,7 +4914,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
 	"\vlisting_key\x18\a \x01(\fR\n" +
 	"listingKey\x12+\n" +
-	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevisionJ\x04\b\x14\x10\x15\"\x97\x04\n" +
+	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\x12>\n" +
+	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\b\x14\x10\x15\"\xd7\x04\n" +
 	"\x12CellReportResponse\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
@@ -4874,7 +4928,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12<\n" +
 	"\fload_targets\x18d \x03(\v2\x19.zephyr.wire.v1.CellUsageR\vloadTargets\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
-	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettingsJ\x04\b\b\x10\t\"\xca\x02\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12>\n" +
+	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\b\b\x10\t\"\xca\x02\n" +
 	"\tCellUsage\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vstore_count\x18\x02 \x01(\rR\n" +
@@ -5061,29 +5116,31 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*GetSettings)(nil),             // 53: zephyr.wire.v1.GetSettings
 	(*v1.ChangeSettingRequest)(nil), // 54: zephyr.v1.ChangeSettingRequest
 	(*v1.MaintenanceRequest)(nil),   // 55: zephyr.v1.MaintenanceRequest
-	(*v1.GetStatusResponse)(nil),    // 56: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),        // 57: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),        // 58: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),       // 59: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),      // 60: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),             // 61: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                   // 62: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),           // 63: zephyr.wire.v1.RoutingUpdate
-	(*Settings)(nil),                // 64: zephyr.wire.v1.Settings
-	(*v1.MaintenanceResponse)(nil),  // 65: zephyr.v1.MaintenanceResponse
-	(*v1.Release)(nil),              // 66: zephyr.v1.Release
-	(*Bootstrap)(nil),               // 67: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil),    // 68: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),                  // 69: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 70: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 71: zephyr.wire.v1.PositionHolders
-	(*v1.KeySpan)(nil),              // 72: zephyr.v1.KeySpan
-	(*v1.NamedLoad)(nil),            // 73: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 74: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 75: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),              // 76: zephyr.wire.v1.Descriptor
-	(CellState)(0),                  // 77: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 78: zephyr.wire.v1.Recover
+	(*v1.ChangeLimitRequest)(nil),   // 56: zephyr.v1.ChangeLimitRequest
+	(*v1.GetStatusResponse)(nil),    // 57: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 58: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 59: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 60: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 61: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 62: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 63: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 64: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 65: zephyr.wire.v1.Settings
+	(*v1.MaintenanceResponse)(nil),  // 66: zephyr.v1.MaintenanceResponse
+	(*v1.Release)(nil),              // 67: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 68: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 69: zephyr.wire.v1.StoreDurablePosition
+	(*Roster)(nil),                  // 70: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 71: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 72: zephyr.wire.v1.PositionHolders
+	(*LimitUsage)(nil),              // 73: zephyr.wire.v1.LimitUsage
+	(*v1.KeySpan)(nil),              // 74: zephyr.v1.KeySpan
+	(*v1.NamedLoad)(nil),            // 75: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 76: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 77: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),              // 78: zephyr.wire.v1.Descriptor
+	(CellState)(0),                  // 79: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 80: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	10,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
@@ -5109,92 +5166,97 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	54,  // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
 	55,  // 21: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
 	21,  // 22: zephyr.wire.v1.Control.list_range_spans:type_name -> zephyr.wire.v1.ListRangeSpans
-	12,  // 23: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	56,  // 24: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	26,  // 25: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	28,  // 26: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	57,  // 27: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	58,  // 28: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	59,  // 29: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	60,  // 30: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	34,  // 31: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	61,  // 32: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	62,  // 33: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	11,  // 34: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	63,  // 35: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	14,  // 36: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	64,  // 37: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
-	65,  // 38: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
-	22,  // 39: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
-	0,   // 40: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	66,  // 41: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
-	8,   // 42: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	0,   // 43: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	67,  // 44: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	68,  // 45: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	38,  // 46: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	64,  // 47: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
-	7,   // 48: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	16,  // 49: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	24,  // 50: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	69,  // 51: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	35,  // 52: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	15,  // 53: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	7,   // 54: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	38,  // 55: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	70,  // 56: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	70,  // 57: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	71,  // 58: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	64,  // 59: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	52,  // 60: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	62,  // 61: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	19,  // 62: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	17,  // 63: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	18,  // 64: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,   // 65: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,   // 66: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	20,  // 67: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
-	72,  // 68: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
-	23,  // 69: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
-	73,  // 70: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	73,  // 71: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	74,  // 72: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	75,  // 73: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	76,  // 74: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	74,  // 75: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	35,  // 76: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	52,  // 77: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	63,  // 78: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	35,  // 79: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	35,  // 80: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	76,  // 81: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	35,  // 82: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	64,  // 83: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	19,  // 84: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	35,  // 85: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	35,  // 86: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	45,  // 87: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	44,  // 88: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	43,  // 89: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	77,  // 90: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	38,  // 91: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	45,  // 92: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	52,  // 93: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	76,  // 94: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	78,  // 95: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	60,  // 96: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	76,  // 97: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	41,  // 98: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	55,  // 99: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	42,  // 100: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	70,  // 101: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	8,   // 102: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	7,   // 103: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	56,  // 23: zephyr.wire.v1.Control.change_limit:type_name -> zephyr.v1.ChangeLimitRequest
+	12,  // 24: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	57,  // 25: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	26,  // 26: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	28,  // 27: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	58,  // 28: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	59,  // 29: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	60,  // 30: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	61,  // 31: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	34,  // 32: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	62,  // 33: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	63,  // 34: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	11,  // 35: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	64,  // 36: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	14,  // 37: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	65,  // 38: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	66,  // 39: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
+	22,  // 40: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
+	0,   // 41: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	67,  // 42: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	8,   // 43: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	0,   // 44: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	68,  // 45: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	69,  // 46: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	38,  // 47: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	65,  // 48: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	7,   // 49: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	16,  // 50: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	24,  // 51: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	70,  // 52: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	35,  // 53: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	15,  // 54: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	7,   // 55: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	38,  // 56: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	71,  // 57: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	71,  // 58: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
+	72,  // 59: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	65,  // 60: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	73,  // 61: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	52,  // 62: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	63,  // 63: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	19,  // 64: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	17,  // 65: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	18,  // 66: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 67: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 68: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	20,  // 69: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	74,  // 70: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	23,  // 71: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	75,  // 72: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	75,  // 73: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	73,  // 74: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	76,  // 75: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	77,  // 76: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	78,  // 77: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	76,  // 78: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	35,  // 79: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	52,  // 80: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	73,  // 81: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	64,  // 82: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	35,  // 83: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	35,  // 84: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	78,  // 85: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	35,  // 86: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	65,  // 87: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	73,  // 88: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	19,  // 89: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	35,  // 90: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	35,  // 91: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	45,  // 92: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	44,  // 93: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	43,  // 94: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	79,  // 95: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	38,  // 96: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	45,  // 97: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	52,  // 98: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	78,  // 99: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	80,  // 100: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	61,  // 101: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	78,  // 102: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	41,  // 103: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	55,  // 104: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	42,  // 105: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	71,  // 106: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	8,   // 107: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	7,   // 108: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -5231,6 +5293,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_ChangeSetting)(nil),
 		(*Control_Maintenance)(nil),
 		(*Control_ListRangeSpans)(nil),
+		(*Control_ChangeLimit)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[3].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),

@@ -131,6 +131,11 @@ func (m *Control) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Control_ChangeLimit); isSet {
+		if err := choice.ChangeLimit.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -405,6 +410,11 @@ func (m *HeartbeatResponse) CheckKnownFields() error {
 	if err := m.GetSettings().CheckKnownFields(); err != nil {
 		return err
 	}
+	for _, element := range m.LimitUsages {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -617,6 +627,11 @@ func (m *CacheReport) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.LimitUsages {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -758,6 +773,11 @@ func (m *CellReport) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.LimitUsages {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -792,6 +812,11 @@ func (m *CellReportResponse) CheckKnownFields() error {
 	}
 	if err := m.GetSettings().CheckKnownFields(); err != nil {
 		return err
+	}
+	for _, element := range m.LimitUsages {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

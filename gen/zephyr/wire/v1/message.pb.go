@@ -88,6 +88,8 @@ type Message struct {
 	// On a client request: the client knows that another cell holds the key. Otherwise a cache that
 	// forwards the request sends it a RoutingUpdate with the key's span.
 	IsIndirect bool `protobuf:"varint,33,opt,name=is_indirect,json=isIndirect,proto3" json:"is_indirect,omitempty"`
+	// On a request from a cache or a part of a batch: it serves only background requests of clients.
+	IsBackground bool `protobuf:"varint,93,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// On a reply: the grant, which decides how much credit returns to the caller. See docs/overload.md.
 	// How long the receiver has had the request, rounded up. Version 4 leaves it 0.
 	HeldMilliseconds uint32 `protobuf:"varint,90,opt,name=held_milliseconds,json=heldMilliseconds,proto3" json:"held_milliseconds,omitempty"`
@@ -579,6 +581,13 @@ func (x *Message) GetIsIndirect() bool {
 	return false
 }
 
+func (x *Message) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 func (x *Message) GetHeldMilliseconds() uint32 {
 	if x != nil {
 		return x.HeldMilliseconds
@@ -967,7 +976,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x97\x1a\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xbc\x1a\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -1028,7 +1037,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
 	"\vmay_be_lost\x18  \x01(\bR\tmayBeLost\x12\x1f\n" +
 	"\vis_indirect\x18! \x01(\bR\n" +
-	"isIndirect\x12+\n" +
+	"isIndirect\x12#\n" +
+	"\ris_background\x18] \x01(\bR\fisBackground\x12+\n" +
 	"\x11held_milliseconds\x18Z \x01(\rR\x10heldMilliseconds\x126\n" +
 	"\x17queue_wait_milliseconds\x18[ \x01(\rR\x15queueWaitMilliseconds\x12(\n" +
 	"\x10has_many_senders\x18\\ \x01(\bR\x0ehasManySenders\x122\n" +

@@ -30,6 +30,7 @@ func (m *Message) CloneVT() *Message {
 	r.HopCount = m.HopCount
 	r.MayBeLost = m.MayBeLost
 	r.IsIndirect = m.IsIndirect
+	r.IsBackground = m.IsBackground
 	r.HeldMilliseconds = m.HeldMilliseconds
 	r.QueueWaitMilliseconds = m.QueueWaitMilliseconds
 	r.HasManySenders = m.HasManySenders
@@ -618,6 +619,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.HasManySenders != that.HasManySenders {
+		return false
+	}
+	if this.IsBackground != that.IsBackground {
 		return false
 	}
 	if this.AffinityRequestRate != that.AffinityRequestRate {
@@ -1917,6 +1921,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.HasManySenders {
 		i--
 		if m.HasManySenders {
@@ -3188,6 +3204,9 @@ func (m *Message) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueWaitMilliseconds))
 	}
 	if m.HasManySenders {
+		n += 3
+	}
+	if m.IsBackground {
 		n += 3
 	}
 	if m.AffinityRequestRate != 0 {
@@ -6119,6 +6138,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasManySenders = bool(v != 0)
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AffinityRequestRate", wireType)
@@ -8550,6 +8589,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasManySenders = bool(v != 0)
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AffinityRequestRate", wireType)

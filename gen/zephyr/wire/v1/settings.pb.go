@@ -7,6 +7,7 @@
 package wire
 
 import (
+	v1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -21,13 +22,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type LimitKind int32
+
+const (
+	LimitKind_LIMIT_KIND_UNSPECIFIED LimitKind = 0
+	LimitKind_LIMIT_KIND_READS       LimitKind = 1
+	LimitKind_LIMIT_KIND_WRITES      LimitKind = 2
+)
+
+// Enum value maps for LimitKind.
+var (
+	LimitKind_name = map[int32]string{
+		0: "LIMIT_KIND_UNSPECIFIED",
+		1: "LIMIT_KIND_READS",
+		2: "LIMIT_KIND_WRITES",
+	}
+	LimitKind_value = map[string]int32{
+		"LIMIT_KIND_UNSPECIFIED": 0,
+		"LIMIT_KIND_READS":       1,
+		"LIMIT_KIND_WRITES":      2,
+	}
+)
+
+func (x LimitKind) Enum() *LimitKind {
+	p := new(LimitKind)
+	*p = x
+	return p
+}
+
+func (x LimitKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LimitKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_wire_v1_settings_proto_enumTypes[0].Descriptor()
+}
+
+func (LimitKind) Type() protoreflect.EnumType {
+	return &file_zephyr_wire_v1_settings_proto_enumTypes[0]
+}
+
+func (x LimitKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LimitKind.Descriptor instead.
+func (LimitKind) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_settings_proto_rawDescGZIP(), []int{0}
+}
+
 // Settings is all that operators have set for the whole cluster. The root controller owns it. Each cell
 // and each node receives the whole message whenever it reports an older revision.
 type Settings struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// By ascending name.
-	Values        []*SettingValue `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	Values []*SettingValue `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// By ascending account.
+	Limits        []*v1.AccountLimit `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +124,13 @@ func (x *Settings) GetRevision() uint64 {
 func (x *Settings) GetValues() []*SettingValue {
 	if x != nil {
 		return x.Values
+	}
+	return nil
+}
+
+func (x *Settings) GetLimits() []*v1.AccountLimit {
+	if x != nil {
+		return x.Limits
 	}
 	return nil
 }
@@ -165,18 +224,110 @@ func (*GetSettings) Descriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_settings_proto_rawDescGZIP(), []int{2}
 }
 
+// LimitUsage is how some cache loops use one rate of a zephyr.v1.AccountLimit.
+type LimitUsage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Kind    LimitKind              `protobuf:"varint,2,opt,name=kind,proto3,enum=zephyr.wire.v1.LimitKind" json:"kind,omitempty"`
+	// The loops that have requests of the account, and those of them at which the requests wait for the limit.
+	LoopCount          uint32 `protobuf:"varint,3,opt,name=loop_count,json=loopCount,proto3" json:"loop_count,omitempty"`
+	ThrottledLoopCount uint32 `protobuf:"varint,4,opt,name=throttled_loop_count,json=throttledLoopCount,proto3" json:"throttled_loop_count,omitempty"`
+	// The requests per second of the loops that are not throttled.
+	UnthrottledRate float64 `protobuf:"fixed64,5,opt,name=unthrottled_rate,json=unthrottledRate,proto3" json:"unthrottled_rate,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LimitUsage) Reset() {
+	*x = LimitUsage{}
+	mi := &file_zephyr_wire_v1_settings_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitUsage) ProtoMessage() {}
+
+func (x *LimitUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_settings_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitUsage.ProtoReflect.Descriptor instead.
+func (*LimitUsage) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_settings_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LimitUsage) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *LimitUsage) GetKind() LimitKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LimitKind_LIMIT_KIND_UNSPECIFIED
+}
+
+func (x *LimitUsage) GetLoopCount() uint32 {
+	if x != nil {
+		return x.LoopCount
+	}
+	return 0
+}
+
+func (x *LimitUsage) GetThrottledLoopCount() uint32 {
+	if x != nil {
+		return x.ThrottledLoopCount
+	}
+	return 0
+}
+
+func (x *LimitUsage) GetUnthrottledRate() float64 {
+	if x != nil {
+		return x.UnthrottledRate
+	}
+	return 0
+}
+
 var File_zephyr_wire_v1_settings_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x1dzephyr/wire/v1/settings.proto\x12\x0ezephyr.wire.v1\"\\\n" +
+	"\x1dzephyr/wire/v1/settings.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/limits.proto\"\x8d\x01\n" +
 	"\bSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
-	"\x06values\x18\x02 \x03(\v2\x1c.zephyr.wire.v1.SettingValueR\x06values\"8\n" +
+	"\x06values\x18\x02 \x03(\v2\x1c.zephyr.wire.v1.SettingValueR\x06values\x12/\n" +
+	"\x06limits\x18\x03 \x03(\v2\x17.zephyr.v1.AccountLimitR\x06limits\"8\n" +
 	"\fSettingValue\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"\r\n" +
-	"\vGetSettingsB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\vGetSettings\"\xd1\x01\n" +
+	"\n" +
+	"LimitUsage\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12-\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x19.zephyr.wire.v1.LimitKindR\x04kind\x12\x1d\n" +
+	"\n" +
+	"loop_count\x18\x03 \x01(\rR\tloopCount\x120\n" +
+	"\x14throttled_loop_count\x18\x04 \x01(\rR\x12throttledLoopCount\x12)\n" +
+	"\x10unthrottled_rate\x18\x05 \x01(\x01R\x0funthrottledRate*T\n" +
+	"\tLimitKind\x12\x1a\n" +
+	"\x16LIMIT_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10LIMIT_KIND_READS\x10\x01\x12\x15\n" +
+	"\x11LIMIT_KIND_WRITES\x10\x02B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_settings_proto_rawDescOnce sync.Once
@@ -190,19 +341,25 @@ func file_zephyr_wire_v1_settings_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_settings_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_zephyr_wire_v1_settings_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_zephyr_wire_v1_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_zephyr_wire_v1_settings_proto_goTypes = []any{
-	(*Settings)(nil),     // 0: zephyr.wire.v1.Settings
-	(*SettingValue)(nil), // 1: zephyr.wire.v1.SettingValue
-	(*GetSettings)(nil),  // 2: zephyr.wire.v1.GetSettings
+	(LimitKind)(0),          // 0: zephyr.wire.v1.LimitKind
+	(*Settings)(nil),        // 1: zephyr.wire.v1.Settings
+	(*SettingValue)(nil),    // 2: zephyr.wire.v1.SettingValue
+	(*GetSettings)(nil),     // 3: zephyr.wire.v1.GetSettings
+	(*LimitUsage)(nil),      // 4: zephyr.wire.v1.LimitUsage
+	(*v1.AccountLimit)(nil), // 5: zephyr.v1.AccountLimit
 }
 var file_zephyr_wire_v1_settings_proto_depIdxs = []int32{
-	1, // 0: zephyr.wire.v1.Settings.values:type_name -> zephyr.wire.v1.SettingValue
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: zephyr.wire.v1.Settings.values:type_name -> zephyr.wire.v1.SettingValue
+	5, // 1: zephyr.wire.v1.Settings.limits:type_name -> zephyr.v1.AccountLimit
+	0, // 2: zephyr.wire.v1.LimitUsage.kind:type_name -> zephyr.wire.v1.LimitKind
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_settings_proto_init() }
@@ -215,13 +372,14 @@ func file_zephyr_wire_v1_settings_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_settings_proto_rawDesc), len(file_zephyr_wire_v1_settings_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_zephyr_wire_v1_settings_proto_goTypes,
 		DependencyIndexes: file_zephyr_wire_v1_settings_proto_depIdxs,
+		EnumInfos:         file_zephyr_wire_v1_settings_proto_enumTypes,
 		MessageInfos:      file_zephyr_wire_v1_settings_proto_msgTypes,
 	}.Build()
 	File_zephyr_wire_v1_settings_proto = out.File

@@ -21,6 +21,11 @@ func (m *Settings) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.Limits {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -46,6 +51,24 @@ func (m *GetSettings) CheckKnownFields() error {
 		if err := knownfields.CheckTopLevel(m); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *LimitUsage) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	switch value := m.GetKind(); value {
+	case 0, 1, 2:
+	default:
+		return knownfields.NewEnumError("zephyr.wire.v1.LimitUsage.kind", int32(value))
 	}
 	return nil
 }
