@@ -17,6 +17,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Damage to one file](file-damage.md)
 - [A full disk](full-disk.md)
 - [Nodes that are degraded and not dead](degraded-nodes.md)
+- [Rebuilding a system range under a new epoch](system-range-rebuild.md)
 - [Maintenance: who decides that a machine may stop](maintenance.md)
 - [One health monitor, and leaders with slow disks](health-monitor.md)
 - [Hedges and failure detection](failover.md)

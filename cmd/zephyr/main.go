@@ -87,7 +87,8 @@ Exit codes: 0 success, 1 failure, 2 bad usage or invalid argument, 3 not found,
 		newProxyCommand(), newInitCommand(), newCertsCommand())
 	addGroup("Read and write:", newPutCommand(), newGetCommand(), newUpdateCommand(), newDeleteCommand(), newBatchCommand(), newListCommand(), newVersionsCommand(), newGarbageCommand(), newChangesCommand(), newSpansCommand())
 	addGroup("Operate:", newStatusCommand(), newRangesCommand(), newSplitCommand(), newScatterCommand(), newImportCommand(), newDrainCommand(),
-		newMaintenanceCommand(), newRemoveCommand(), newVerifyCommand(), newRecoverCommand(), newUpgradeCommand(), newSettingsCommand(), newLimitCommand(), newDumpCommand(), newBenchCommand())
+		newMaintenanceCommand(), newRemoveCommand(), newVerifyCommand(), newRecoverCommand(), newRebuildCommand(),
+		newUpgradeCommand(), newSettingsCommand(), newLimitCommand(), newDumpCommand(), newBenchCommand())
 	addGroup("Back up and restore:", newBackupCommand(), newRestoreCommand(), newSalvageCommand(), newImportUnprovenCommand())
 	root.AddCommand(newVersionCommand())
 	disableOctal(root)

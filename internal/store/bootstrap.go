@@ -93,13 +93,22 @@ func (s *Store) createFoundingRanges() {
 // writeFoundingState stores the bootstrap record under the start key of a system range, where a
 // controller on any store finds it.
 func (s *Store) writeFoundingState(d *wire.Descriptor, bootstrap *wire.Bootstrap) (*wire.RangeState, error) {
-	command := &wire.Command{WitnessEpoch: d.WitnessEpoch}
+	var records []*wire.SystemRecord
 	if routing.IsSystem(d) {
 		record, err := bootstrap.MarshalVT()
 		if err != nil {
 			return nil, err
 		}
-		command.Writes = []*wire.Write{{Key: d.StartKey, Body: record}}
+		records = append(records, &wire.SystemRecord{Value: record})
+	}
+	return s.writeInitialState(d, records)
+}
+
+// writeInitialState creates a range that has only records.
+func (s *Store) writeInitialState(d *wire.Descriptor, records []*wire.SystemRecord) (*wire.RangeState, error) {
+	command := &wire.Command{WitnessEpoch: d.WitnessEpoch}
+	for _, record := range records {
+		command.Writes = append(command.Writes, &wire.Write{Key: slices.Concat(d.StartKey, record.Key), Body: record.Value})
 	}
 	batch := s.machine.NewBatch()
 	empty := &wire.RangeState{Range: d}

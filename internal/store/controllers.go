@@ -23,6 +23,8 @@ type controllerHost struct {
 	readIndexBatcher *readIndexBatcher
 
 	hosted []*hostedController
+	// epochs may be nil, and ahead of the identity. No controller of an earlier epoch is hosted.
+	epochs *wire.SystemEpochs
 	// redirectedCaches collects StoreReport.redirected_cache_addresses.
 	redirectedCaches queue.Unique[string]
 }
@@ -69,7 +71,7 @@ func (h *controllerHost) start(l *leadership) {
 		})
 		return errors.Join(err, decodeErr)
 	}, func() {
-		if !l.HasEnded() {
+		if !l.HasEnded() && !routing.IsOfEarlierEpoch(d, h.epochs) {
 			hosted.controller = h.config.StartController(term)
 			h.hosted = append(h.hosted, hosted)
 		}
@@ -102,7 +104,7 @@ func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
 	failure := &wire.Error{Code: wire.Code_CODE_NOT_LEADER, Message: "the store does not run the controller"}
 	for _, cell := range candidates {
 		start, _ := keys.GetSystemSpan(cell)
-		if r := h.replicas.findByKey(start); r != nil && failure.RedirectAddresses == nil {
+		if r := h.replicas.findByKey(start); r != nil && failure.RedirectAddresses == nil && !routing.IsOfEarlierEpoch(r.GetDescriptor(), h.epochs) {
 			failure.RedirectAddresses, failure.Routes = r.getStoreAddresses(), []*wire.Route{r.GetRoute()}
 		}
 	}

@@ -12,9 +12,13 @@ const describedReplicasPerPage = 1000
 
 // handleDescribe answers from local state alone, so that it works when no range has a quorum.
 func (s *Store) handleDescribe(c call, query *wire.Describe) {
+	identity := s.config.Identity.Get()
 	description := &wire.StoreDescription{
 		Store: s.self, Cell: s.config.Node.Cell, Name: s.config.Node.Name,
 		ControllerAddresses: s.link.GetControllerAddresses(),
+		Incarnation:         identity.Incarnation, Machine: s.config.Node.Machine, Zone: s.config.Node.Zone, ClusterVersion: s.config.Identity.GetClusterVersion().Encode(),
+		Settings: identity.Settings, SystemEpochs: s.controllers.epochs, EpochFence: identity.EpochFence,
+		LastIssuedId: s.peers.GetLastIssuedID(), PositionHolders: s.protection.ListHolders(), WitnessAddresses: identity.WitnessAddresses,
 	}
 	for index, r := range s.replicas.listFrom(query.GetStartKey(), describedReplicasPerPage+1) {
 		if index == describedReplicasPerPage {

@@ -21,6 +21,7 @@ func (s *Store) newEvidenceCollector() *recovery.Collector {
 	return recovery.NewCollector(s.loop, recovery.Config{
 		SkipTicks: countTicks(min(skipDelay, s.config.DeadTimeout)), GetIdentity: s.config.Identity.Get, Protector: s.protection.Protector,
 		GetDurablePosition: s.getDurablePosition, CountSilentTicks: s.peers.CountSilentTicks, CheckDurablePosition: s.checkDurablePosition,
+		LearnEpochs:            s.learnEpochs,
 		RecordDurablePosition:  s.peers.RecordDurablePosition,
 		GetControllerAddresses: s.link.GetControllerAddresses,
 		CountDownTicks:         s.peers.CountDownTicks,
@@ -54,6 +55,7 @@ func (s *Store) tickRecovery() {
 	for _, wait := range s.listBlockingVoters() {
 		s.recovery.Probe(wait.Store)
 	}
+	s.destroyFencedReplicas()
 	s.tickBaselines()
 	s.protection.Tick()
 	s.recovery.Tick()
@@ -72,7 +74,7 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 	}
 	response := &wire.EvidenceResponse{
 		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.durablePosition.BootEpoch,
-		DurablePosition: s.peers.GetDurablePosition(request.From.GetId()), IsDiskVerified: s.recovery.IsDiskVerified(),
+		DurablePosition: s.peers.GetDurablePosition(request.From.GetId()), IsDiskVerified: s.recovery.IsDiskVerified(), SystemEpochs: s.controllers.epochs,
 	}
 	if request.NeedsAllDurablePositions {
 		response.AllDurablePositions = s.peers.ListDurablePositions()

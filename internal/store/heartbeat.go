@@ -52,6 +52,7 @@ func (r *localReplica) ReportRefusal(replicaID uint32) {
 
 func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
 	s.publishClusterVersion()
+	s.learnEpochs(response.SystemEpochs)
 	if response.IsRetired {
 		if s.reporter.wasReplaying || response.NodeId != s.self.Id { // "zephyr init" may have set the ID meanwhile.
 			return

@@ -40,7 +40,7 @@ func (s *Store) newProtectionQueue() *protectionQueue {
 	q.timer = event.NewTrigger(s.loop, q.handleTimer)
 	q.Protector = recovery.NewProtector(s.loop, recovery.ProtectorConfig{
 		Holders: s.log.file.GetPositionHolders(), GetIdentity: s.config.Identity.Get,
-		GetDurablePosition: s.getDurablePosition, CheckDurablePosition: s.checkDurablePosition,
+		GetDurablePosition: s.getDurablePosition, CheckDurablePosition: s.checkDurablePosition, LearnEpochs: s.learnEpochs,
 		CanAdvertisePosition: func() bool { return s.recovery.CanAdvertisePosition() },
 		OnChecked:            func() { s.recovery.HandleVerificationStep() },
 		RetainPeer:           s.peers.RetainStore, ReleasePeer: s.peers.ReleaseStore,
@@ -113,7 +113,7 @@ func (s *Store) changePositionHolders(holders *wire.PositionHolders) {
 // handleHoldPosition makes the durable position of another store durable here.
 func (s *Store) handleHoldPosition(c call, request *wire.HoldPosition) {
 	storeID, position := request.GetStoreId(), request.GetDurablePosition()
-	response := &wire.EvidenceResponse{StoreId: s.self.Id, DurablePosition: s.peers.GetDurablePosition(storeID)}
+	response := &wire.EvidenceResponse{StoreId: s.self.Id, DurablePosition: s.peers.GetDurablePosition(storeID), SystemEpochs: s.controllers.epochs}
 	reply := func() { c.Reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}}) }
 	switch {
 	case request.GetHolderId() != s.self.Id || !routing.IsDurablePositionAfter(position, s.log.file.GetPeerDurablePosition(storeID)):

@@ -22,6 +22,12 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 		s.handleDescribe(c, operation.Describe)
 	case *wire.StoreRequest_Bootstrap:
 		s.handleBootstrap(c, operation.Bootstrap)
+	case *wire.StoreRequest_EpochFence:
+		s.handleEpochFence(c, operation.EpochFence)
+	case *wire.StoreRequest_AssignIdentity:
+		s.handleAssignIdentity(c, operation.AssignIdentity)
+	case *wire.StoreRequest_CreateSystemRange:
+		s.handleCreateSystemRange(c, operation.CreateSystemRange)
 	case *wire.StoreRequest_DeclareLost:
 		s.handleDeclareLost(c, operation.DeclareLost)
 	case *wire.StoreRequest_HoldPosition:

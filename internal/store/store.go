@@ -144,6 +144,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.exporter = exporter.New(s.loop, s.workers, s.machine, s.config.OpenBackupRepository, s.config.BackupPartBytes)
 	queuemeter.Start(s.loop, s.workers, s.engine, s.config.Metrics)
 	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, readIndexBatcher: s.readIndexBatcher}
+	s.controllers.epochs = s.config.Identity.Get().SystemEpochs
 
 	// What replicas need.
 	s.rangeIDs = newRangeIDAllocator(s.log, data.Log.GetRangeIDEpoch())
@@ -185,6 +186,7 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 	case *wire.Message_EvidenceRequest:
 		s.handleEvidenceRequest(s.newCall(conn, message), body.EvidenceRequest)
 	case *wire.Message_Control:
+		s.learnEpochs(body.Control.GetSystemEpochs())
 		s.queryUnknownWitness(body.Control.GetHeartbeat())
 		s.controllers.handleMessage(conn, message)
 	default:

@@ -38,6 +38,7 @@ func (n *Node) HandleMessage(conn event.Conn, message *wire.Message) {
 func (n *Node) collectEvidence(request *wire.EvidenceRequest) *wire.EvidenceResponse {
 	storeID := request.From.GetId()
 	response := &wire.EvidenceResponse{DurablePosition: n.durablePositions.exchange(storeID, request.DurablePosition)}
+	response.SystemEpochs = n.identity.Get().SystemEpochs
 	if request.NeedsAllDurablePositions {
 		response.AllDurablePositions = routing.SortDurablePositions(n.durablePositions.positions)
 	}

@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"cmd/zephyr"},
 	{"internal/bench", "internal/server/node", "internal/client/backupclient"},
 	{"internal/bench/localcluster", "internal/client/importer"},
-	{"client", "internal/proxy", "internal/control/bootstrap", "internal/client/adminclient", "internal/client/bulkjob", "internal/server/httpapi", "internal/server/admin", "internal/server/statuspage"},
+	{"client", "internal/proxy", "internal/control/bootstrap", "internal/control/rebuild", "internal/client/adminclient", "internal/client/bulkjob", "internal/server/httpapi", "internal/server/admin", "internal/server/statuspage"},
 	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
 	{"internal/store/snapshot", "internal/store/exporter", "internal/store/salvage", "internal/store/queuemeter", "internal/store/staging"},
 	{"internal/store/datadir", "internal/store/readpath"},

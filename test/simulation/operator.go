@@ -6,8 +6,10 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/rebuild"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -16,6 +18,7 @@ const operatorTimeout = 3 * time.Second
 // Operator sends the requests of an administrator, and those of a controller. Each method makes
 // one attempt, and passes the reply or the error to done.
 type Operator struct {
+	loop        event.Loop
 	stores      *rpc.Pool
 	controllers *member.Caller
 	// hasSentFinalization is set by the first FinalizeUpgrade.
@@ -26,7 +29,7 @@ type Operator struct {
 func newOperator(c *Cluster) *Operator {
 	process := c.startBoundProcess("operator")
 	return &Operator{
-		stores: rpc.NewPool(process), cellCount: c.options.CellCount,
+		loop: process, stores: rpc.NewPool(process), cellCount: c.options.CellCount,
 		controllers: member.NewCaller(process, func(cell uint32) []string {
 			return getAddresses(c.GetNodes(cell, RoleStore))
 		}),
@@ -71,10 +74,23 @@ func (o *Operator) SetDraining(node *Node, isDraining bool, done func(reply *wir
 	o.controllers.Call(&wire.Control{Cell: node.Cell, Body: &wire.Control_Drain{Drain: request}}, operatorTimeout, done)
 }
 
+// CallController sends control to the controller that it names.
+func (o *Operator) CallController(control *wire.Control, done func(reply *wire.Message)) {
+	o.controllers.Call(control, operatorTimeout, done)
+}
+
 // SetMaintenance starts or ends a maintenance in cell.
 func (o *Operator) SetMaintenance(cell uint32, request *zephyrv1.MaintenanceRequest, done func(reply *wire.Message)) {
-	o.controllers.Call(&wire.Control{Cell: cell, Body: &wire.Control_Maintenance{Maintenance: request}}, operatorTimeout, done)
+	o.CallController(&wire.Control{Cell: cell, Body: &wire.Control_Maintenance{Maintenance: request}}, done)
 }
+
+// PlanRebuild runs the first half of "zephyr rebuild".
+func (o *Operator) PlanRebuild(options rebuild.Options, done func(*rebuild.Plan, error)) {
+	rebuild.MakePlan(o.loop, options, done)
+}
+
+// ExecuteRebuild runs its second half.
+func (o *Operator) ExecuteRebuild(plan *rebuild.Plan, done func(error)) { plan.Execute(o.loop, done) }
 
 func (o *Operator) callLeader(route *wire.Route, request *wire.StoreRequest, done func(reply *wire.Message)) {
 	leader := cmp.Or(routing.FindReplicaOnStore(route.Range, route.LeaderStoreId), route.Range.Replicas[0])

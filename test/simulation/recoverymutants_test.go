@@ -15,7 +15,7 @@ var recoveryMutants = []mutant{
 	{"vote-in-forgotten-term", scenariosPackage, replace("store/recovery", "request.Term > c.Term", "true")},
 	{"highest-term-is-not-adopted", scenariosPackage, replace("store/replica", "r.raft.AdoptTerm(r.constraint.Term)", "")},
 	{"child-of-split-needs-no-evidence", scenariosPackage, replace("store", "s.getConstraintOfNewReplica(childState.Range)", "parent.GetVoteConstraint()")},
-	{"snapshot-needs-no-evidence", scenariosPackage, replace("store", "\ts.replicas.reserve(d)\n", "s.replicas.reserve(d)\nconstraint.IsAdmitted = true\n")},
+	{"snapshot-needs-no-evidence", scenariosPackage, replace("store:installSnapshot", "\ts.replicas.reserve(d)\n", "s.replicas.reserve(d)\nconstraint.IsAdmitted = true\n")},
 	{"uncommitted-configuration-is-ignored", recoveryPackage, replace("store/recovery", "configurations = append(configurations, d)", "")},
 	{"uncommitted-split-is-ignored", recoveryPackage, replace("store/recovery", "slices.MinFunc(", "slices.MaxFunc(")},
 	{"tombstone-is-a-position", recoveryPackage, replace("store/recovery", ".GetTombstone() >= replica.Id", ".GetTombstone() > replica.Id")},

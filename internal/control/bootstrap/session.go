@@ -14,7 +14,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
-// Session calls controllers through the native ports of stores, so it needs no cache.
+// Session reaches a cluster through the native ports of its stores, so it needs no cache.
 type Session struct {
 	loop          *transport.Loop
 	joinAddresses []string
@@ -31,30 +31,45 @@ func NewSession(credentials *certs.Credentials, joinAddresses []string) (*Sessio
 	return &Session{loop: loop, joinAddresses: joinAddresses, controllers: controllers}, nil
 }
 
-// CallController returns the reply to control, which is an error if none arrives within timeout.
-func (s *Session) CallController(ctx context.Context, control *wire.Control, timeout time.Duration) *wire.Message {
-	replies := make(chan *wire.Message, 1)
-	call := func() { s.controllers.Call(control, timeout, func(reply *wire.Message) { replies <- reply.CloneVT() }) }
+// Run calls start on the session's loop once that has the ID of the cluster, and returns what start passes to done.
+func (s *Session) Run(ctx context.Context, start func(loop event.Loop, done func(error))) error {
+	results := make(chan error, 1)
+	done := func(err error) { results <- err }
 	s.loop.Post(func() {
 		if s.loop.GetIdentity().ClusterID != 0 {
-			call()
+			start(s.loop, done)
 			return
 		}
 		member.FindCluster(s.loop, s.joinAddresses, func(clusterID uint64, err error) {
 			if err != nil {
-				replies <- rpc.NewError(wire.Code_CODE_UNAVAILABLE, "%v", err)
+				done(err)
 				return
 			}
 			s.loop.SetIdentity(event.Identity{ClusterID: clusterID})
-			call()
+			start(s.loop, done)
 		})
 	})
 	select {
 	case <-ctx.Done():
-		return rpc.NewError(wire.Code_CODE_DEADLINE_EXCEEDED, "%v", ctx.Err())
-	case reply := <-replies:
-		return reply
+		return ctx.Err()
+	case err := <-results:
+		return err
 	}
+}
+
+// CallController returns the reply to control, which is an error if none arrives within timeout.
+func (s *Session) CallController(ctx context.Context, control *wire.Control, timeout time.Duration) *wire.Message {
+	replies := make(chan *wire.Message, 1)
+	err := s.Run(ctx, func(_ event.Loop, done func(error)) {
+		s.controllers.Call(control, timeout, func(reply *wire.Message) {
+			replies <- reply.CloneVT()
+			done(nil)
+		})
+	})
+	if err != nil {
+		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "%v", err)
+	}
+	return <-replies
 }
 
 // Close closes the connections.

@@ -14,7 +14,7 @@ import (
 type cacheSet struct {
 	cell   *cellController
 	caches []*cacheNode // by address
-	// published is the cell's newest record. Its version has the term in the upper 32 bits.
+	// published is the cell's newest record. Its version has the epoch and the term in the upper 32 bits.
 	published *wire.Cell
 	// searches has, by address, the caches that stores have redirected since their last heartbeat here.
 	searches map[string]*controllerSearch
@@ -37,7 +37,7 @@ type cacheNode struct {
 // newCacheSet presumes that the last published caches still serve, so that a change of controller
 // does not redistribute the clients' keys.
 func newCacheSet(c *cellController) *cacheSet {
-	s := &cacheSet{cell: c, published: &wire.Cell{Id: c.term.Cell, Version: c.term.Number << 32}, searches: map[string]*controllerSearch{}}
+	s := &cacheSet{cell: c, published: &wire.Cell{Id: c.term.Cell, Version: uint64(c.getEpoch())<<cellEpochShift | c.term.Number<<32}, searches: map[string]*controllerSearch{}}
 	for _, address := range c.directory.GetCell(c.term.Cell).GetCacheAddresses() {
 		s.findOrAdd(address).report = &wire.CacheReport{IsServing: true}
 	}

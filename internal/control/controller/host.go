@@ -21,7 +21,7 @@ type service interface {
 // have a million spans, and ends all activity with the term.
 type host struct {
 	*environment
-	// service is nil until the records have been decoded.
+	// service is nil until the records have been decoded, and the leases of an earlier epoch have run out.
 	service   service
 	loadError error
 	// conns holds the inbound connections that have addressed this controller.
@@ -42,7 +42,7 @@ func startHost(env *environment, records []systemrange.Record) *host {
 		if env.term.Cell == rootCell {
 			h.service = newRootController(env, state)
 		} else {
-			h.service = newCellController(env, state)
+			env.awaitEarlierEpoch(state.membership, func() { h.service = newCellController(env, state) })
 		}
 	})
 	env.logger.Info("starting the controller")

@@ -41,8 +41,10 @@ func (c *cellController) grantLease(r request, response *wire.HeartbeatResponse)
 // runAfterLeases calls callback once every lease has run out that predates the commits so far.
 func (m *membership) runAfterLeases(callback func()) {
 	c, lease := m.cell, time.Duration(m.record.MaxLeaseMilliseconds)*time.Millisecond
-	c.storage.runAfterCommits(func() { c.loop.After(lease+lease/driftMarginDivisor, callback) })
+	c.storage.runAfterCommits(func() { c.loop.After(addDriftMargin(lease), callback) })
 }
+
+func addDriftMargin(lease time.Duration) time.Duration { return lease + lease/driftMarginDivisor }
 
 // recordLeaseDuration makes the record cover the leases of this controller and, until they have run
 // out, those of earlier ones, which may have had another setting. It reports whether the record changed.

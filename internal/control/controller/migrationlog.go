@@ -185,8 +185,9 @@ func (l *migrationLog) isStranded(d *wire.Descriptor) bool {
 }
 
 // listPossibleTargets returns all other cells if keys of d were migrating, because the target may have passed them on.
+// A rebuild has lost the spans that would tell.
 func (l *migrationLog) listPossibleTargets(d *wire.Descriptor) (cells []uint32) {
-	if d.Cell != l.cell.term.Cell || slices.ContainsFunc(l.listRangeIDs(), func(rangeID uint64) bool { return isSpanOverlapping(l.spans[rangeID], d) }) {
+	if d.Cell != l.cell.term.Cell || l.cell.getEpoch() > 0 || slices.ContainsFunc(l.listRangeIDs(), func(rangeID uint64) bool { return isSpanOverlapping(l.spans[rangeID], d) }) {
 		for _, cell := range l.cell.directory.listCells() {
 			if cell.Id != l.cell.term.Cell {
 				cells = append(cells, cell.Id)

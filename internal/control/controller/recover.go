@@ -145,7 +145,7 @@ func checkRecoverable(c *cellController, d *wire.Descriptor, destroyed []*wire.R
 	}
 	switch {
 	case routing.IsSystem(d):
-		return rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot be recovered", d.RangeId)
+		return rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, `range %d is a system range, which only "zephyr rebuild" replaces`, d.RangeId)
 	case !isFenced && routing.HasQuorum(d, mayVote):
 		return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
 			"range %d has a majority on stores that are not dead; a store is dead after %s of silence", d.RangeId, c.config.DeadTimeout)

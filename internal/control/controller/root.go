@@ -33,6 +33,9 @@ type rootController struct {
 	// founders identifies the cell that first reported each cell number.
 	founders map[uint32]uint64
 
+	// hasAllSpans means that the directory is known to have a span for every key.
+	hasAllSpans bool
+
 	startedAt time.Duration
 	summaries map[uint32]cellSummary
 	pairedAt  time.Duration
@@ -47,6 +50,7 @@ type cellSummary struct {
 	usage       *wire.CellUsage // nil if the cell takes no part in moves
 	limitUsages []*wire.LimitUsage
 	receivedAt  time.Duration
+	lostCells   []uint32
 }
 
 func newRootController(env *environment, state *persistentState) *rootController {
@@ -93,7 +97,11 @@ func (c *rootController) handleRequest(r request, control *wire.Control) {
 	case *wire.Control_ChangeLimit:
 		c.handleChangeLimit(r, body.ChangeLimit)
 	case *wire.Control_ListCells:
-		c.directory.handleListCells(r, body.ListCells)
+		if cell := c.findAwaitedCell(); cell != rootCell { // "zephyr init" could take the number of a cell that is not listed yet.
+			r.fail(wire.Code_CODE_UNAVAILABLE, `the rebuilt root range waits for cell %d; start it, or run "zephyr remove --cell %[1]d"`, cell)
+		} else {
+			c.directory.handleListCells(r, body.ListCells)
+		}
 	default:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "the root controller does not accept %T", body)
 	}
@@ -109,6 +117,7 @@ func (c *rootController) stop() {
 func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	cell := report.GetCell().GetId()
 	founder, isKnown := c.founders[cell]
+	isRebuilt := getCellEpoch(report.GetCell()) > getCellEpoch(c.directory.GetCell(cell))
 	switch {
 	case report.GetClusterId() != c.term.Bootstrap.ClusterId:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell %d belongs to cluster %016x, not %016x",
@@ -117,13 +126,15 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	case cell == rootCell || cell > routing.MaxCell:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell number %d is not between 1 and %d", cell, routing.MaxCell)
 		return
-	case isKnown && founder != report.FounderIncarnation:
+	case isKnown && founder != report.FounderIncarnation && !isRebuilt || getCellEpoch(report.Cell) < getCellEpoch(c.directory.GetCell(cell)):
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "the cluster already has another cell with number %d", cell)
 		return
 	case report.DirectoryVersion > c.directory.header.Version:
 		r.fail(wire.Code_CODE_UNAVAILABLE, "directory version %d is from a later root controller", report.DirectoryVersion)
 		return
-	case !isKnown:
+	case !isKnown && c.getEpoch() > 0 && !c.handleUpload(r, report.Upload):
+		return
+	case !isKnown || isRebuilt:
 		c.addCell(cell, report.FounderIncarnation)
 	}
 	update := &wire.RoutingUpdate{Spans: report.Spans}
@@ -131,11 +142,12 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 		update.Cells = []*wire.Cell{report.Cell}
 	}
 	c.updateDirectory(update)
-	c.summaries[cell] = cellSummary{usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now()}
+	c.summaries[cell] = cellSummary{usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now(), lostCells: report.LostCells}
 	c.pairCells()
 
 	c.outrankRevision(report.SettingsRevision)
 	response := c.getMissingChanges(report)
+	response.IsRebuilding = c.isRebuilding()
 	response.Settings = settings.GetIfNewer(c.settings, report.SettingsRevision)
 	response.RootAddresses, response.Total, response.MigrationTargets = c.getAddresses(), c.pairing.Total, c.pairing.SpaceTargets[cell]
 	response.LimitUsages = c.sumLimitUsages()

@@ -11,7 +11,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/placement"
-	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
 
 // minReplicationFactor replaces the cell's own, which a survey does not learn.
@@ -44,7 +43,7 @@ func NewSurvey(cell uint32) *Survey {
 
 // NewDescribeRequest returns the request for the first page of a store's description.
 func NewDescribeRequest() *wire.Describe {
-	return &wire.Describe{RecordPrefixes: []string{membershipKey, cellPrefix}}
+	return &wire.Describe{RecordPrefixes: []string{membershipKey, cellPrefix, directoryKey}}
 }
 
 // AddHint adds a node that was once in the cell, unless its address is known under a name.
@@ -75,23 +74,16 @@ func (s *Survey) AddAnswer(address string) { s.answeringAddresses[address] = tru
 // AddDescription adds one page from the store at address, which may be in another cell.
 func (s *Survey) AddDescription(address string, description *wire.StoreDescription) {
 	delete(s.hints, address)
-	var records []systemrange.Record
-	for _, record := range description.Records {
-		records = append(records, systemrange.Record{Key: string(record.Key), Value: record.Value})
-	}
-	state, err := decodeRecords(records)
-	if err != nil {
-		state = &persistentState{directory: newDirectory()} // The other stores' records may be intact.
-	}
-	for _, record := range state.directory.Cells() {
+	state := DecodeSurvivingRecords(description)
+	for _, record := range state.Cells {
 		s.AddCell(record)
 	}
 	if description.Cell != s.cell {
 		s.AddCell(&wire.Cell{Id: description.Cell, ControllerAddresses: append([]string{address}, description.ControllerAddresses...)})
 		return
 	}
-	if state.membership.GetVersion() > s.membership.GetVersion() {
-		s.membership = state.membership
+	if state.Membership.GetVersion() > s.membership.GetVersion() {
+		s.membership = state.Membership
 		for _, record := range s.membership.Members {
 			s.addMember(record.Node.Role, &wire.Member{Id: record.Id, Address: record.Node.Address}).MemberRecord = record
 		}

@@ -49,6 +49,9 @@ type uplink struct {
 	// isDirectoryCurrent means that the root's last response has left no change of the directory out.
 	isDirectoryCurrent bool
 
+	upload directoryUpload
+	// isRootRebuilding is from the last response.
+	isRootRebuilding bool
 	// clusterVersion is the highest that the root has sent.
 	clusterVersion clusterversion.Version
 
@@ -117,6 +120,10 @@ func (u *uplink) sendReport() {
 		Spans:            slices.Clone(u.unconfirmedSpans[:min(len(u.unconfirmedSpans), routing.SpansPerUpdate)]),
 		DirectoryVersion: c.directory.header.Version, SettingsRevision: c.settings.GetRevision(), LimitUsages: c.caches.sumLimitUsages(),
 	}
+	report.Upload, report.LostCells = u.upload.getPage(c.directory), slices.Clone(c.members.record.LostCells)
+	if u.isRootRebuilding && len(report.Spans) == 0 {
+		report.Spans = c.listMissingSpans()
+	}
 	if c.scheduler.assessment != nil {
 		report.Usage = c.scheduler.assessment.Usage
 	}
@@ -130,13 +137,18 @@ func (u *uplink) sendReport() {
 func (u *uplink) callRoot(report *wire.CellReport) {
 	c := u.cell
 	u.caller.Call(&wire.Control{
-		Cell: rootCell, Body: &wire.Control_CellReport{CellReport: report},
+		Cell: rootCell, SystemEpochs: c.getEpochs(), Body: &wire.Control_CellReport{CellReport: report},
 	}, reportTimeout, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetCellReport()
 		u.total, u.loadTargets, u.migrationTargets = response.GetTotal(), response.GetLoadTargets(), response.GetMigrationTargets()
 		u.limitUsages = response.GetLimitUsages()
-		u.isDirectoryCurrent = response.GetUpdate().GetIsComplete()
-		if response != nil {
+		u.isRootRebuilding = response.GetIsRebuilding() && response.Update.GetIsComplete()
+		u.isDirectoryCurrent = response.GetUpdate().GetIsComplete() && !response.IsRebuilding
+		if response.GetUploadEpoch() != 0 {
+			u.upload.advance(response.UploadEpoch, report.Upload)
+			u.listingKey, u.isUrgent = nil, true
+		} else if response != nil {
+			u.upload = directoryUpload{}
 			u.handleResponse(response)
 		} else if failure := reply.GetError(); failure.GetMessage() != u.lastFailure {
 			u.lastFailure = failure.GetMessage()

@@ -235,7 +235,7 @@ func (f *IdentityFile) Reset() error {
 		return &wire.Identity{
 			FormatVersion: uint32(clusterversion.Decode(old.GetFormatVersion())), Role: f.node.Role, Cell: f.node.Cell, Address: f.node.Address,
 			Incarnation: max(1, f.random.Uint64()+old.GetIncarnation()), ClusterId: old.GetClusterId(), ControllerAddresses: addresses,
-			StoreDurablePositions: old.GetStoreDurablePositions(),
+			StoreDurablePositions: old.GetStoreDurablePositions(), SystemEpochs: old.GetSystemEpochs(), EpochFence: old.GetEpochFence(),
 		}
 	})
 }

@@ -127,6 +127,9 @@ func (l *Link) GetControllerAddresses() []string {
 	return l.getIdentity().ControllerAddresses
 }
 
+// ForgetController makes the identity's addresses those of the cell's system range again, after a rebuild has changed them.
+func (l *Link) ForgetController() { l.controllerAddresses = nil }
+
 // GetSettings returns the newest cluster-wide settings that the node has received, or nil. A change precedes
 // LinkConfig.OnResponse, whose response then has them too. The caller must not modify them.
 func (l *Link) GetSettings() *wire.Settings { return l.getIdentity().Settings }
@@ -217,7 +220,7 @@ func (l *Link) sendHeartbeat() {
 		l.config.FillHeartbeat(heartbeat, l.reportedIncarnation != identity.Incarnation)
 	}
 	l.reportedIncarnation = identity.Incarnation
-	control := &wire.Control{Cell: l.config.Node.Cell, Body: &wire.Control_Heartbeat{Heartbeat: heartbeat}}
+	control := &wire.Control{Cell: l.config.Node.Cell, SystemEpochs: identity.SystemEpochs, Body: &wire.Control_Heartbeat{Heartbeat: heartbeat}}
 	sentSinceBoot, sentWallTime := l.loop.ReadClocks()
 	l.getPeer().Call(&wire.Message{Body: &wire.Message_Control{Control: control}}, heartbeatTimeout, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetHeartbeat()
@@ -294,6 +297,7 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 		if response.Settings.GetRevision() > identity.Settings.GetRevision() {
 			identity.Settings = response.Settings
 		}
+		identity.SystemEpochs = routing.MergeEpochs(l.config.Node.Cell, identity.SystemEpochs, response.SystemEpochs)
 		if identity.Incarnation == incarnation {
 			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
 			identity.WitnessAddresses, identity.DrainRosterVersion = witnessAddresses, drainRosterVersion
@@ -309,7 +313,8 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	identity := l.getIdentity()
 	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) &&
 		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil && identity.DrainRosterVersion == drainRosterVersion &&
-		identity.FormatVersion >= formatVersion && identity.Settings.GetRevision() >= response.Settings.GetRevision() {
+		identity.FormatVersion >= formatVersion && identity.Settings.GetRevision() >= response.Settings.GetRevision() &&
+		routing.MergeEpochs(l.config.Node.Cell, identity.SystemEpochs, response.SystemEpochs) == identity.SystemEpochs {
 		done()
 		return
 	}

@@ -44,3 +44,6 @@ func (t *Tracker) LearnRoster(roster *wire.Roster) {
 
 // IsFenced reports whether the newest roster of the store's cell says that it may have superseded replicas.
 func (t *Tracker) IsFenced() bool { return t.fencedVersion > t.rosters[t.config.Cell].GetVersion() }
+
+// GetLastIssuedID returns the highest node ID that the store's cell is known to have issued, or 0.
+func (t *Tracker) GetLastIssuedID() uint32 { return t.rosters[t.config.Cell].GetLastIssuedId() }

@@ -44,6 +44,8 @@ type Config struct {
 	// CheckDurablePosition receives a durable position of the store that the node at holderAddress has seen. It ends the
 	// store's ID and returns false if the disk has not reached it.
 	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
+	// LearnEpochs receives those of each answer, which may be nil, before a replica can be admitted because of it.
+	LearnEpochs func(epochs *wire.SystemEpochs)
 	// RecordDurablePosition receives a durable position of another store, with which that store's disk is later compared.
 	RecordDurablePosition func(storeID uint32, durablePosition *wire.DurableLogPosition)
 }
@@ -262,6 +264,7 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 		c.updateVerification()
 		return
 	}
+	c.config.LearnEpochs(response.SystemEpochs)
 	if !c.config.CheckDurablePosition(response.DurablePosition, s.getAddress()) {
 		return
 	}

@@ -22,7 +22,8 @@ type ProtectorConfig struct {
 	// Holders is from the log, and may be nil.
 	Holders     *wire.PositionHolders
 	GetIdentity func() *wire.Identity
-	// GetDurablePosition and CheckDurablePosition are those of [Config].
+	// GetDurablePosition, CheckDurablePosition and LearnEpochs are those of [Config].
+	LearnEpochs          func(epochs *wire.SystemEpochs)
 	GetDurablePosition   func() *wire.DurableLogPosition
 	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
 	// CanAdvertisePosition is that of the [Collector]. It implies IsChecked.
@@ -102,6 +103,9 @@ func (p *Protector) IsDiskProven() bool { return p.isDiskProven }
 
 // HasHolders reports whether the store expects to prove its disk at its next boot.
 func (p *Protector) HasHolders() bool { return len(p.current) > 0 && (p.isDiskProven || !p.isChecked) }
+
+// ListHolders returns the current and the previous holders.
+func (p *Protector) ListHolders() []*wire.Member { return listMembers(p.listHolders()) }
 
 // ListHolderIDs returns those of the current holders.
 func (p *Protector) ListHolderIDs() (ids []uint32) {
@@ -322,6 +326,7 @@ func (p *Protector) handleReply(h *holder, sequence uint64, response *wire.Evide
 	if h.isFailing {
 		return
 	}
+	p.config.LearnEpochs(response.SystemEpochs)
 	h.isLost, h.isRetired, h.failingTicks = response.StoreId != h.member.Id, false, 0
 	if !h.isLost {
 		if !p.config.CheckDurablePosition(response.DurablePosition, h.member.Address) {

@@ -20,6 +20,7 @@ func (c *Collector) requestRecoveryList() {
 		return
 	}
 	control := &wire.Control{Cell: routing.GetIssuingCell(storeID), Body: &wire.Control_ListRecoveries{ListRecoveries: &wire.ListRecoveries{StoreId: storeID}}}
+	control.SystemEpochs = c.config.GetIdentity().SystemEpochs
 	for _, address := range c.config.GetControllerAddresses() {
 		if c.isAskingController[address] {
 			continue

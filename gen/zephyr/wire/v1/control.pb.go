@@ -198,6 +198,8 @@ type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 addresses the root controller.
 	Cell uint32 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Those of the sender. The receiver first stops a controller of an earlier epoch.
+	SystemEpochs *SystemEpochs `protobuf:"bytes,211,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Control_Heartbeat
@@ -265,6 +267,13 @@ func (x *Control) GetCell() uint32 {
 		return x.Cell
 	}
 	return 0
+}
+
+func (x *Control) GetSystemEpochs() *SystemEpochs {
+	if x != nil {
+		return x.SystemEpochs
+	}
+	return nil
 }
 
 func (x *Control) GetBody() isControl_Body {
@@ -1280,7 +1289,10 @@ type Identity struct {
 	// On a store: the newest version of the roster that it has received while it is draining, or else 0.
 	DrainRosterVersion uint64 `protobuf:"varint,41,opt,name=drain_roster_version,json=drainRosterVersion,proto3" json:"drain_roster_version,omitempty"`
 	// The newest that the node has received.
-	Settings      *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings     *Settings     `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
+	SystemEpochs *SystemEpochs `protobuf:"bytes,210,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
+	// On a store: the last that it has accepted.
+	EpochFence    *EpochFence `protobuf:"bytes,211,opt,name=epoch_fence,json=epochFence,proto3" json:"epoch_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1428,20 @@ func (x *Identity) GetDrainRosterVersion() uint64 {
 func (x *Identity) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Identity) GetSystemEpochs() *SystemEpochs {
+	if x != nil {
+		return x.SystemEpochs
+	}
+	return nil
+}
+
+func (x *Identity) GetEpochFence() *EpochFence {
+	if x != nil {
+		return x.EpochFence
 	}
 	return nil
 }
@@ -1643,8 +1669,9 @@ type HeartbeatResponse struct {
 	// For a store: the position holders that it should change to. Unset if it should keep those that it has.
 	PositionHolders *PositionHolders `protobuf:"bytes,170,opt,name=position_holders,json=positionHolders,proto3" json:"position_holders,omitempty"`
 	// For a store: those of StoreReport.silent_holder_ids that are no longer members.
-	RetiredHolderIds []uint32 `protobuf:"varint,171,rep,packed,name=retired_holder_ids,json=retiredHolderIds,proto3" json:"retired_holder_ids,omitempty"`
-	ClusterVersion   uint32   `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	RetiredHolderIds []uint32      `protobuf:"varint,171,rep,packed,name=retired_holder_ids,json=retiredHolderIds,proto3" json:"retired_holder_ids,omitempty"`
+	SystemEpochs     *SystemEpochs `protobuf:"bytes,210,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
+	ClusterVersion   uint32        `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if Heartbeat.settings_revision is older.
 	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For a cache of the cell: the sums over the cluster, or over the cell while the root is down.
@@ -1847,6 +1874,13 @@ func (x *HeartbeatResponse) GetPositionHolders() *PositionHolders {
 func (x *HeartbeatResponse) GetRetiredHolderIds() []uint32 {
 	if x != nil {
 		return x.RetiredHolderIds
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetSystemEpochs() *SystemEpochs {
+	if x != nil {
+		return x.SystemEpochs
 	}
 	return nil
 }
@@ -3374,8 +3408,12 @@ type CellReport struct {
 	ListingKey       []byte        `protobuf:"bytes,7,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
 	SettingsRevision uint64        `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	LimitUsages      []*LimitUsage `protobuf:"bytes,140,rep,name=limit_usages,json=limitUsages,proto3" json:"limit_usages,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the last response has asked for it.
+	Upload *DirectoryUpload `protobuf:"bytes,210,opt,name=upload,proto3" json:"upload,omitempty"`
+	// Those of the cell's MembershipRecord.
+	LostCells     []uint32 `protobuf:"varint,211,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -3471,6 +3509,75 @@ func (x *CellReport) GetLimitUsages() []*LimitUsage {
 	return nil
 }
 
+func (x *CellReport) GetUpload() *DirectoryUpload {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+func (x *CellReport) GetLostCells() []uint32 {
+	if x != nil {
+		return x.LostCells
+	}
+	return nil
+}
+
+// DirectoryUpload is one page of a cell's copy of the directory, for a root range that has been rebuilt.
+type DirectoryUpload struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The CellReportResponse.upload_epoch that the upload answers.
+	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// is_complete marks the last page.
+	Page          *RoutingUpdate `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryUpload) Reset() {
+	*x = DirectoryUpload{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryUpload) ProtoMessage() {}
+
+func (x *DirectoryUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryUpload.ProtoReflect.Descriptor instead.
+func (*DirectoryUpload) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *DirectoryUpload) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DirectoryUpload) GetPage() *RoutingUpdate {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 type CellReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes after the reported version, or one page of a full listing.
@@ -3485,8 +3592,12 @@ type CellReportResponse struct {
 	// No span tells a cell that the root range has left it, so this does.
 	RootRange *Descriptor `protobuf:"bytes,7,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
 	// The cells to which this one should offer ranges if it nears its capacity.
-	LoadTargets    []*CellUsage `protobuf:"bytes,100,rep,name=load_targets,json=loadTargets,proto3" json:"load_targets,omitempty"`
-	ClusterVersion uint32       `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	LoadTargets []*CellUsage `protobuf:"bytes,100,rep,name=load_targets,json=loadTargets,proto3" json:"load_targets,omitempty"`
+	// If set, the root has this epoch and needs the next page of the cell's copy. The response then has nothing else.
+	UploadEpoch uint32 `protobuf:"varint,210,opt,name=upload_epoch,json=uploadEpoch,proto3" json:"upload_epoch,omitempty"`
+	// The directory may lack spans, because the root has been rebuilt. The cell reports its ranges for keys that have none.
+	IsRebuilding   bool   `protobuf:"varint,211,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if CellReport.settings_revision is older.
 	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The sums over all cells.
@@ -3497,7 +3608,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3620,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3633,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -3581,6 +3692,20 @@ func (x *CellReportResponse) GetLoadTargets() []*CellUsage {
 	return nil
 }
 
+func (x *CellReportResponse) GetUploadEpoch() uint32 {
+	if x != nil {
+		return x.UploadEpoch
+	}
+	return 0
+}
+
+func (x *CellReportResponse) GetIsRebuilding() bool {
+	if x != nil {
+		return x.IsRebuilding
+	}
+	return false
+}
+
 func (x *CellReportResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
@@ -3625,7 +3750,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3762,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3650,7 +3775,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -3735,7 +3860,7 @@ type OfferRange struct {
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3872,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3885,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -3835,13 +3960,15 @@ type MembershipRecord struct {
 	ForeignRecoveries []*Span `protobuf:"bytes,56,rep,name=foreign_recoveries,json=foreignRecoveries,proto3" json:"foreign_recoveries,omitempty"`
 	// The highest RestoreMarker.version that a range may have applied.
 	RestoreVersion uint64 `protobuf:"varint,57,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The record is from a rebuild, and the leases of the earlier epoch may still be running.
+	HasLeasesOfEarlierEpoch bool `protobuf:"varint,210,opt,name=has_leases_of_earlier_epoch,json=hasLeasesOfEarlierEpoch,proto3" json:"has_leases_of_earlier_epoch,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3980,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3993,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -3988,6 +4115,13 @@ func (x *MembershipRecord) GetRestoreVersion() uint64 {
 	return 0
 }
 
+func (x *MembershipRecord) GetHasLeasesOfEarlierEpoch() bool {
+	if x != nil {
+		return x.HasLeasesOfEarlierEpoch
+	}
+	return false
+}
+
 // RecoveryFence lists the announcements that witnesses refuse, so that the replicas which a recovery
 // has given up cannot commit.
 type RecoveryFence struct {
@@ -4005,7 +4139,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4151,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4164,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -4082,7 +4216,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4228,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4241,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -4162,7 +4296,7 @@ type MaintenanceRecord struct {
 
 func (x *MaintenanceRecord) Reset() {
 	*x = MaintenanceRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4308,7 @@ func (x *MaintenanceRecord) String() string {
 func (*MaintenanceRecord) ProtoMessage() {}
 
 func (x *MaintenanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4321,7 @@ func (x *MaintenanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceRecord.ProtoReflect.Descriptor instead.
 func (*MaintenanceRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MaintenanceRecord) GetWindows() []*MaintenanceWindow {
@@ -4210,7 +4344,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4356,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4369,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MaintenanceWindow) GetRequest() *v1.MaintenanceRequest {
@@ -4270,7 +4404,7 @@ type NodeRun struct {
 
 func (x *NodeRun) Reset() {
 	*x = NodeRun{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4416,7 @@ func (x *NodeRun) String() string {
 func (*NodeRun) ProtoMessage() {}
 
 func (x *NodeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4429,7 @@ func (x *NodeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRun.ProtoReflect.Descriptor instead.
 func (*NodeRun) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeRun) GetAddress() string {
@@ -4328,7 +4462,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4474,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4487,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -4402,7 +4536,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4548,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4561,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -4490,7 +4624,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4636,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4649,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -4580,7 +4714,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4726,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4739,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -4633,9 +4767,10 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/limits.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xeb\f\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/limits.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xaf\r\n" +
 	"\aControl\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12B\n" +
+	"\rsystem_epochs\x18\xd3\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
 	"\n" +
 	"get_status\x18\x03 \x01(\v2\x1b.zephyr.v1.GetStatusRequestH\x00R\tgetStatus\x12:\n" +
@@ -4711,7 +4846,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fport_binding\x18\xc8\x01 \x01(\v2\x1b.zephyr.wire.v1.PortBindingR\vportBinding\"\\\n" +
 	"\vPortBinding\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\fR\x06portId\x124\n" +
-	"\x16since_boot_nanoseconds\x18\x02 \x01(\x03R\x14sinceBootNanoseconds\"\xb2\x05\n" +
+	"\x16since_boot_nanoseconds\x18\x02 \x01(\x03R\x14sinceBootNanoseconds\"\xb4\x06\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -4729,7 +4864,10 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x17store_durable_positions\x18\f \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x15storeDurablePositions\x12D\n" +
 	"\x0erecovery_fence\x18( \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x120\n" +
 	"\x14drain_roster_version\x18) \x01(\x04R\x12drainRosterVersion\x124\n" +
-	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"\xb2\x04\n" +
+	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12B\n" +
+	"\rsystem_epochs\x18\xd2\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12<\n" +
+	"\vepoch_fence\x18\xd3\x01 \x01(\v2\x1a.zephyr.wire.v1.EpochFenceR\n" +
+	"epochFence\"\xb2\x04\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -4744,8 +4882,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\x129\n" +
 	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
-	"\fRosterChange\"\xc5\n" +
-	"\n" +
+	"\fRosterChange\"\x89\v\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -4774,7 +4911,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\x12;\n" +
 	"\rprobed_stores\x18P \x03(\v2\x16.zephyr.wire.v1.MemberR\fprobedStores\x12K\n" +
 	"\x10position_holders\x18\xaa\x01 \x01(\v2\x1f.zephyr.wire.v1.PositionHoldersR\x0fpositionHolders\x12-\n" +
-	"\x12retired_holder_ids\x18\xab\x01 \x03(\rR\x10retiredHolderIds\x12'\n" +
+	"\x12retired_holder_ids\x18\xab\x01 \x03(\rR\x10retiredHolderIds\x12B\n" +
+	"\rsystem_epochs\x18\xd2\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12>\n" +
 	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsages\"+\n" +
@@ -4902,7 +5040,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0fmigrating_range\x18F \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0emigratingRange\x12'\n" +
 	"\x0frestore_version\x18G \x01(\x04R\x0erestoreVersion\"!\n" +
 	"\vLookupSpans\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xa4\x03\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xfe\x03\n" +
 	"\n" +
 	"CellReport\x12\x1d\n" +
 	"\n" +
@@ -4915,7 +5053,13 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\vlisting_key\x18\a \x01(\fR\n" +
 	"listingKey\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\x12>\n" +
-	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\b\x14\x10\x15\"\xd7\x04\n" +
+	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsages\x128\n" +
+	"\x06upload\x18\xd2\x01 \x01(\v2\x1f.zephyr.wire.v1.DirectoryUploadR\x06upload\x12\x1e\n" +
+	"\n" +
+	"lost_cells\x18\xd3\x01 \x03(\rR\tlostCellsJ\x04\b\x14\x10\x15\"Z\n" +
+	"\x0fDirectoryUpload\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x121\n" +
+	"\x04page\x18\x02 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x04page\"\xa1\x05\n" +
 	"\x12CellReportResponse\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
@@ -4926,7 +5070,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11migration_targets\x18\x06 \x03(\v2\x19.zephyr.wire.v1.CellUsageR\x10migrationTargets\x129\n" +
 	"\n" +
 	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12<\n" +
-	"\fload_targets\x18d \x03(\v2\x19.zephyr.wire.v1.CellUsageR\vloadTargets\x12'\n" +
+	"\fload_targets\x18d \x03(\v2\x19.zephyr.wire.v1.CellUsageR\vloadTargets\x12\"\n" +
+	"\fupload_epoch\x18\xd2\x01 \x01(\rR\vuploadEpoch\x12$\n" +
+	"\ris_rebuilding\x18\xd3\x01 \x01(\bR\fisRebuilding\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12>\n" +
 	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\b\b\x10\t\"\xca\x02\n" +
@@ -4951,7 +5097,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\tis_manual\x18\x04 \x01(\bR\bisManual\x12\x1d\n" +
 	"\n" +
 	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\x12\x1e\n" +
-	"\vis_for_load\x18d \x01(\bR\tisForLoad\"\xb2\a\n" +
+	"\vis_for_load\x18d \x01(\bR\tisForLoad\"\xf1\a\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -4972,7 +5118,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"lost_cells\x187 \x03(\rR\tlostCells\x12C\n" +
 	"\x12foreign_recoveries\x188 \x03(\v2\x14.zephyr.wire.v1.SpanR\x11foreignRecoveries\x12'\n" +
-	"\x0frestore_version\x189 \x01(\x04R\x0erestoreVersion\"\x8a\x01\n" +
+	"\x0frestore_version\x189 \x01(\x04R\x0erestoreVersion\x12=\n" +
+	"\x1bhas_leases_of_earlier_epoch\x18\xd2\x01 \x01(\bR\x17hasLeasesOfEarlierEpoch\"\x8a\x01\n" +
 	"\rRecoveryFence\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erecovery_count\x18\x02 \x01(\x04R\rrecoveryCount\x12\x1b\n" +
@@ -5058,7 +5205,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                   // 0: zephyr.wire.v1.NodeRole
 	(HealthStatus)(0),               // 1: zephyr.wire.v1.HealthStatus
@@ -5094,169 +5241,178 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*LookupRange)(nil),             // 31: zephyr.wire.v1.LookupRange
 	(*LookupSpans)(nil),             // 32: zephyr.wire.v1.LookupSpans
 	(*CellReport)(nil),              // 33: zephyr.wire.v1.CellReport
-	(*CellReportResponse)(nil),      // 34: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),               // 35: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),              // 36: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),        // 37: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),           // 38: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),          // 39: zephyr.wire.v1.RecoveryRecord
-	(*MaintenanceRecord)(nil),       // 40: zephyr.wire.v1.MaintenanceRecord
-	(*MaintenanceWindow)(nil),       // 41: zephyr.wire.v1.MaintenanceWindow
-	(*NodeRun)(nil),                 // 42: zephyr.wire.v1.NodeRun
-	(*DrainOrder)(nil),              // 43: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),      // 44: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),            // 45: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),         // 46: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),     // 47: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),         // 48: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),         // 49: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),        // 50: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),       // 51: zephyr.v1.RecoverRequest
-	(*Span)(nil),                    // 52: zephyr.wire.v1.Span
-	(*GetSettings)(nil),             // 53: zephyr.wire.v1.GetSettings
-	(*v1.ChangeSettingRequest)(nil), // 54: zephyr.v1.ChangeSettingRequest
-	(*v1.MaintenanceRequest)(nil),   // 55: zephyr.v1.MaintenanceRequest
-	(*v1.ChangeLimitRequest)(nil),   // 56: zephyr.v1.ChangeLimitRequest
-	(*v1.GetStatusResponse)(nil),    // 57: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),        // 58: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),        // 59: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),       // 60: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),      // 61: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),             // 62: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                   // 63: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),           // 64: zephyr.wire.v1.RoutingUpdate
-	(*Settings)(nil),                // 65: zephyr.wire.v1.Settings
-	(*v1.MaintenanceResponse)(nil),  // 66: zephyr.v1.MaintenanceResponse
-	(*v1.Release)(nil),              // 67: zephyr.v1.Release
-	(*Bootstrap)(nil),               // 68: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil),    // 69: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),                  // 70: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 71: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 72: zephyr.wire.v1.PositionHolders
-	(*LimitUsage)(nil),              // 73: zephyr.wire.v1.LimitUsage
-	(*v1.KeySpan)(nil),              // 74: zephyr.v1.KeySpan
-	(*v1.NamedLoad)(nil),            // 75: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 76: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 77: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),              // 78: zephyr.wire.v1.Descriptor
-	(CellState)(0),                  // 79: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 80: zephyr.wire.v1.Recover
+	(*DirectoryUpload)(nil),         // 34: zephyr.wire.v1.DirectoryUpload
+	(*CellReportResponse)(nil),      // 35: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),               // 36: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),              // 37: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),        // 38: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),           // 39: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),          // 40: zephyr.wire.v1.RecoveryRecord
+	(*MaintenanceRecord)(nil),       // 41: zephyr.wire.v1.MaintenanceRecord
+	(*MaintenanceWindow)(nil),       // 42: zephyr.wire.v1.MaintenanceWindow
+	(*NodeRun)(nil),                 // 43: zephyr.wire.v1.NodeRun
+	(*DrainOrder)(nil),              // 44: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),      // 45: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),            // 46: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),         // 47: zephyr.wire.v1.DirectoryRecord
+	(*SystemEpochs)(nil),            // 48: zephyr.wire.v1.SystemEpochs
+	(*v1.GetStatusRequest)(nil),     // 49: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),         // 50: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),         // 51: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),        // 52: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),       // 53: zephyr.v1.RecoverRequest
+	(*Span)(nil),                    // 54: zephyr.wire.v1.Span
+	(*GetSettings)(nil),             // 55: zephyr.wire.v1.GetSettings
+	(*v1.ChangeSettingRequest)(nil), // 56: zephyr.v1.ChangeSettingRequest
+	(*v1.MaintenanceRequest)(nil),   // 57: zephyr.v1.MaintenanceRequest
+	(*v1.ChangeLimitRequest)(nil),   // 58: zephyr.v1.ChangeLimitRequest
+	(*v1.GetStatusResponse)(nil),    // 59: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 60: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 61: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 62: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 63: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 64: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 65: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 66: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 67: zephyr.wire.v1.Settings
+	(*v1.MaintenanceResponse)(nil),  // 68: zephyr.v1.MaintenanceResponse
+	(*v1.Release)(nil),              // 69: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 70: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 71: zephyr.wire.v1.StoreDurablePosition
+	(*EpochFence)(nil),              // 72: zephyr.wire.v1.EpochFence
+	(*Roster)(nil),                  // 73: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 74: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 75: zephyr.wire.v1.PositionHolders
+	(*LimitUsage)(nil),              // 76: zephyr.wire.v1.LimitUsage
+	(*v1.KeySpan)(nil),              // 77: zephyr.v1.KeySpan
+	(*v1.NamedLoad)(nil),            // 78: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 79: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 80: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),              // 81: zephyr.wire.v1.Descriptor
+	(CellState)(0),                  // 82: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 83: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
-	10,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	47,  // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	25,  // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
-	27,  // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	48,  // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	49,  // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	50,  // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	51,  // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	33,  // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	36,  // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
-	31,  // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	29,  // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	32,  // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
-	5,   // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
-	13,  // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
-	30,  // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
-	52,  // 16: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
-	52,  // 17: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
-	4,   // 18: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
-	53,  // 19: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
-	54,  // 20: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
-	55,  // 21: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
-	21,  // 22: zephyr.wire.v1.Control.list_range_spans:type_name -> zephyr.wire.v1.ListRangeSpans
-	56,  // 23: zephyr.wire.v1.Control.change_limit:type_name -> zephyr.v1.ChangeLimitRequest
-	12,  // 24: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	57,  // 25: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	26,  // 26: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	28,  // 27: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	58,  // 28: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	59,  // 29: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	60,  // 30: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	61,  // 31: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	34,  // 32: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	62,  // 33: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	63,  // 34: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	11,  // 35: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	64,  // 36: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	14,  // 37: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	65,  // 38: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
-	66,  // 39: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
-	22,  // 40: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
-	0,   // 41: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	67,  // 42: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
-	8,   // 43: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	0,   // 44: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	68,  // 45: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	69,  // 46: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	38,  // 47: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	65,  // 48: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
-	7,   // 49: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	16,  // 50: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	24,  // 51: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	70,  // 52: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	35,  // 53: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	15,  // 54: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	7,   // 55: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	38,  // 56: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	71,  // 57: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	71,  // 58: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	72,  // 59: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	65,  // 60: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	73,  // 61: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	52,  // 62: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	63,  // 63: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	19,  // 64: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	17,  // 65: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	18,  // 66: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,   // 67: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,   // 68: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	20,  // 69: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
-	74,  // 70: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
-	23,  // 71: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
-	75,  // 72: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	75,  // 73: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	73,  // 74: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	76,  // 75: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	77,  // 76: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	78,  // 77: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	76,  // 78: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	35,  // 79: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	52,  // 80: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	73,  // 81: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	64,  // 82: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	35,  // 83: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	35,  // 84: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	78,  // 85: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	35,  // 86: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	65,  // 87: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	73,  // 88: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	19,  // 89: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	35,  // 90: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	35,  // 91: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	45,  // 92: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	44,  // 93: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	43,  // 94: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	79,  // 95: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	38,  // 96: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	45,  // 97: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	52,  // 98: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	78,  // 99: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	80,  // 100: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	61,  // 101: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	78,  // 102: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	41,  // 103: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	55,  // 104: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	42,  // 105: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	71,  // 106: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	8,   // 107: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	7,   // 108: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	48,  // 0: zephyr.wire.v1.Control.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	10,  // 1: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
+	49,  // 2: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	25,  // 3: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	27,  // 4: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	50,  // 5: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	51,  // 6: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	52,  // 7: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	53,  // 8: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	33,  // 9: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	37,  // 10: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	31,  // 11: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	29,  // 12: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
+	32,  // 13: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
+	5,   // 14: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
+	13,  // 15: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
+	30,  // 16: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
+	54,  // 17: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
+	54,  // 18: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
+	4,   // 19: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
+	55,  // 20: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
+	56,  // 21: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
+	57,  // 22: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
+	21,  // 23: zephyr.wire.v1.Control.list_range_spans:type_name -> zephyr.wire.v1.ListRangeSpans
+	58,  // 24: zephyr.wire.v1.Control.change_limit:type_name -> zephyr.v1.ChangeLimitRequest
+	12,  // 25: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	59,  // 26: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	26,  // 27: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	28,  // 28: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	60,  // 29: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	61,  // 30: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	62,  // 31: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	63,  // 32: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	35,  // 33: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	64,  // 34: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	65,  // 35: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	11,  // 36: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	66,  // 37: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	14,  // 38: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	67,  // 39: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	68,  // 40: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
+	22,  // 41: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
+	0,   // 42: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	69,  // 43: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	8,   // 44: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	0,   // 45: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	70,  // 46: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	71,  // 47: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	39,  // 48: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	67,  // 49: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	48,  // 50: zephyr.wire.v1.Identity.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	72,  // 51: zephyr.wire.v1.Identity.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
+	7,   // 52: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	16,  // 53: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	24,  // 54: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	73,  // 55: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	36,  // 56: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	15,  // 57: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	7,   // 58: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	39,  // 59: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	74,  // 60: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	74,  // 61: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
+	75,  // 62: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	48,  // 63: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	67,  // 64: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	76,  // 65: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	54,  // 66: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	65,  // 67: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	19,  // 68: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	17,  // 69: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	18,  // 70: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 71: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 72: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	20,  // 73: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	77,  // 74: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	23,  // 75: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	78,  // 76: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	78,  // 77: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	76,  // 78: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	79,  // 79: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	80,  // 80: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	81,  // 81: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	79,  // 82: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	36,  // 83: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	54,  // 84: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	76,  // 85: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	34,  // 86: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
+	66,  // 87: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
+	66,  // 88: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	36,  // 89: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	36,  // 90: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	81,  // 91: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	36,  // 92: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	67,  // 93: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	76,  // 94: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	19,  // 95: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	36,  // 96: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	36,  // 97: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	46,  // 98: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	45,  // 99: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	44,  // 100: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	82,  // 101: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	39,  // 102: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	46,  // 103: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	54,  // 104: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	81,  // 105: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	83,  // 106: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	63,  // 107: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	81,  // 108: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	42,  // 109: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	57,  // 110: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	43,  // 111: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	74,  // 112: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	8,   // 113: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	7,   // 114: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -5265,6 +5421,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_descriptor_proto_init()
+	file_zephyr_wire_v1_rebuild_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_settings_proto_init()
 	file_zephyr_wire_v1_store_proto_init()
@@ -5321,7 +5478,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

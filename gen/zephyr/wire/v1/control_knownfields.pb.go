@@ -16,6 +16,9 @@ func (m *Control) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetSystemEpochs().CheckKnownFields(); err != nil {
+		return err
+	}
 	if choice, isSet := m.Body.(*Control_Heartbeat); isSet {
 		if err := choice.Heartbeat.CheckKnownFields(); err != nil {
 			return err
@@ -329,6 +332,12 @@ func (m *Identity) CheckKnownFields() error {
 	if err := m.GetSettings().CheckKnownFields(); err != nil {
 		return err
 	}
+	if err := m.GetSystemEpochs().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetEpochFence().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 
@@ -405,6 +414,9 @@ func (m *HeartbeatResponse) CheckKnownFields() error {
 		}
 	}
 	if err := m.GetPositionHolders().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetSystemEpochs().CheckKnownFields(); err != nil {
 		return err
 	}
 	if err := m.GetSettings().CheckKnownFields(); err != nil {
@@ -777,6 +789,25 @@ func (m *CellReport) CheckKnownFields() error {
 		if err := element.CheckKnownFields(); err != nil {
 			return err
 		}
+	}
+	if err := m.GetUpload().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *DirectoryUpload) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetPage().CheckKnownFields(); err != nil {
+		return err
 	}
 	return nil
 }

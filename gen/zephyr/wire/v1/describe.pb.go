@@ -22,7 +22,7 @@ const (
 )
 
 // Describe goes to any store and is answered with a StoreDescription. It needs no quorum, so the
-// answer may be out of date. It is for diagnosis while a cell has no controller.
+// answer may be out of date. It is for diagnosis and rebuilds while a cell has no controller.
 type Describe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first replica to list.
@@ -90,9 +90,21 @@ type StoreDescription struct {
 	// The start_key of the next page. Empty at the end.
 	NextKey []byte `protobuf:"bytes,6,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// The selected records. Empty if the store has no replica of the system range.
-	Records       []*SystemRecord `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records []*SystemRecord `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
+	// The rest is for a rebuild, from version 5 on.
+	Incarnation    uint64        `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Machine        string        `protobuf:"bytes,9,opt,name=machine,proto3" json:"machine,omitempty"`
+	Zone           string        `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
+	ClusterVersion uint32        `protobuf:"varint,11,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Settings       *Settings     `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
+	SystemEpochs   *SystemEpochs `protobuf:"bytes,13,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
+	EpochFence     *EpochFence   `protobuf:"bytes,14,opt,name=epoch_fence,json=epochFence,proto3" json:"epoch_fence,omitempty"`
+	// That of the newest roster of the cell that the store has in memory, or 0.
+	LastIssuedId     uint32    `protobuf:"varint,15,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
+	PositionHolders  []*Member `protobuf:"bytes,16,rep,name=position_holders,json=positionHolders,proto3" json:"position_holders,omitempty"`
+	WitnessAddresses []string  `protobuf:"bytes,17,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreDescription) Reset() {
@@ -174,55 +186,72 @@ func (x *StoreDescription) GetRecords() []*SystemRecord {
 	return nil
 }
 
-type SystemRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Relative to the start of the range.
-	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SystemRecord) Reset() {
-	*x = SystemRecord{}
-	mi := &file_zephyr_wire_v1_describe_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SystemRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SystemRecord) ProtoMessage() {}
-
-func (x *SystemRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_describe_proto_msgTypes[2]
+func (x *StoreDescription) GetIncarnation() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Incarnation
 	}
-	return mi.MessageOf(x)
+	return 0
 }
 
-// Deprecated: Use SystemRecord.ProtoReflect.Descriptor instead.
-func (*SystemRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_describe_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *SystemRecord) GetKey() []byte {
+func (x *StoreDescription) GetMachine() string {
 	if x != nil {
-		return x.Key
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *StoreDescription) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *StoreDescription) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *StoreDescription) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
 
-func (x *SystemRecord) GetValue() []byte {
+func (x *StoreDescription) GetSystemEpochs() *SystemEpochs {
 	if x != nil {
-		return x.Value
+		return x.SystemEpochs
+	}
+	return nil
+}
+
+func (x *StoreDescription) GetEpochFence() *EpochFence {
+	if x != nil {
+		return x.EpochFence
+	}
+	return nil
+}
+
+func (x *StoreDescription) GetLastIssuedId() uint32 {
+	if x != nil {
+		return x.LastIssuedId
+	}
+	return 0
+}
+
+func (x *StoreDescription) GetPositionHolders() []*Member {
+	if x != nil {
+		return x.PositionHolders
+	}
+	return nil
+}
+
+func (x *StoreDescription) GetWitnessAddresses() []string {
+	if x != nil {
+		return x.WitnessAddresses
 	}
 	return nil
 }
@@ -231,10 +260,10 @@ var File_zephyr_wire_v1_describe_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"\n" +
-	"\x1dzephyr/wire/v1/describe.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"P\n" +
+	"\x1dzephyr/wire/v1/describe.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/settings.proto\"P\n" +
 	"\bDescribe\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12'\n" +
-	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\xa1\x02\n" +
+	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\xe6\x05\n" +
 	"\x10StoreDescription\x12,\n" +
 	"\x05store\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -242,10 +271,19 @@ const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"\x14controller_addresses\x18\x04 \x03(\tR\x13controllerAddresses\x121\n" +
 	"\breplicas\x18\x05 \x03(\v2\x15.zephyr.wire.v1.RouteR\breplicas\x12\x19\n" +
 	"\bnext_key\x18\x06 \x01(\fR\anextKey\x126\n" +
-	"\arecords\x18\a \x03(\v2\x1c.zephyr.wire.v1.SystemRecordR\arecords\"6\n" +
-	"\fSystemRecord\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05valueB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\arecords\x18\a \x03(\v2\x1c.zephyr.wire.v1.SystemRecordR\arecords\x12 \n" +
+	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x18\n" +
+	"\amachine\x18\t \x01(\tR\amachine\x12\x12\n" +
+	"\x04zone\x18\n" +
+	" \x01(\tR\x04zone\x12'\n" +
+	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\x124\n" +
+	"\bsettings\x18\f \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12A\n" +
+	"\rsystem_epochs\x18\r \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12;\n" +
+	"\vepoch_fence\x18\x0e \x01(\v2\x1a.zephyr.wire.v1.EpochFenceR\n" +
+	"epochFence\x12$\n" +
+	"\x0elast_issued_id\x18\x0f \x01(\rR\flastIssuedId\x12A\n" +
+	"\x10position_holders\x18\x10 \x03(\v2\x16.zephyr.wire.v1.MemberR\x0fpositionHolders\x12+\n" +
+	"\x11witness_addresses\x18\x11 \x03(\tR\x10witnessAddressesB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_describe_proto_rawDescOnce sync.Once
@@ -259,23 +297,30 @@ func file_zephyr_wire_v1_describe_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_describe_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_describe_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_zephyr_wire_v1_describe_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_zephyr_wire_v1_describe_proto_goTypes = []any{
 	(*Describe)(nil),         // 0: zephyr.wire.v1.Describe
 	(*StoreDescription)(nil), // 1: zephyr.wire.v1.StoreDescription
-	(*SystemRecord)(nil),     // 2: zephyr.wire.v1.SystemRecord
-	(*Member)(nil),           // 3: zephyr.wire.v1.Member
-	(*Route)(nil),            // 4: zephyr.wire.v1.Route
+	(*Member)(nil),           // 2: zephyr.wire.v1.Member
+	(*Route)(nil),            // 3: zephyr.wire.v1.Route
+	(*SystemRecord)(nil),     // 4: zephyr.wire.v1.SystemRecord
+	(*Settings)(nil),         // 5: zephyr.wire.v1.Settings
+	(*SystemEpochs)(nil),     // 6: zephyr.wire.v1.SystemEpochs
+	(*EpochFence)(nil),       // 7: zephyr.wire.v1.EpochFence
 }
 var file_zephyr_wire_v1_describe_proto_depIdxs = []int32{
-	3, // 0: zephyr.wire.v1.StoreDescription.store:type_name -> zephyr.wire.v1.Member
-	4, // 1: zephyr.wire.v1.StoreDescription.replicas:type_name -> zephyr.wire.v1.Route
-	2, // 2: zephyr.wire.v1.StoreDescription.records:type_name -> zephyr.wire.v1.SystemRecord
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: zephyr.wire.v1.StoreDescription.store:type_name -> zephyr.wire.v1.Member
+	3, // 1: zephyr.wire.v1.StoreDescription.replicas:type_name -> zephyr.wire.v1.Route
+	4, // 2: zephyr.wire.v1.StoreDescription.records:type_name -> zephyr.wire.v1.SystemRecord
+	5, // 3: zephyr.wire.v1.StoreDescription.settings:type_name -> zephyr.wire.v1.Settings
+	6, // 4: zephyr.wire.v1.StoreDescription.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	7, // 5: zephyr.wire.v1.StoreDescription.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
+	2, // 6: zephyr.wire.v1.StoreDescription.position_holders:type_name -> zephyr.wire.v1.Member
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_describe_proto_init() }
@@ -284,13 +329,15 @@ func file_zephyr_wire_v1_describe_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_descriptor_proto_init()
+	file_zephyr_wire_v1_rebuild_proto_init()
+	file_zephyr_wire_v1_settings_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_describe_proto_rawDesc), len(file_zephyr_wire_v1_describe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,16 +42,17 @@ func (m *StoreDescription) CheckKnownFields() error {
 			return err
 		}
 	}
-	return nil
-}
-
-// CheckKnownFields implements knownfields.Checker.
-func (m *SystemRecord) CheckKnownFields() error {
-	if m == nil {
-		return nil
+	if err := m.GetSettings().CheckKnownFields(); err != nil {
+		return err
 	}
-	if len(m.unknownFields) > 0 {
-		if err := knownfields.CheckTopLevel(m); err != nil {
+	if err := m.GetSystemEpochs().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetEpochFence().CheckKnownFields(); err != nil {
+		return err
+	}
+	for _, element := range m.PositionHolders {
+		if err := element.CheckKnownFields(); err != nil {
 			return err
 		}
 	}

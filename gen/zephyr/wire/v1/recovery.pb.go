@@ -233,7 +233,8 @@ type EvidenceResponse struct {
 	// On request: the newest durable position of every store that the receiver knows, by ascending ID.
 	AllDurablePositions []*StoreDurablePosition `protobuf:"bytes,8,rep,name=all_durable_positions,json=allDurablePositions,proto3" json:"all_durable_positions,omitempty"`
 	// The response is that of the witness at EvidenceRequest.witness_address.
-	IsForwarded   bool `protobuf:"varint,9,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	IsForwarded   bool          `protobuf:"varint,9,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	SystemEpochs  *SystemEpochs `protobuf:"bytes,10,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +330,13 @@ func (x *EvidenceResponse) GetIsForwarded() bool {
 		return x.IsForwarded
 	}
 	return false
+}
+
+func (x *EvidenceResponse) GetSystemEpochs() *SystemEpochs {
+	if x != nil {
+		return x.SystemEpochs
+	}
+	return nil
 }
 
 // ReplicaEvidence is what a node knows about a range. A witness sets only last_position and
@@ -788,7 +796,7 @@ var File_zephyr_wire_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1dzephyr/wire/v1/recovery.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"O\n" +
+	"\x1dzephyr/wire/v1/recovery.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\"O\n" +
 	"\x12DurableLogPosition\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x12\x1a\n" +
@@ -803,7 +811,7 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\x12=\n" +
 	"\x1bneeds_all_durable_positions\x18\x05 \x01(\bR\x18needsAllDurablePositions\x12'\n" +
-	"\x0fwitness_address\x18\x06 \x01(\tR\x0ewitnessAddress\"\xdd\x03\n" +
+	"\x0fwitness_address\x18\x06 \x01(\tR\x0ewitnessAddress\"\xa0\x04\n" +
 	"\x10EvidenceResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
 	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12;\n" +
@@ -814,7 +822,9 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\x14confirmed_witness_id\x18\x06 \x01(\rR\x12confirmedWitnessId\x12*\n" +
 	"\x11missing_range_ids\x18\a \x03(\x06R\x0fmissingRangeIds\x12X\n" +
 	"\x15all_durable_positions\x18\b \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x13allDurablePositions\x12!\n" +
-	"\fis_forwarded\x18\t \x01(\bR\visForwarded\"\xfd\x02\n" +
+	"\fis_forwarded\x18\t \x01(\bR\visForwarded\x12A\n" +
+	"\rsystem_epochs\x18\n" +
+	" \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\"\xfd\x02\n" +
 	"\x0fReplicaEvidence\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -874,7 +884,8 @@ var file_zephyr_wire_v1_recovery_proto_goTypes = []any{
 	(*RecoveryStatus)(nil),       // 9: zephyr.wire.v1.RecoveryStatus
 	(*RecoveryWait)(nil),         // 10: zephyr.wire.v1.RecoveryWait
 	(*Member)(nil),               // 11: zephyr.wire.v1.Member
-	(*Descriptor)(nil),           // 12: zephyr.wire.v1.Descriptor
+	(*SystemEpochs)(nil),         // 12: zephyr.wire.v1.SystemEpochs
+	(*Descriptor)(nil),           // 13: zephyr.wire.v1.Descriptor
 }
 var file_zephyr_wire_v1_recovery_proto_depIdxs = []int32{
 	0,  // 0: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
@@ -883,18 +894,19 @@ var file_zephyr_wire_v1_recovery_proto_depIdxs = []int32{
 	0,  // 3: zephyr.wire.v1.EvidenceResponse.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
 	4,  // 4: zephyr.wire.v1.EvidenceResponse.replicas:type_name -> zephyr.wire.v1.ReplicaEvidence
 	1,  // 5: zephyr.wire.v1.EvidenceResponse.all_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	12, // 6: zephyr.wire.v1.ReplicaEvidence.committed:type_name -> zephyr.wire.v1.Descriptor
-	12, // 7: zephyr.wire.v1.ReplicaEvidence.uncommitted:type_name -> zephyr.wire.v1.Descriptor
-	11, // 8: zephyr.wire.v1.PositionHolders.current:type_name -> zephyr.wire.v1.Member
-	11, // 9: zephyr.wire.v1.PositionHolders.previous:type_name -> zephyr.wire.v1.Member
-	0,  // 10: zephyr.wire.v1.HoldPosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	10, // 11: zephyr.wire.v1.RecoveryStatus.waits:type_name -> zephyr.wire.v1.RecoveryWait
-	11, // 12: zephyr.wire.v1.RecoveryWait.store:type_name -> zephyr.wire.v1.Member
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 6: zephyr.wire.v1.EvidenceResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	13, // 7: zephyr.wire.v1.ReplicaEvidence.committed:type_name -> zephyr.wire.v1.Descriptor
+	13, // 8: zephyr.wire.v1.ReplicaEvidence.uncommitted:type_name -> zephyr.wire.v1.Descriptor
+	11, // 9: zephyr.wire.v1.PositionHolders.current:type_name -> zephyr.wire.v1.Member
+	11, // 10: zephyr.wire.v1.PositionHolders.previous:type_name -> zephyr.wire.v1.Member
+	0,  // 11: zephyr.wire.v1.HoldPosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	10, // 12: zephyr.wire.v1.RecoveryStatus.waits:type_name -> zephyr.wire.v1.RecoveryWait
+	11, // 13: zephyr.wire.v1.RecoveryWait.store:type_name -> zephyr.wire.v1.Member
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_recovery_proto_init() }
@@ -903,6 +915,7 @@ func file_zephyr_wire_v1_recovery_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_descriptor_proto_init()
+	file_zephyr_wire_v1_rebuild_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

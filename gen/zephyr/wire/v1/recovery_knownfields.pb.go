@@ -77,6 +77,9 @@ func (m *EvidenceResponse) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetSystemEpochs().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 

@@ -94,6 +94,7 @@ func (m *EvidenceResponse) CloneVT() *EvidenceResponse {
 	r.IsDiskVerified = m.IsDiskVerified
 	r.ConfirmedWitnessId = m.ConfirmedWitnessId
 	r.IsForwarded = m.IsForwarded
+	r.SystemEpochs = m.SystemEpochs.CloneVT()
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaEvidence, len(rhs))
 		for k, v := range rhs {
@@ -431,6 +432,9 @@ func (this *EvidenceResponse) EqualVT(that *EvidenceResponse) bool {
 		}
 	}
 	if this.IsForwarded != that.IsForwarded {
+		return false
+	}
+	if !this.SystemEpochs.EqualVT(that.SystemEpochs) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -881,6 +885,16 @@ func (m *EvidenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SystemEpochs != nil {
+		size, err := m.SystemEpochs.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.IsForwarded {
 		i--
@@ -1481,6 +1495,10 @@ func (m *EvidenceResponse) SizeVT() (n int) {
 	}
 	if m.IsForwarded {
 		n += 2
+	}
+	if m.SystemEpochs != nil {
+		l = m.SystemEpochs.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2362,6 +2380,42 @@ func (m *EvidenceResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForwarded = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SystemEpochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SystemEpochs == nil {
+				m.SystemEpochs = &SystemEpochs{}
+			}
+			if err := m.SystemEpochs.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4018,6 +4072,42 @@ func (m *EvidenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsForwarded = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SystemEpochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SystemEpochs == nil {
+				m.SystemEpochs = &SystemEpochs{}
+			}
+			if err := m.SystemEpochs.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -721,6 +721,9 @@ type StoreRequest struct {
 	//	*StoreRequest_Import
 	//	*StoreRequest_Describe
 	//	*StoreRequest_HoldPosition
+	//	*StoreRequest_EpochFence
+	//	*StoreRequest_AssignIdentity
+	//	*StoreRequest_CreateSystemRange
 	Operation     isStoreRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -968,6 +971,33 @@ func (x *StoreRequest) GetHoldPosition() *HoldPosition {
 	return nil
 }
 
+func (x *StoreRequest) GetEpochFence() *EpochFence {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_EpochFence); ok {
+			return x.EpochFence
+		}
+	}
+	return nil
+}
+
+func (x *StoreRequest) GetAssignIdentity() *AssignIdentity {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_AssignIdentity); ok {
+			return x.AssignIdentity
+		}
+	}
+	return nil
+}
+
+func (x *StoreRequest) GetCreateSystemRange() *CreateSystemRange {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_CreateSystemRange); ok {
+			return x.CreateSystemRange
+		}
+	}
+	return nil
+}
+
 type isStoreRequest_Operation interface {
 	isStoreRequest_Operation()
 }
@@ -1060,6 +1090,18 @@ type StoreRequest_HoldPosition struct {
 	HoldPosition *HoldPosition `protobuf:"bytes,70,opt,name=hold_position,json=holdPosition,proto3,oneof"`
 }
 
+type StoreRequest_EpochFence struct {
+	EpochFence *EpochFence `protobuf:"bytes,71,opt,name=epoch_fence,json=epochFence,proto3,oneof"`
+}
+
+type StoreRequest_AssignIdentity struct {
+	AssignIdentity *AssignIdentity `protobuf:"bytes,72,opt,name=assign_identity,json=assignIdentity,proto3,oneof"`
+}
+
+type StoreRequest_CreateSystemRange struct {
+	CreateSystemRange *CreateSystemRange `protobuf:"bytes,73,opt,name=create_system_range,json=createSystemRange,proto3,oneof"`
+}
+
 func (*StoreRequest_Reconfigure) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Split) isStoreRequest_Operation() {}
@@ -1103,6 +1145,12 @@ func (*StoreRequest_Import) isStoreRequest_Operation() {}
 func (*StoreRequest_Describe) isStoreRequest_Operation() {}
 
 func (*StoreRequest_HoldPosition) isStoreRequest_Operation() {}
+
+func (*StoreRequest_EpochFence) isStoreRequest_Operation() {}
+
+func (*StoreRequest_AssignIdentity) isStoreRequest_Operation() {}
+
+func (*StoreRequest_CreateSystemRange) isStoreRequest_Operation() {}
 
 // Reconfigure moves a range to a placement: it adds learners, sends snapshots, enters and leaves
 // a joint configuration and transfers leadership, as far as each is needed. If the leader itself
@@ -1977,7 +2025,7 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xff\x02\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xff\x02\n" +
 	"\n" +
 	"StoreBatch\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1e\n" +
@@ -2045,7 +2093,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x0eis_unprotected\x18\x15 \x01(\bR\risUnprotected\";\n" +
 	"\tRaftEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x99\v\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xf8\f\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +
@@ -2071,7 +2119,11 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\fupload_chunk\x18\x1d \x01(\v2\x1b.zephyr.wire.v1.UploadChunkH\x00R\vuploadChunk\x120\n" +
 	"\x06import\x18\x1e \x01(\v2\x16.zephyr.wire.v1.ImportH\x00R\x06import\x126\n" +
 	"\bdescribe\x18\x12 \x01(\v2\x18.zephyr.wire.v1.DescribeH\x00R\bdescribe\x12C\n" +
-	"\rhold_position\x18F \x01(\v2\x1c.zephyr.wire.v1.HoldPositionH\x00R\fholdPositionB\v\n" +
+	"\rhold_position\x18F \x01(\v2\x1c.zephyr.wire.v1.HoldPositionH\x00R\fholdPosition\x12=\n" +
+	"\vepoch_fence\x18G \x01(\v2\x1a.zephyr.wire.v1.EpochFenceH\x00R\n" +
+	"epochFence\x12I\n" +
+	"\x0fassign_identity\x18H \x01(\v2\x1e.zephyr.wire.v1.AssignIdentityH\x00R\x0eassignIdentity\x12S\n" +
+	"\x13create_system_range\x18I \x01(\v2!.zephyr.wire.v1.CreateSystemRangeH\x00R\x11createSystemRangeB\v\n" +
 	"\toperation\"\xcf\x01\n" +
 	"\vReconfigure\x12\x1e\n" +
 	"\n" +
@@ -2191,7 +2243,10 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(*Import)(nil),               // 31: zephyr.wire.v1.Import
 	(*Describe)(nil),             // 32: zephyr.wire.v1.Describe
 	(*HoldPosition)(nil),         // 33: zephyr.wire.v1.HoldPosition
-	(*RangeState)(nil),           // 34: zephyr.wire.v1.RangeState
+	(*EpochFence)(nil),           // 34: zephyr.wire.v1.EpochFence
+	(*AssignIdentity)(nil),       // 35: zephyr.wire.v1.AssignIdentity
+	(*CreateSystemRange)(nil),    // 36: zephyr.wire.v1.CreateSystemRange
+	(*RangeState)(nil),           // 37: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	21, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
@@ -2226,23 +2281,26 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	31, // 29: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
 	32, // 30: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
 	33, // 31: zephyr.wire.v1.StoreRequest.hold_position:type_name -> zephyr.wire.v1.HoldPosition
-	21, // 32: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	21, // 33: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 34: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	24, // 35: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	24, // 36: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	24, // 37: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	21, // 38: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	21, // 39: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 40: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
-	34, // 41: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	20, // 42: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	21, // 43: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	34, // 32: zephyr.wire.v1.StoreRequest.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
+	35, // 33: zephyr.wire.v1.StoreRequest.assign_identity:type_name -> zephyr.wire.v1.AssignIdentity
+	36, // 34: zephyr.wire.v1.StoreRequest.create_system_range:type_name -> zephyr.wire.v1.CreateSystemRange
+	21, // 35: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	21, // 36: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	24, // 37: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	24, // 38: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	24, // 39: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	24, // 40: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	21, // 41: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	21, // 42: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	24, // 43: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
+	37, // 44: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	20, // 45: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	21, // 46: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -2253,6 +2311,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 	file_zephyr_wire_v1_describe_proto_init()
 	file_zephyr_wire_v1_descriptor_proto_init()
 	file_zephyr_wire_v1_import_proto_init()
+	file_zephyr_wire_v1_rebuild_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
 	file_zephyr_wire_v1_store_proto_msgTypes[1].OneofWrappers = []any{}
@@ -2279,6 +2338,9 @@ func file_zephyr_wire_v1_store_proto_init() {
 		(*StoreRequest_Import)(nil),
 		(*StoreRequest_Describe)(nil),
 		(*StoreRequest_HoldPosition)(nil),
+		(*StoreRequest_EpochFence)(nil),
+		(*StoreRequest_AssignIdentity)(nil),
+		(*StoreRequest_CreateSystemRange)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

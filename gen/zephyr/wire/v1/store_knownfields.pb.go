@@ -227,6 +227,21 @@ func (m *StoreRequest) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Operation.(*StoreRequest_EpochFence); isSet {
+		if err := choice.EpochFence.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Operation.(*StoreRequest_AssignIdentity); isSet {
+		if err := choice.AssignIdentity.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Operation.(*StoreRequest_CreateSystemRange); isSet {
+		if err := choice.CreateSystemRange.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -1,0 +1,296 @@
+package rebuild
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/controller"
+	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+)
+
+const (
+	// idGap exceeds the node IDs that a lost controller can have issued without the knowledge of any surviving store.
+	idGap = 1024
+	// maxJoinAddressCount keeps the record small in a cluster of many cells.
+	maxJoinAddressCount = 9
+	rootCell            = 0
+)
+
+// ErrNotLost means that neither range needs a rebuild.
+var ErrNotLost = errors.New("nothing to rebuild")
+
+// Options names the cell of a rebuild.
+type Options struct {
+	Cell uint32
+	// Addresses are native addresses of stores: at least one that has survived, and the empty ones that may become voters.
+	Addresses []string
+	// HasRoot is the operator's word that the root range was in the cell. It is needed only if no answering store knows that.
+	HasRoot bool
+}
+
+// Plan is a rebuild that has changed nothing yet.
+type Plan struct {
+	survey    *survey
+	clusterID uint64
+	fence     *wire.EpochFence
+	// voters starts with the store that creates the ranges. An empty store's description has the ID that it gets.
+	voters, emptyVoters []*wire.StoreDescription
+	// members has the answering stores with an ID of their own.
+	members       []*wire.StoreDescription
+	lostStores    []*wire.Member
+	lostWitnesses []string
+	// isRootHere means that the root range is or will be in the cell.
+	isRootHere bool
+}
+
+// MakePlan calls done with a plan, or with the reason why there is none. loop must have the ID of the cluster.
+func MakePlan(loop event.Loop, options Options, done func(*Plan, error)) {
+	startSurvey(loop, options.Cell, options.Addresses, func(s *survey) {
+		seeds := slices.Concat(s.rootAddresses, options.Addresses)
+		for _, cell := range s.cells.Cells() {
+			seeds = append(seeds, cell.ControllerAddresses...)
+		}
+		controllers := member.NewCaller(loop, func(uint32) []string { return slices.Clone(seeds) })
+		askController := func(control *wire.Control, done func(hasAnswered bool)) {
+			controllers.Call(control, probeTimeout, func(reply *wire.Message) { done(reply.GetError() == nil) })
+		}
+		// Only a controller that confirms its leadership answers these.
+		cellQuery, rootQuery := &wire.ListRecoveries{}, &wire.Control_GetSettings{GetSettings: &wire.GetSettings{}}
+		for _, store := range s.listStores() {
+			cellQuery.StoreId = cmp.Or(cellQuery.StoreId, store.Store.Id)
+		}
+		askController(&wire.Control{Cell: options.Cell, Body: &wire.Control_ListRecoveries{ListRecoveries: cellQuery}}, func(hasController bool) {
+			askController(&wire.Control{Cell: rootCell, Body: rootQuery}, func(hasRoot bool) {
+				controllers.Close()
+				p := &Plan{survey: s, clusterID: loop.GetIdentity().ClusterID, isRootHere: options.HasRoot || s.showsRoot()}
+				p.fence = &wire.EpochFence{
+					Epoch: s.epoch + 1, IncludesCell: !hasController && !s.hasMajority(s.cell), IncludesRoot: !hasRoot && p.isRootHere && !s.hasMajority(rootCell),
+				}
+				if err := p.complete(); err != nil {
+					done(nil, err)
+				} else {
+					done(p, nil)
+				}
+			})
+		})
+	})
+}
+
+// findSystemRange returns the newest descriptor of the system range of cell, or nil.
+func (s *survey) findSystemRange(cell uint32) *wire.Descriptor {
+	start, _ := keys.GetSystemSpan(cell)
+	return s.routes.Find(start).GetRange()
+}
+
+// hasMajority reports whether a quorum of the system range of cell has answered with a replica that no fence has replaced.
+func (s *survey) hasMajority(cell uint32) bool {
+	d := s.findSystemRange(cell)
+	if d == nil || slices.ContainsFunc(s.listStores(), func(store *wire.StoreDescription) bool { return routing.IsOfEarlierEpoch(d, store.SystemEpochs) }) {
+		return false
+	}
+	return routing.HasQuorum(d, func(replica *wire.Replica) bool {
+		return slices.ContainsFunc(s.findStore(replica.Store).GetReplicas(), func(route *wire.Route) bool { return route.Range.RangeId == d.RangeId })
+	})
+}
+
+// showsRoot reports whether an answer puts the root range in the cell.
+func (s *survey) showsRoot() bool {
+	if d := s.findSystemRange(rootCell); d != nil {
+		return d.Cell == s.cell
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.namedStores)), func(address string) bool { return slices.Contains(s.rootAddresses, address) }) ||
+		slices.ContainsFunc(s.listStores(), func(store *wire.StoreDescription) bool { return store.EpochFence.GetIncludesRoot() })
+}
+
+func (p *Plan) complete() error {
+	s := p.survey
+	p.members = slices.DeleteFunc(s.listStores(), func(store *wire.StoreDescription) bool { return store.Store.Id == 0 })
+	refusal := clusterversion.Require(clusterversion.Decode(s.clusterVersion), clusterversion.V5, `"zephyr rebuild"`)
+	switch {
+	case len(p.members) == 0:
+		return fmt.Errorf("no store of cell %d that has data answers", s.cell)
+	case refusal != nil:
+		return errors.New(`a rebuild needs a cluster that is finalized at version 5; use "zephyr salvage"`)
+	case !p.fence.IncludesCell && !p.fence.IncludesRoot:
+		return fmt.Errorf("%w: the system range of cell %d has a majority of its voters, and the root range has one too or is not known to be in that cell", ErrNotLost, s.cell)
+	case p.fence.Epoch > controller.MaxEpoch || s.lastIssuedID+2*idGap > routing.NewNodeID(s.cell, routing.MaxSerial):
+		return fmt.Errorf("cell %d has used up its epochs or its node IDs", s.cell)
+	}
+	if err := p.chooseVoters(); err != nil || !p.fence.IncludesCell {
+		return err
+	}
+	p.fence.LastIssuedId = s.lastIssuedID + idGap
+	for _, store := range p.emptyVoters {
+		p.fence.LastIssuedId++
+		store.Store.Id = p.fence.LastIssuedId
+	}
+	p.fence.ControllerAddresses = listAddresses(p.voters)
+	for _, id := range slices.Sorted(maps.Keys(s.namedStores)) {
+		if store := (&wire.Member{Id: id, Address: s.namedStores[id]}); s.findStore(store) == nil {
+			p.lostStores = append(p.lostStores, store)
+		}
+	}
+	p.lostWitnesses = slices.DeleteFunc(slices.Sorted(maps.Keys(s.isWitnessUp)), func(address string) bool { return s.isWitnessUp[address] })
+	return nil
+}
+
+// chooseVoters prefers the stores with an ID. Only the rebuild of the cell's own range can issue one.
+func (p *Plan) chooseVoters() error {
+	candidates, voterCount := p.members, p.survey.getReplicaCount()
+	if p.fence.IncludesCell {
+		candidates = p.survey.listStores()
+	}
+	nodes, costs := make([]placement.Node, len(candidates)), map[uint32]float64{}
+	for index, store := range candidates {
+		nodes[index] = placement.Node{ID: uint32(index + 1), Machine: store.Machine, Zone: store.Zone, State: placement.Live}
+		if store.Store.Id == 0 {
+			costs[nodes[index].ID] = 1
+		}
+	}
+	for _, id := range placement.PickNodes(nodes, voterCount, nil, costs) {
+		store := candidates[id-1]
+		if p.voters = append(p.voters, store); store.Store.Id == 0 {
+			p.emptyVoters = append(p.emptyVoters, store)
+		}
+	}
+	if len(p.voters) < voterCount {
+		return fmt.Errorf("the rebuild needs %d stores of cell %d, and has %s; start stores on empty directories, and list them in --join",
+			voterCount, p.survey.cell, strings.Join(listAddresses(candidates), ", "))
+	}
+	return nil
+}
+
+// getReplicaCount returns 5 if most ranges have that many voters, and otherwise 3.
+func (s *survey) getReplicaCount() int {
+	balance := 0
+	s.routes.Ascend(nil, func(route *wire.Route) bool {
+		switch {
+		case !routing.IsSettled(route.Range):
+		case len(route.Range.Replicas) >= 5:
+			balance++
+		default:
+			balance--
+		}
+		return true
+	})
+	if balance > 0 {
+		return 5
+	}
+	return 3
+}
+
+func listAddresses(stores []*wire.StoreDescription) (addresses []string) {
+	for _, store := range stores {
+		addresses = append(addresses, store.Store.Address)
+	}
+	return addresses
+}
+
+// String describes all that an operator has to confirm, in sentences.
+func (p *Plan) String() string {
+	var ranges, sentences []string
+	if p.fence.IncludesCell {
+		ranges = append(ranges, fmt.Sprintf("the system range of cell %d", p.survey.cell))
+	}
+	if p.fence.IncludesRoot {
+		ranges = append(ranges, "the root range")
+	}
+	sentences = append(sentences, fmt.Sprintf("This rebuilds %s under epoch %d, on %s.", strings.Join(ranges, " and "), p.fence.Epoch, strings.Join(listAddresses(p.voters), ", ")))
+	var stores []string
+	for _, store := range p.lostStores {
+		stores = append(stores, fmt.Sprintf("%s (ID %d)", store.Address, store.Id))
+	}
+	if stores != nil {
+		sentences = append(sentences, fmt.Sprintf("These stores must be stopped, and writes that only they have are lost: %s.", strings.Join(stores, ", ")))
+	}
+	if len(p.lostWitnesses) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Restarted stores no longer wait for the witnesses %s.", strings.Join(p.lostWitnesses, ", ")))
+	}
+	return strings.Join(sentences, " ")
+}
+
+// listCreations returns the requests that create the new ranges.
+func (p *Plan) listCreations() (creations []*wire.CreateSystemRange) {
+	s := p.survey
+	bootstrap := &wire.Bootstrap{ClusterId: p.clusterID, Cell: s.cell, ClusterVersion: s.clusterVersion}
+	for _, store := range p.voters {
+		bootstrap.Stores, bootstrap.Incarnations = append(bootstrap.Stores, store.Store), append(bootstrap.Incarnations, store.Incarnation)
+	}
+	state := controller.RebuiltState{Epoch: p.fence.Epoch, Bootstrap: bootstrap, Settings: s.settings, Cells: s.cells.Cells()}
+	addCreation := func(cell uint32, records []*wire.SystemRecord) {
+		d := &wire.Descriptor{Generation: uint64(p.fence.Epoch)*routing.RecoveryGenerationGap + 1, Cell: s.cell, WitnessEpoch: 1, StateMachineVersion: s.clusterVersion}
+		d.StartKey, d.EndKey = keys.GetSystemSpan(cell)
+		routing.AssignVoters(d, bootstrap.Stores)
+		creations = append(creations, &wire.CreateSystemRange{Range: d, Records: records})
+	}
+	if p.fence.IncludesRoot {
+		addCreation(rootCell, state.EncodeRootRecords())
+	}
+	if p.fence.IncludesCell {
+		rootAddresses := slices.Compact(slices.Sorted(slices.Values(s.rootAddresses)))
+		if p.fence.IncludesRoot {
+			rootAddresses = listAddresses(p.voters)
+		} else if !p.isRootHere {
+			bootstrap.JoinAddresses = s.listForeignAddresses()
+		}
+		addCreation(s.cell, state.EncodeCellRecords(p.newMembership(), rootAddresses))
+	}
+	return creations
+}
+
+// listForeignAddresses returns stores of other cells, which lead to the root.
+func (s *survey) listForeignAddresses() (addresses []string) {
+	for _, cell := range s.cells.Cells() {
+		if cell.Id != s.cell && cell.State != wire.CellState_CELL_STATE_REMOVED && len(addresses) < maxJoinAddressCount {
+			addresses = append(addresses, cell.ControllerAddresses...)
+		}
+	}
+	return addresses
+}
+
+func (p *Plan) newMembership() *wire.MembershipRecord {
+	s := p.survey
+	// A lost replica may have merged with a range that was recovered once more than any known one.
+	record := &wire.MembershipRecord{LastIssuedId: p.fence.LastIssuedId, MaxMergedGeneration: s.maxGeneration + routing.RecoveryGenerationGap}
+	for _, surviving := range s.memberships {
+		record.MaxMergedGeneration = max(record.MaxMergedGeneration, surviving.MaxMergedGeneration)
+		record.RestoreVersion = max(record.RestoreVersion, surviving.RestoreVersion)
+		record.MaxLeaseMilliseconds = max(record.MaxLeaseMilliseconds, surviving.MaxLeaseMilliseconds)
+	}
+	for _, store := range slices.Concat(p.members, p.emptyVoters) {
+		record.Members = append(record.Members, &wire.MemberRecord{Id: store.Store.Id, Incarnation: store.Incarnation, Node: &wire.Node{
+			Role: wire.NodeRole_NODE_ROLE_STORE, Cell: s.cell, Name: store.Name, Address: store.Store.Address, Machine: store.Machine, Zone: store.Zone,
+		}})
+	}
+	slices.SortFunc(record.Members, func(a, b *wire.MemberRecord) int { return int(a.Id) - int(b.Id) })
+	record.ForeignRecoveries = s.listRecoveries()
+	return record
+}
+
+// listRecoveries returns a wire.RecoveryList that supersedes every replica from before a recovery of its keys.
+func (s *survey) listRecoveries() (spans []*wire.Span) {
+	s.routes.Ascend([]byte(keys.UserStart), func(route *wire.Route) bool {
+		d := route.Range
+		span := &wire.Span{StartKey: d.StartKey, EndKey: d.EndKey, Generation: routing.CountRecoveries(d.Generation) * routing.RecoveryGenerationGap}
+		switch last := len(spans) - 1; {
+		case span.Generation == 0:
+		case last >= 0 && spans[last].Generation == span.Generation && bytes.Equal(spans[last].EndKey, span.StartKey):
+			spans[last].EndKey = span.EndKey
+		default:
+			spans = append(spans, span)
+		}
+		return true
+	})
+	return spans
+}
