@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -17,10 +17,6 @@ const (
 	defaultConsumerConcurrency  = 16
 	defaultPollInterval         = 100 * time.Millisecond
 	defaultCompletePassInterval = time.Minute
-	// A worker gives up its span after maxPassDuration, so that the parts into which a busy range has split get a worker each.
-	maxPassDuration = 2 * time.Second
-	// maxPendingAcks bounds the pages of one span that are handled and not yet acknowledged.
-	maxPendingAcks = 4
 )
 
 // ConsumerOptions configures ConsumeChanges. The zero value consumes all buckets.
@@ -29,7 +25,7 @@ type ConsumerOptions struct {
 	Bucket, Account string
 	// Span, if not nil, limits the consumer to its keys. Consumers that run at the same time must have disjoint keys.
 	Span *Span
-	// Concurrency bounds the concurrent calls of the handler. The default is 16.
+	// Concurrency bounds the concurrent calls of the handler, and the spans that are listed at once. The default is 16.
 	Concurrency int
 	// PollInterval is the pause between two questions for the spans that have changes. The default is 100 ms.
 	PollInterval time.Duration
@@ -46,26 +42,31 @@ type ConsumerOptions struct {
 // ConsumeChanges passes each change to handle, and acknowledges it once handle has returned nil. It runs until ctx ends, handle
 // returns an error or a call fails for good, and returns that error. It retries the calls that are shed or unanswered.
 //
-// handle receives changes in the order of their keys and revisions, and must not modify them. Concurrent calls never have the same
-// key. After a failure or a restart a change may come again, and then all later changes of its key follow it again.
+// handle receives a key's changes in the order of their revisions, and must not modify them. Concurrent calls never have the same
+// key, and no change comes twice. But a change that an earlier consumer has handled and not acknowledged comes again.
 func (c *Client) ConsumeChanges(ctx context.Context, options ConsumerOptions, handle func(context.Context, []Change) error) error {
 	if options.Concurrency < 0 || options.PollInterval < 0 || options.CompletePassInterval < 0 {
 		return &Error{Code: CodeInvalidArgument, Message: "Concurrency, PollInterval and CompletePassInterval must not be negative"}
 	}
 	options.PollInterval = cmp.Or(options.PollInterval, defaultPollInterval)
 	options.CompletePassInterval = cmp.Or(options.CompletePassInterval, defaultCompletePassInterval)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	group, groupCtx := errgroup.WithContext(ctx)
-	consumer := &consumer{client: c, options: options, handle: handle, slots: make(chan struct{}, cmp.Or(options.Concurrency, defaultConsumerConcurrency))}
+	concurrency := cmp.Or(options.Concurrency, defaultConsumerConcurrency)
+	consumer := &consumer{
+		client: c, options: options, handle: handle, stop: stop, slots: make(chan struct{}, concurrency), handlers: semaphore.NewWeighted(int64(concurrency)),
+	}
 	group.Go(func() error { return consumer.pollSpans(groupCtx, group) })
 	group.Go(func() error { return consumer.runCompletePasses(groupCtx) })
 	err := group.Wait()
-	if failure, isHandler := errors.AsType[handlerError](err); isHandler {
+	if failure, isHandler := errors.AsType[handlerError](context.Cause(ctx)); isHandler {
 		return failure.cause
 	}
 	return err
 }
 
-// handlerError does not unwrap, so that a handler's call of a cluster is never taken for one of the consumer.
+// handlerError marks the cause of a consumer's context as the result of its handler.
 type handlerError struct{ cause error }
 
 func (e handlerError) Error() string { return fmt.Sprintf("handle changes: %v", e.cause) }
@@ -74,44 +75,52 @@ type consumer struct {
 	client  *Client
 	options ConsumerOptions
 	handle  func(context.Context, []Change) error
+	stop    context.CancelCauseFunc
 	// slots has an element for each worker. A worker locks its span before it takes a slot.
 	slots chan struct{}
 	locks spanLocks
+	// handlers counts the calls of handle, of which each worker can have several.
+	handlers *semaphore.Weighted
 }
 
-// pollSpans starts a worker in group for each span that has changes and no worker.
+// pollSpans starts a worker in group for each part of a span with changes that has none. A worker unlocks the keys behind
+// it. So while it works off a backlog, further ones follow it through the span, and no key waits for more than one pass.
 func (c *consumer) pollSpans(ctx context.Context, group *errgroup.Group) error {
 	for {
-		spans, err := c.listSpans(ctx, c.options.Span, true)
+		spans, err := c.listSpans(ctx, true)
 		for _, span := range spans {
-			unlock := c.locks.tryLock(span)
-			if unlock == nil {
-				continue
+			for _, lock := range c.locks.lockFreeParts(span) {
+				c.slots <- struct{}{}
+				group.Go(func() error { return c.filterRetryable(ctx, c.consumeSpan(ctx, lock)) })
 			}
-			c.slots <- struct{}{}
-			group.Go(func() error {
-				defer func() { unlock(); <-c.slots }()
-				_, err := c.consumeSpan(ctx, span)
-				return c.filterRetryable(ctx, err)
-			})
 		}
-		if err := cmp.Or(c.filterRetryable(ctx, err), sleep(ctx, c.options.PollInterval)); err != nil {
+		if err := c.filterRetryable(ctx, err); err != nil {
+			return err
+		}
+		if err := sleep(ctx, c.options.PollInterval); err != nil {
 			return err
 		}
 	}
 }
 
+// runCompletePasses visits one span at a time, which bounds its load on a cluster of any size.
 func (c *consumer) runCompletePasses(ctx context.Context) error {
 	for {
 		startedAt := time.Now()
-		// The last element is the next. It is divided by its current ranges, unless it comes from such a division.
-		for remaining := []pendingSpan{{span: c.options.Span}}; len(remaining) > 0; {
-			next, err := c.advancePass(ctx, remaining[len(remaining)-1])
-			if err == nil {
-				remaining = append(remaining[:len(remaining)-1], next...)
-			} else if err := cmp.Or(c.filterRetryable(ctx, err), sleep(ctx, c.options.PollInterval)); err != nil {
-				return err
-			}
+		var spans []Span
+		err := c.retryCall(ctx, func() (err error) {
+			spans, err = c.listSpans(ctx, false)
+			return err
+		})
+		for index := 0; index < len(spans) && err == nil; index++ {
+			err = c.retryCall(ctx, func() error {
+				lock := c.locks.lock(spans[index])
+				c.slots <- struct{}{}
+				return c.consumeSpan(ctx, lock)
+			})
+		}
+		if err != nil {
+			return err
 		}
 		if c.options.OnCompletePass != nil {
 			c.options.OnCompletePass(startedAt)
@@ -122,33 +131,21 @@ func (c *consumer) runCompletePasses(ctx context.Context) error {
 	}
 }
 
-// pendingSpan is keys that a complete pass has yet to visit.
-type pendingSpan struct {
-	span      *Span
-	isDivided bool
-}
-
-// advancePass returns what remains of pending, in descending order.
-func (c *consumer) advancePass(ctx context.Context, pending pendingSpan) (remaining []pendingSpan, _ error) {
-	if !pending.isDivided {
-		spans, err := c.listSpans(ctx, pending.span, false)
-		for index := range slices.Backward(spans) {
-			remaining = append(remaining, pendingSpan{&spans[index], true})
+// retryCall repeats call until it succeeds or fails for good.
+func (c *consumer) retryCall(ctx context.Context, call func() error) error {
+	for err := call(); err != nil; err = call() {
+		if err := c.filterRetryable(ctx, err); err != nil {
+			return err
 		}
-		return remaining, err
+		if err := sleep(ctx, c.options.PollInterval); err != nil {
+			return err
+		}
 	}
-	unlock := c.locks.lock(*pending.span)
-	c.slots <- struct{}{}
-	defer func() { unlock(); <-c.slots }()
-	remainder, err := c.consumeSpan(ctx, *pending.span)
-	if remainder != nil {
-		remaining = append(remaining, pendingSpan{span: remainder})
-	}
-	return remaining, err
+	return nil
 }
 
-func (c *consumer) listSpans(ctx context.Context, span *Span, hasChanges bool) (spans []Span, _ error) {
-	for request := (ListSpansRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: span, HasChanges: hasChanges}); ; {
+func (c *consumer) listSpans(ctx context.Context, hasChanges bool) (spans []Span, _ error) {
+	for request := (ListSpansRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: c.options.Span, HasChanges: hasChanges}); ; {
 		callCtx, cancel := limitCall(ctx)
 		page, err := c.client.ListSpans(callCtx, request)
 		if cancel(); err != nil {
@@ -160,81 +157,74 @@ func (c *consumer) listSpans(ctx context.Context, span *Span, hasChanges bool) (
 	}
 }
 
-// consumeSpan makes one pass over span, which the caller has locked. It returns the keys that it has not finished
-// within maxPassDuration, or nil. Its acknowledgements have ended when it returns.
-func (c *consumer) consumeSpan(ctx context.Context, span Span) (remainder *Span, err error) {
-	var acks ackPipeline
-	defer func() { err = cmp.Or(err, acks.wait(0)) }()
-	request, deadline := ListChangesRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: &span}, time.Now().Add(maxPassDuration)
-	for {
+// consumeSpan makes one pass over the keys of lock. It releases that, and a slot that the caller has taken.
+//
+// It repeats failed acknowledgements until they succeed, so the next worker gets no change again. It releases the slot
+// before that, or a few unavailable ranges would stop all others.
+func (c *consumer) consumeSpan(ctx context.Context, lock *spanLock) error {
+	defer c.locks.unlock(lock)
+	var pages pagePipeline
+	err := c.listPages(ctx, lock, &pages)
+	pages.wait(0)
+	<-c.slots
+	if ctx.Err() == nil && isRetryable(pages.err) { // A handler's error would have ended ctx.
+		return cmp.Or(c.retryCall(ctx, func() error { return c.acknowledge(ctx, pages.failed) }), err, pages.err)
+	}
+	return cmp.Or(pages.err, err)
+}
+
+func (c *consumer) listPages(ctx context.Context, lock *spanLock, pages *pagePipeline) error {
+	for request := (ListChangesRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: new(lock.span)}); ; {
 		callCtx, cancel := limitCall(ctx)
 		page, err := c.client.ListChanges(callCtx, request)
 		if cancel(); err != nil {
-			return nil, err
+			return err
 		}
 		if len(page.Changes) > 0 {
-			if err := c.handle(ctx, page.Changes); err != nil {
-				return nil, handlerError{err}
+			if !pages.tryStart(page.Changes, func() error { return c.processPage(ctx, page.Changes) }) {
+				return pages.err
 			}
-			if err := c.startAck(ctx, &acks, page.Changes); err != nil {
-				return nil, err
-			}
+			c.locks.unlockBelow(lock, pages.getLowestKey())
 		}
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return nil, nil
-		}
-		if len(page.Changes) > 0 && time.Now().After(deadline) {
-			return &Span{Start: acks.lastKey, End: span.End}, nil
+			return nil
 		}
 	}
 }
 
-// ackPipeline has the acknowledgements of one pass, which overlap its next pages.
-type ackPipeline struct {
-	// pending is oldest first. Each element receives one result.
-	pending []chan error
-	// lastKey is that of the last change in pending, as a bound of a Span.
-	lastKey string
+func (c *consumer) processPage(ctx context.Context, changes []Change) error {
+	if err := c.handlers.Acquire(ctx, 1); err != nil {
+		return newContextError(err)
+	}
+	if err := c.handle(ctx, changes); err != nil {
+		c.stop(handlerError{err})
+	}
+	c.handlers.Release(1)
+	if ctx.Err() != nil {
+		return newContextError(ctx.Err())
+	}
+	return c.acknowledge(ctx, changes)
 }
 
-// wait returns once at most maxCount acknowledgements are pending, with the first error of the others.
-func (p *ackPipeline) wait(maxCount int) (err error) {
-	for ; len(p.pending) > maxCount; p.pending = p.pending[1:] {
-		err = cmp.Or(err, <-p.pending[0])
-	}
-	return err
+func (c *consumer) acknowledge(ctx context.Context, changes []Change) error {
+	callCtx, cancel := limitCall(ctx)
+	defer cancel()
+	return c.client.AckChanges(callCtx, AckChangesRequest{Entries: changes, Account: c.options.Account})
 }
-
-func (c *consumer) startAck(ctx context.Context, acks *ackPipeline, changes []Change) error {
-	maxPendingCount := maxPendingAcks - 1
-	if encodeBound(&changes[0]) == acks.lastKey { // A later change of a key must not leave the queue before an earlier one.
-		maxPendingCount = 0
-	}
-	if err := acks.wait(maxPendingCount); err != nil {
-		return err
-	}
-	result := make(chan error, 1)
-	acks.pending, acks.lastKey = append(acks.pending, result), encodeBound(&changes[len(changes)-1])
-	go func() {
-		callCtx, cancel := limitCall(ctx)
-		defer cancel()
-		result <- c.client.AckChanges(callCtx, AckChangesRequest{Entries: changes, Account: c.options.Account})
-	}()
-	return nil
-}
-
-func encodeBound(change *Change) string { return change.Bucket + "\x00" + change.Key }
 
 // filterRetryable returns nil for an error of a call that may succeed later, and otherwise err.
 func (c *consumer) filterRetryable(ctx context.Context, err error) error {
-	isRetryable := errors.Is(err, ErrResourceExhausted) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrDeadlineExceeded)
-	if !isRetryable || errors.Is(err, ErrClosed) || ctx.Err() != nil {
+	if !isRetryable(err) || ctx.Err() != nil {
 		return err
 	}
 	if c.options.OnRetry != nil {
 		c.options.OnRetry(err)
 	}
 	return nil
+}
+
+func isRetryable(err error) bool {
+	return (errors.Is(err, ErrResourceExhausted) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrDeadlineExceeded)) && !errors.Is(err, ErrClosed)
 }
 
 // limitCall keeps one unavailable range from holding a worker until the consumer's own deadline.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 )
@@ -13,42 +14,61 @@ type spanLocks struct {
 }
 
 type spanLock struct {
+	// span is changed only by the holder, with the mutex.
 	span     Span
 	released chan struct{}
 }
 
 // lock waits for the earlier locks that overlap span.
-func (l *spanLocks) lock(span Span) (unlock func()) {
+func (l *spanLocks) lock(span Span) *spanLock {
 	l.mutex.Lock()
-	earlier, unlock := l.listOverlapping(span), l.addLock(span)
+	earlier := l.listOverlapping(span)
+	added := l.addLock(span)
 	l.mutex.Unlock()
 	for _, other := range earlier {
 		<-other.released
 	}
-	return unlock
+	return added
 }
 
-// tryLock returns nil if lock would wait.
-func (l *spanLocks) tryLock(span Span) (unlock func()) {
+// lockFreeParts locks the parts of span that no lock overlaps.
+func (l *spanLocks) lockFreeParts(span Span) (added []*spanLock) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.listOverlapping(span)) > 0 {
-		return nil
+	for _, other := range l.listOverlapping(span) {
+		if span.Start < other.span.Start {
+			added = append(added, l.addLock(Span{span.Start, other.span.Start}))
+		}
+		span.Start = max(span.Start, other.span.End)
 	}
-	return l.addLock(span)
+	if span.Start < span.End {
+		added = append(added, l.addLock(span))
+	}
+	return added
 }
 
+// listOverlapping returns locks in the order of their start.
 func (l *spanLocks) listOverlapping(span Span) []*spanLock {
-	return slices.DeleteFunc(slices.Clone(l.locks), func(other *spanLock) bool { return !other.span.Overlaps(span) })
+	overlapping := slices.DeleteFunc(slices.Clone(l.locks), func(other *spanLock) bool { return !other.span.Overlaps(span) })
+	slices.SortFunc(overlapping, func(a, b *spanLock) int { return cmp.Compare(a.span.Start, b.span.Start) })
+	return overlapping
 }
 
-func (l *spanLocks) addLock(span Span) (unlock func()) {
-	added := &spanLock{span, make(chan struct{})}
-	l.locks = append(l.locks, added)
-	return func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.locks = slices.DeleteFunc(l.locks, func(other *spanLock) bool { return other == added })
-		close(added.released)
-	}
+func (l *spanLocks) addLock(span Span) *spanLock {
+	l.locks = append(l.locks, &spanLock{span, make(chan struct{})})
+	return l.locks[len(l.locks)-1]
+}
+
+// unlockBelow releases the keys of held below bound, which is one of them.
+func (l *spanLocks) unlockBelow(held *spanLock, bound string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	held.span.Start = bound
+}
+
+func (l *spanLocks) unlock(held *spanLock) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.locks = slices.DeleteFunc(l.locks, func(other *spanLock) bool { return other == held })
+	close(held.released)
 }

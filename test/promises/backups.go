@@ -67,7 +67,10 @@ func (c restoreCheck) restoreBackup(ctx context.Context, url string) (err error)
 	for !c.timeline.isCompleteUntil(c.backup.end) {
 		time.Sleep(pollInterval)
 	}
-	return errors.Join(c.checkCluster(nativeEndpoint{native}), native.Close())
+	if c.changes != nil {
+		err = c.checkChanges(native)
+	}
+	return errors.Join(err, c.checkCluster(nativeEndpoint{native}), native.Close())
 }
 
 func (c restoreCheck) checkCluster(target endpoint) error {

@@ -130,7 +130,7 @@ func (e nativeEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
 	if r.isUpdate {
 		request := buildUpdate(r.bucket, r.key, r.id)
 		request.IfExists, request.IfRevision, request.EnqueuePrevious = true, ifRevision, r.enqueuesPrevious
-		request.RequestID, request.FirstSentAt = r.requestID, r.firstSentAt
+		request.RequestID, request.FirstSentAt, request.ChangeLabel = r.requestID, r.firstSentAt, r.changeLabel
 		updated, err := e.client.Update(ctx, request)
 		converted := newNativeCall(err)
 		converted.object = verifyObject(r.bucket, r.key, updated)
@@ -139,7 +139,7 @@ func (e nativeEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
 	if r.isDelete {
 		response, err := e.client.Delete(ctx, client.DeleteRequest{
 			Bucket: r.bucket, Key: r.key, IfVersion: ifVersion, IfRevision: ifRevision, ReturnPrevious: r.returnsPrevious, EnqueuePrevious: r.enqueuesPrevious,
-			RequestID: r.requestID, FirstSentAt: r.firstSentAt,
+			RequestID: r.requestID, FirstSentAt: r.firstSentAt, ChangeLabel: r.changeLabel,
 		})
 		converted := newNativeCall(err)
 		if err == nil {
@@ -151,7 +151,7 @@ func (e nativeEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
 	response, err := e.client.Put(ctx, client.PutRequest{
 		Bucket: r.bucket, Key: r.key, Size: payload.Size, Checksum: payload.Checksum, Location: payload.Location, UserMetadata: payload.UserMetadata,
 		IfVersion: ifVersion, IfRevision: ifRevision, IfAbsent: r.ifAbsent, ReturnPrevious: r.returnsPrevious, EnqueuePrevious: r.enqueuesPrevious,
-		RequestID: r.requestID, FirstSentAt: r.firstSentAt,
+		RequestID: r.requestID, FirstSentAt: r.firstSentAt, ChangeLabel: r.changeLabel,
 	})
 	converted := newNativeCall(err)
 	if err == nil {

@@ -58,7 +58,9 @@ type environment struct {
 	httpClient                     *http.Client
 	nativeClients                  []*client.Client
 	nativeEndpoints, httpEndpoints []endpoint
-	admins                         []zephyrv1connect.AdminServiceClient
+	// changes is nil in a run that starts with the previous release.
+	changes *changeModel
+	admins  []zephyrv1connect.AdminServiceClient
 	// colocatedEndpoints are the caches in stores' processes, which fail with their stores. httpEndpoints and admins have the others.
 	colocatedEndpoints []endpoint
 

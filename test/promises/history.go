@@ -75,6 +75,7 @@ type read struct {
 
 // writeRequest is a Put, Update or Delete. All its attempts send the same fields.
 type writeRequest struct {
+	changeLabel                         string
 	id                                  uint64
 	bucket, key                         string
 	isDelete, ifAbsent, returnsPrevious bool

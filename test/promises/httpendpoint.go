@@ -98,6 +98,9 @@ func (e httpEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
 	method, fields := "Delete", map[string]any{
 		"bucket": r.bucket, "key": r.key, "return_previous": r.returnsPrevious, "enqueue_previous": r.enqueuesPrevious,
 	}
+	if r.changeLabel != "" {
+		fields["change_label"] = r.changeLabel
+	}
 	if r.requestID != "" {
 		fields["request_id"] = r.requestID
 	}

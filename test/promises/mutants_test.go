@@ -50,6 +50,10 @@ var mutants = []struct {
 			"Suffix: keys.AppendGarbageSuffix(nil, keys.GetVersion(e.Previous)), Body: keys.AppendGarbageValue(nil, e.Previous, entry.evaluation.UnixNanoseconds)}) }\n" +
 			"for index := range mutations {",
 	}},
+	{"snapshots lack changes", []promise{promiseNoLostChange, promiseChangeOrder, promiseBackup}, mutation.Mutation{
+		Location: "internal/store/apply", Original: "remainingSpans: GetSpans(state.Range)",
+		Replacement: "remainingSpans: GetSpans(state.Range)[:max(1, len(GetSpans(state.Range))-1)]",
+	}},
 	{"an import keeps cached misses valid", []promise{promiseImport}, mutation.Mutation{
 		Location: "internal/store/replica", Original: "command.GetImport() != nil || ", Replacement: "",
 	}},

@@ -92,6 +92,10 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 		lanes = append(lanes, l)
 		workers.Go(func() { l.runRounds(ctx) })
 	}
+	if changeRandom := forkRandom(random); allowsUpdates {
+		e.changes = newChangeModel()
+		workers.Go(func() { e.runChangeLoad(ctx, changeRandom) })
+	}
 	splitRandom, importRandom, backupRandom := forkRandom(random), forkRandom(random), forkRandom(random)
 	workers.Go(func() { e.splitRandomly(ctx, splitRandom, lanes) })
 	workers.Go(func() { e.importRandomly(ctx, importRandom, lanes) })

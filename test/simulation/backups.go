@@ -105,7 +105,7 @@ func (c *Client) recordBackup(files *backuptest.Repository, allKeys []string, st
 		}
 		c.recordRead("backup", key, value, start)
 	}
-	return nil
+	return c.cluster.History.changes.recordBackup(files, objects, allKeys, start.sequence, c.newInstant().sequence)
 }
 
 // ReadBackup returns the objects of the newest backup of files, by their keys.

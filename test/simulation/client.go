@@ -15,6 +15,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/listing"
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
@@ -70,6 +71,8 @@ func (c *Cluster) NewClient() *Client {
 			core.ListGarbage(body.ListGarbage, timeout, finishList)
 		case *wire.Message_AckGarbage:
 			core.AckGarbage(body.AckGarbage, timeout, finishWrite)
+		default:
+			core.Call(method.Find(request), &wire.Message{Body: body}, timeout, func(reply *wire.Message) { done(reply.CloneVT()) })
 		}
 	}
 	return client
@@ -164,6 +167,7 @@ func (c *Client) NewWrite(operation Operation) *Write {
 		Bucket: Bucket, Key: operation.Key, Size: uint64(operation.Value), ReturnPrevious: operation.ReturnsPrevious,
 		IfAbsent:  operation.IsConditional && operation.Expected == Absent,
 		RequestId: fmt.Sprint(operation.start.sequence), FirstSentAt: timestamppb.New(c.Process.WallTime()),
+		ChangeLabel: history.changes.chooseLabel(&operation),
 	}
 	if operation.IsConditional && !put.IfAbsent {
 		put.IfVersion = new(history.versions[operation.Expected])
@@ -178,7 +182,7 @@ func (c *Client) NewWrite(operation Operation) *Write {
 	if operation.Value == Absent {
 		write.request.Body = &wire.Message_Delete{Delete: &zephyrv1.DeleteRequest{
 			Bucket: Bucket, Key: put.Key, IfVersion: put.IfVersion, IfRevision: put.IfRevision, ReturnPrevious: put.ReturnPrevious, EnqueuePrevious: put.EnqueuePrevious,
-			RequestId: put.RequestId, FirstSentAt: put.FirstSentAt,
+			RequestId: put.RequestId, FirstSentAt: put.FirstSentAt, ChangeLabel: put.ChangeLabel,
 		}}
 	} else if operation.IsUpdate {
 		write.request.Body = &wire.Message_Update{Update: buildUpdate(put)}

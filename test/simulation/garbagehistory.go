@@ -85,13 +85,16 @@ func (g *garbageHistory) findViolation(h *History, object *trackedObject) string
 		return "lists a live object"
 	case isListed && isLocationKept:
 		return "lists an object whose location the next version kept"
+	case isListed && h.changes.refersToLocation(object.location, object.firstListedAt):
+		return "lists an object to which an unacknowledged change refers"
 	case object.ackEndedAt != 0 && object.ackEndedAt < object.lastListedAt:
 		return "lists an acknowledged object"
 	case isLocationKept || replacedAt == 0:
 		return ""
 	}
 	for _, pass := range g.passes {
-		if replacedAt < pass.start && !pass.values[put.Value] && (object.ackStartedAt == 0 || object.ackStartedAt > pass.end) {
+		if replacedAt < pass.start && !pass.values[put.Value] && (object.ackStartedAt == 0 || object.ackStartedAt > pass.end) &&
+			!h.changes.mayWithholdGarbage(put.Key, pass.start, pass.end) {
 			return "omits a replaced object"
 		}
 	}

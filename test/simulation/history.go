@@ -58,6 +58,8 @@ type Operation struct {
 	start, end instant
 	// shedCount of a write's attemptCount attempts ended with RESOURCE_EXHAUSTED.
 	attemptCount, shedCount int
+	// changeRevision is that of the write's change, or 0.
+	changeRevision uint64
 }
 
 // isShed reports whether every attempt was refused with the promise that it changed nothing.
@@ -80,6 +82,8 @@ type History struct {
 	garbage *garbageHistory
 	// updates is nil unless the workload has Updates.
 	updates *updateHistory
+	// changes is nil unless writes have labels.
+	changes *changeHistory
 }
 
 // NewValue returns a value that no other Put writes.
@@ -127,7 +131,7 @@ type register struct {
 func (h *History) applyOperation(state register, operation *Operation) (isLegal bool, next register) {
 	reason := operation.findFailureReason(state.value)
 	isConditionMet := reason == wire.Reason_REASON_UNSPECIFIED
-	version := h.versions[operation.Value]
+	version := max(h.versions[operation.Value], operation.changeRevision)
 	switch {
 	case !operation.IsWrite:
 		return state.value == operation.Value, state

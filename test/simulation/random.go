@@ -70,6 +70,9 @@ func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, e
 	if seed%updateSeedInterval == 4 && seed%upgradeSeedInterval != 3 {
 		c.History.updates = &updateHistory{rand.New(rand.NewPCG(seed, 9))}
 	}
+	if isChangeSeed(seed) && seed%upgradeSeedInterval != 3 {
+		c.History.enableChanges(rand.New(rand.NewPCG(seed, 10)))
+	}
 	defer func() {
 		result = Result{c.GetDigest(), c.History.CountSuccesses(), len(c.firstReports), c.losses.totalCount, c.Now()}
 		if cause := recover(); cause != nil {
@@ -99,7 +102,7 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 	if isChosen(c.Rand(), 60) {
 		c.barriers.startProbing(30 * time.Millisecond)
 	}
-	clients, garbageCollectors := newWorkload(c), startCollectors(c)
+	clients, garbageCollectors, changeConsumers := newWorkload(c), startCollectors(c), startConsumers(c)
 	duration := pick(c.Rand(), 2*time.Second, 4*time.Second, 8*time.Second)
 	if isChosen(c.Rand(), 2) {
 		duration = 40 * time.Second // long enough for request records to expire
@@ -126,6 +129,9 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 		return err
 	}
 	if err := clients.stopAndCheckProgress(); err != nil {
+		return err
+	}
+	if err := changeConsumers.stopAndCheck(); err != nil {
 		return err
 	}
 	if err := garbageCollectors.stopAndCheck(); err != nil {

@@ -34,6 +34,6 @@ func (u *updateHistory) chooseUpdate(operation *Operation) {
 func buildUpdate(put *zephyrv1.PutRequest) *zephyrv1.UpdateRequest {
 	return &zephyrv1.UpdateRequest{
 		Bucket: put.Bucket, Key: put.Key, Location: put.Location, Attributes: strconv.AppendUint(nil, put.Size, 10),
-		IfRevision: put.IfRevision, EnqueuePrevious: put.EnqueuePrevious, RequestId: put.RequestId, FirstSentAt: put.FirstSentAt,
+		IfRevision: put.IfRevision, EnqueuePrevious: put.EnqueuePrevious, RequestId: put.RequestId, FirstSentAt: put.FirstSentAt, ChangeLabel: put.ChangeLabel,
 	}
 }

@@ -1,0 +1,24 @@
+package simulation
+
+func init() { mutants = append(mutants, changeMutants...) }
+
+// changeMutants remove the rules of the change queue.
+var changeMutants = []mutant{
+	{"change-needs-another-reason-to-read", simulationPackage, replace("store/writeop", " || HasChangeLabel(write)\n", "\n")},
+	{"change-of-delete-takes-no-number", simulationPackage, replace("store/writeop", "change.Revision = e.takeVersion()", "change.Revision = e.LastVersion")},
+	{"change-of-missing-key", simulationPackage, replace("store/writeop", " || object == nil && len(previous) == 0", "")},
+	{"change-label-is-not-forwarded", simulationPackage, replace("store/writeop", "d.EnqueuePrevious, ChangeLabel: string(arguments.GetChangeLabel()),", "d.EnqueuePrevious,")},
+	{"changes-are-not-in-snapshots", simulationPackage, replace("store/apply", "remainingSpans: GetSpans(state.Range)",
+		"remainingSpans: GetSpans(state.Range)[:max(1, len(GetSpans(state.Range))-1)]")},
+	{"changes-are-not-backed-up", simulationPackage, replace("base/keys", `End: UserEnd + "r", IsBackedUp: true`, `End: UserEnd + "r"`)},
+	{"change-acknowledgement-takes-one-revision", simulationPackage, replace("store/writeop", "keys.Changes, a.Arguments.AcknowledgedRevisions", "keys.Changes, a.Arguments.AcknowledgedRevisions[:1]")},
+	{"change-acknowledgement-is-not-atomic", scenariosPackage, replace("cache", "count < len(entries) && compareKeys(entries[0], entries[count]) == 0", "count < 0")},
+	{"change-listing-ignores-its-span", simulationPackage, replace("cache", "Bucket: body.Bucket, Span: body.Span}", "Bucket: body.Bucket}")},
+	{"garbage-ignores-changes", simulationPackage, replace("store/apply", "revision >= e.retainedRevision", "e.retainedRevision == 0")},
+	{"garbage-ignores-previous-of-changes", simulationPackage, replace("base/keys", "if len(c.Previous) > 0 {", "if false {")},
+	{"spans-have-gaps", "internal/cache", replace("cache", "if !request.HasChanges {\n\t\t\tspan.Start = bounds.Start", "if false {\n\t\t\tspan.Start = bounds.Start")},
+	{"new-change-is-not-reported", simulationPackage, replace("store", "case writeop.HasChangeLabel(write):", "case false:")},
+	{"new-leader-reports-no-changes", scenariosPackage, replace("store:startTracking", "m.changes.markUnknown(l)", "")},
+	{"merge-reports-no-changes", scenariosPackage, replace("store", "(command.Change != nil || command.Import != nil)", "command.Import != nil")},
+	{"full-change-queue-accepts-writes", scenariosPackage, replace("store", " && r.leader.changes.report.GetIsFull()", " && false")},
+}
