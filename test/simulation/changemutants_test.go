@@ -4,7 +4,7 @@ func init() { mutants = append(mutants, changeMutants...) }
 
 // changeMutants remove the rules of the change queue.
 var changeMutants = []mutant{
-	{"change-needs-another-reason-to-read", simulationPackage, replace("store/writeop", " || HasChangeLabel(write)\n", "\n")},
+	{"change-needs-another-reason-to-read", simulationPackage, replace("store/writeop", " || HasChangeLabel(write) || hasVersioning(write)", " || hasVersioning(write)")},
 	{"change-of-delete-takes-no-number", simulationPackage, replace("store/writeop", "change.Revision = e.takeVersion()", "change.Revision = e.LastVersion")},
 	{"change-of-missing-key", simulationPackage, replace("store/writeop", " || object == nil && len(previous) == 0", "")},
 	{"change-label-is-not-forwarded", simulationPackage, replace("store/writeop", "d.EnqueuePrevious, ChangeLabel: string(arguments.GetChangeLabel()),", "d.EnqueuePrevious,")},
