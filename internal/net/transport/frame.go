@@ -87,6 +87,12 @@ func (d *frameDecoder) decode(data []byte, pool *bufferPool, messages *rpc.Decod
 		return nil, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, maxBytes)
 	}
 	data = data[copied:]
+	if d.payload == nil && int(size) <= len(data) {
+		if message = messages.TryDecodeGet(data[:size], d.policy); message != nil {
+			d.headerLength, d.lastFrameBytes = 0, int(size)
+			return message, data[size:], nil
+		}
+	}
 	length := min(int(size), len(d.payload)+len(data))
 	if d.payload == nil && length > 0 {
 		if d.payload = messages.TakeBuffer(data[:length], int(size)); d.payload == nil {
