@@ -37,6 +37,7 @@ func (b *entryBatcher) enqueueGet(g *get) {
 	b.gets, b.keyHashes = append(b.gets, g.getHandle()), append(b.keyHashes, g.entryHash)
 	if len(b.gets) == entrytable.MaxBatchLength {
 		b.flush()
+		g.worker.fetcher.memory.flush() // The gets are still in the CPU's cache.
 	} else {
 		b.flusher.Schedule()
 	}
@@ -66,7 +67,13 @@ func (b *entryBatcher) lookUp(entryHash uint64, key, buffer []byte, tryReserve f
 
 func (b *entryBatcher) store(key []byte, entry entrytable.Entry) {
 	if b.table != nil {
-		b.updater.Store(b.table.HashKey(key), key, entry)
+		b.storeHashed(b.table.HashKey(key), key, entry)
+	}
+}
+
+func (b *entryBatcher) storeHashed(entryHash uint64, key []byte, entry entrytable.Entry) {
+	if b.table != nil {
+		b.updater.Store(entryHash, key, entry)
 		b.flusher.Schedule()
 	}
 }

@@ -68,6 +68,7 @@ type fetcher struct {
 	fills       intmap.Map[*fetch]
 	hedgeCredit int
 	local       localReader
+	memory      memoryReader
 
 	flusher   *event.Trigger
 	open      []*readBatch
@@ -79,12 +80,16 @@ func newFetcher(w *worker, config *Config) *fetcher {
 	f := &fetcher{worker: w, hedgeCredit: maxHedgeCredit}
 	f.fetchPool, f.batchPool = newPool[fetch](config), newPool[readBatch](config)
 	f.flusher = event.NewTrigger(w.loop, f.flushBatches)
+	f.memory.initialize(f)
 	return f
 }
 
 // startFetch makes r wait for a result at minPosition or later, or for the fill of its key that is
 // already in flight, whatever its position.
 func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
+	if f.memory.tryStart(r, minPosition) {
+		return
+	}
 	if fill := f.fills.Get(r.keyHash); fill != nil && fill.target == r.target && bytes.Equal(fill.key, r.key) {
 		f.worker.stats.joinedFills.Add(1)
 		fill.addWaiter(r)

@@ -13,8 +13,6 @@ const getCost = 1
 // get reads one key, from the entry table if its entry is fresh.
 type get struct {
 	read
-	// entryHash is the hash of the key in the entry table.
-	entryHash   uint64
 	accountName []byte
 
 	// advanceTo is the target's knownPosition from before the check was sent. If the candidate
@@ -33,6 +31,7 @@ func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 	if !w.acceptRequest(&r, len(body.Key)) {
 		return
 	}
+	w.load.recordGet(w.loop, r.client)
 	g := w.getPool.take()
 	g.initialize(w, g, r, account, getCost)
 	g.reader, g.hasQueriedStore, g.lastInheritedTag = g, false, routing.Tag{}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/batching"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 const (
@@ -13,7 +15,12 @@ const (
 	// A loop offers affinity from when offerShare of its point fetches are cheap, and until withdrawalShare are.
 	// Any other miss costs several times what affinity saves.
 	offerShare, withdrawalShare = 0.95, 0.8
-	// shareSmoothing is the inverse weight of a window in cheapShare.
+	// A crowded loop is dense from when the sender of a typical get sends denseSenderRate per second, and until that
+	// falls below sparseSenderRate. A held reply is then likely to be joined by another.
+	denseSenderRate, sparseSenderRate = 450, 300
+	// One get in senderSampleStride selects the sender whose gets are counted.
+	senderSampleStride = 512
+	// shareSmoothing is the inverse weight of a window in cheapShare and senderRate.
 	shareSmoothing = 8
 )
 
@@ -24,7 +31,12 @@ type loadMeter struct {
 	requestCount, fetchCount, cheapFetchCount int
 	cheapShare                                float64
 
-	isCrowded bool
+	// sampledGetCount counts the gets of sampledSender since windowStart, and getCount all.
+	sampledSender             replier
+	getCount, sampledGetCount int
+	senderRate                float64
+
+	isCrowded, isDense bool
 	// affinityRate is wire.Message.affinity_request_rate.
 	affinityRate uint32
 }
@@ -34,6 +46,39 @@ func (m *loadMeter) recordRequest(now, pacingInterval time.Duration) {
 	m.requestCount++
 	if now-m.windowStart >= loadWindow {
 		m.finishWindow(now, pacingInterval)
+	}
+}
+
+// recordGet estimates senderRate, and keeps the intake of loop in step with isDense.
+func (m *loadMeter) recordGet(loop event.Loop, sender replier) {
+	if m.getCount%senderSampleStride == 0 {
+		m.sampledSender = sender
+		loop.LimitIntakeInterval(m.getIntakeLimit())
+	} else if sender == m.sampledSender {
+		m.sampledGetCount++
+	}
+	m.getCount++
+}
+
+func (m *loadMeter) getIntakeLimit() time.Duration {
+	if m.isDense {
+		return batching.DenseIntakeInterval
+	}
+	return 0
+}
+
+// getReplyDelay returns how long the reply to r may wait for another to share a packet with.
+func (m *loadMeter) getReplyDelay(loop event.Loop, r *request) time.Duration {
+	switch isGet := r.method.Kind == method.KindLookup; {
+	case isGet && m.isDense:
+		return batching.GetDenseReplyDelay(r.arrivedAt, loop.Now())
+	case isGet:
+		return 0
+	case m.isCrowded:
+		return 2 * loop.GetPacingInterval()
+	default:
+		// A datagram costs more than the rest of a get, and the next batch probably has a get of this client.
+		return loop.GetPacingInterval()
 	}
 }
 
@@ -48,8 +93,12 @@ func (m *loadMeter) finishWindow(now, pacingInterval time.Duration) {
 	if m.fetchCount > 0 {
 		m.cheapShare += (float64(m.cheapFetchCount)/float64(m.fetchCount) - m.cheapShare) / shareSmoothing
 	}
+	m.senderRate += (float64(m.sampledGetCount)/(now-m.windowStart).Seconds() - m.senderRate) / shareSmoothing
+	isDense := m.senderRate >= denseSenderRate || m.isDense && m.senderRate >= sparseSenderRate
 	// Only the requests of different clients make a loop pace its intake.
-	*m = loadMeter{windowStart: now, cheapShare: m.cheapShare, isCrowded: rate >= minRate && pacingInterval >= batching.CacheIntake.MaxInterval/2}
+	*m = loadMeter{windowStart: now, cheapShare: m.cheapShare, senderRate: m.senderRate}
+	m.isCrowded = rate >= minRate && pacingInterval >= batching.CacheIntake.MaxInterval/2
+	m.isDense = m.isCrowded && isDense
 	if m.isCrowded && m.cheapShare >= minShare {
 		m.affinityRate = uint32(rate)
 	}

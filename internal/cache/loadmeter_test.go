@@ -1,12 +1,15 @@
 package cache
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/internal/base/batching"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 func TestLoopOffersAffinityWhileItIsCrowdedAndItsMissesAreCheap(t *testing.T) {
@@ -40,5 +43,32 @@ func TestLoopOffersAffinityWhileItIsCrowdedAndItsMissesAreCheap(t *testing.T) {
 		if step.offers {
 			require.InEpsilon(t, step.rate, meter.affinityRate, 0.01)
 		}
+	}
+}
+
+type pacedLoop struct {
+	event.Loop
+	now, intakeLimit time.Duration
+}
+
+func (l *pacedLoop) Now() time.Duration                      { return l.now }
+func (l *pacedLoop) GetPacingInterval() time.Duration        { return batching.CacheIntake.MaxInterval }
+func (l *pacedLoop) LimitIntakeInterval(limit time.Duration) { l.intakeLimit = limit }
+
+func TestLoopHoldsRepliesToGetsOnlyIfOthersAreLikelyToJoinThem(t *testing.T) {
+	var meter loadMeter
+	loop, random, senders := &pacedLoop{}, rand.New(rand.NewPCG(1, 1)), make([]callbackReplier, 2000)
+	for _, step := range []struct {
+		rate, senderCount int
+		isDense           bool
+	}{{80_000, 2000, false}, {80_000, 230, false}, {80_000, 100, true}, {80_000, 200, true}, {80_000, 400, false}, {20_000, 10, false}} {
+		for range 5 * step.rate {
+			loop.now += time.Second / time.Duration(step.rate)
+			meter.recordRequest(loop.now, loop.GetPacingInterval())
+			meter.recordGet(loop, &senders[random.IntN(step.senderCount)])
+		}
+		require.Equal(t, step.isDense, loop.intakeLimit > 0, "%+v", step)
+		require.Equal(t, step.isDense, meter.getReplyDelay(loop, &request{method: method.Get.Method, arrivedAt: loop.now}) > 0, "%+v", step)
+		require.Zero(t, meter.getReplyDelay(loop, &request{method: method.Get.Method, arrivedAt: loop.now - 2*time.Millisecond}))
 	}
 }

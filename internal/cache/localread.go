@@ -63,13 +63,13 @@ func (l *localReader) tryStart(r *read, minPosition routing.Position) bool {
 		return false
 	}
 	f, target := l.fetcher, r.target
-	replica, now := l.reader.FindReplica(target.tag.RangeID), f.worker.loop.Now()
+	replica, now := l.findReplica(target), f.worker.loop.Now()
 	position := replica.GetPosition(target.tag.WitnessEpoch)
 	if position == 0 || position < minPosition && now < target.lagPenaltyEnd {
 		return false
 	}
 	store := l.findStore(target, replica)
-	if store == nil || !store.health.CheckHealth(now) {
+	if !store.health.CheckHealth(now) {
 		return false
 	}
 	started := f.beginFetch(r, store, minPosition)
@@ -88,7 +88,23 @@ func (l *localReader) tryStart(r *read, minPosition routing.Position) bool {
 
 // hasReached reports whether the local replica has applied position. Reading it then costs less than any message.
 func (l *localReader) hasReached(target *rangeState, position routing.Position) bool {
-	return l.reader != nil && l.reader.FindReplica(target.tag.RangeID).GetPosition(target.tag.WitnessEpoch) >= position
+	return l.findReplica(target).GetPosition(target.tag.WitnessEpoch) >= position
+}
+
+// findReplica returns the replica of target in this process if findStore accepts it, and otherwise nil.
+func (l *localReader) findReplica(target *rangeState) *readpath.Replica {
+	if l.reader == nil {
+		return nil
+	}
+	if target.localReader == l.reader && target.localReplica.GetPosition(target.tag.WitnessEpoch) != 0 {
+		return target.localReplica
+	}
+	replica := l.reader.FindReplica(target.tag.RangeID)
+	if replica == nil || l.findStore(target, replica) == nil {
+		return nil
+	}
+	target.localReader, target.localReplica = l.reader, replica
+	return replica
 }
 
 // findStore returns the store of replica if a remote fetch could go there too, and otherwise nil. Range IDs

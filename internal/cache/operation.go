@@ -189,15 +189,7 @@ func (o *operation) fail(code wire.Code, text string) {
 // finish sends the reply and releases everything that the operation holds.
 func (o *operation) finish(reply *wire.Message) {
 	w := o.worker
-	var delay time.Duration
-	if o.method.Kind != method.KindLookup {
-		// A datagram costs more than the rest of a get, and the next batch probably has a get of this client.
-		delay = w.loop.GetPacingInterval()
-		if w.load.isCrowded {
-			delay *= 2
-		}
-	}
-	w.sendReply(o.request, reply, delay)
+	w.sendReply(o.request, reply, w.load.getReplyDelay(w.loop, &o.request))
 	w.stats.latencies[o.method.Index].observe(w.loop.Now() - o.arrivedAt)
 	o.client.Release(o.reservedBytes)
 	if o.stage != stageQueued {

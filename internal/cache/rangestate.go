@@ -8,6 +8,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/readpath"
 )
 
 // rangeState is what one loop knows about a range under one tag. The tag fixes the range's bounds
@@ -30,6 +31,9 @@ type rangeState struct {
 	knownPosition routing.Position
 	// quorumLostAt is when a check first found no quorum, or 0 if the last one found a quorum.
 	quorumLostAt time.Duration
+	// localReplica is what localReader.findReplica has found through localReader, under route.
+	localReader  *readpath.Reader
+	localReplica *readpath.Replica
 	// Until lagPenaltyEnd, no read waits for the replica in this process.
 	lagPenaltyEnd time.Duration
 	// mismatchCount counts the errors since the last success that showed route to be wrong.
@@ -48,7 +52,7 @@ type rangeState struct {
 
 func (s *rangeState) setRoute(route *wire.Route, r *router) {
 	s.route, s.cell, s.replicas, s.witnesses, s.leaderIndex = route, route.Range.Cell, s.replicaStorage[:0], s.witnessStorage[:0], 0
-	s.lineage = routing.GetLineage(route.Range)
+	s.lineage, s.localReader, s.localReplica = routing.GetLineage(route.Range), nil, nil
 	for _, replica := range route.Range.Replicas {
 		if replica.Role == wire.ReplicaRole_REPLICA_ROLE_LEARNER {
 			continue

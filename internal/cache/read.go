@@ -51,6 +51,8 @@ type read struct {
 	key     []byte     // the key, or the start of the scan
 	keyHash uint64     // 0 for a scan, which asks the witnesses for max_position
 	scan    *wire.Scan // nil for a key
+	// entryHash is the hash of a key in the entry table.
+	entryHash uint64
 	// valueBuffer holds the value of the candidate, whose source may be overwritten meanwhile.
 	valueBuffer []byte
 	// lastInheritedTag keeps a read from repeating an inheritance that has failed.
@@ -70,8 +72,10 @@ type readAttempt struct {
 	isFallback bool
 	// hasFailedLocally sends the remaining fetches of the attempt to the stores as messages.
 	hasFailedLocally bool
-	hedgeIndex       uint8
-	inheritance      inheritance
+	// isReadingMemory is set while the read waits for the memoryReader, and hasMissedMemory once that has had no result.
+	isReadingMemory, hasMissedMemory bool
+	hedgeIndex                       uint8
+	inheritance                      inheritance
 }
 
 // readHandle refers to one attempt of a read.
@@ -181,7 +185,7 @@ func (r *read) evaluate() {
 	}
 	r.target.quorumLostAt = 0
 	if r.candidate.position < barrier {
-		if r.fetch != nil || !r.worker.fetcher.local.hasReached(r.target, barrier) && r.awaitTieBreaker() {
+		if r.fetch != nil || r.isReadingMemory || !r.worker.fetcher.local.hasReached(r.target, barrier) && r.awaitTieBreaker() {
 			return
 		}
 		if r.reader.handleStaleCandidate(); !r.reserveValue(len(r.valueBuffer)) {

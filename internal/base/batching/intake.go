@@ -1,6 +1,9 @@
 package batching
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Intake decides how often a loop reads its inbound connections, which bring new work. Replies from
 // peers, timers and posted callbacks are never delayed, so a request waits at most once.
@@ -9,6 +12,8 @@ import "time"
 // however many requests it sends: it forms batches by itself.
 type Intake struct {
 	Stage Stage
+	// Limit, unless it is 0, shortens the time between two reads. See DenseIntakeInterval.
+	Limit time.Duration
 
 	pacer      pacer
 	lastReadAt time.Duration
@@ -22,8 +27,10 @@ func (i *Intake) RecordRead(now time.Duration, connectionCount int) {
 	}
 }
 
-// GetInterval returns the time between two reads.
+// GetInterval returns the time between two reads without Limit.
 func (i *Intake) GetInterval() time.Duration { return i.pacer.interval }
 
 // GetNextReadAt returns the earliest time at which to read the inbound connections again.
-func (i *Intake) GetNextReadAt() time.Duration { return i.lastReadAt + i.pacer.interval }
+func (i *Intake) GetNextReadAt() time.Duration {
+	return i.lastReadAt + min(i.pacer.interval, cmp.Or(i.Limit, i.pacer.interval))
+}

@@ -74,7 +74,7 @@ func Exclude(excluded []int) error {
 		return errors.New("no CPU remains for this process")
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), remaining.Count()))
-	return forEachThread(nil, func(threadID int) error { return unix.SchedSetaffinity(threadID, &remaining) })
+	return ForEachThread(nil, func(threadID int) error { return unix.SchedSetaffinity(threadID, &remaining) })
 }
 
 // LowerPriority adds niceness to every thread of this process, except those in excludedIDs, and sets their timeSlice.
@@ -84,7 +84,7 @@ func LowerPriority(niceness int, timeSlice time.Duration, excludedIDs []int) err
 		return os.NewSyscallError("sched_getattr", err)
 	}
 	attributes.Nice, attributes.Runtime = attributes.Nice+int32(niceness), uint64(timeSlice)
-	return forEachThread(excludedIDs, func(threadID int) error { return unix.SchedSetAttr(threadID, attributes, 0) })
+	return ForEachThread(excludedIDs, func(threadID int) error { return unix.SchedSetAttr(threadID, attributes, 0) })
 }
 
 // SetTimeSlice sets that of the calling thread. Kernels before 6.12 ignore it.
@@ -97,18 +97,27 @@ func SetTimeSlice(timeSlice time.Duration) error {
 	return os.NewSyscallError("sched_setattr", unix.SchedSetAttr(0, attributes, 0))
 }
 
-// PinOtherThreads restricts every thread of this process to cpus, except those in excludedIDs.
-func PinOtherThreads(cpus, excludedIDs []int) error {
+// SetThreadCPUs restricts a thread of this process to cpus.
+func SetThreadCPUs(threadID int, cpus []int) error {
 	var set unix.CPUSet
 	for _, cpu := range cpus {
 		set.Set(cpu)
 	}
-	return forEachThread(excludedIDs, func(threadID int) error { return unix.SchedSetaffinity(threadID, &set) })
+	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(threadID, &set))
 }
 
-// forEachThread changes a setting that a thread inherits from its creator. So it repeats until a
+// CopyThreadSettings gives a thread of this process the priority and the time slice of the current one, and cpus.
+func CopyThreadSettings(threadID int, cpus []int) error {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return os.NewSyscallError("sched_getattr", err)
+	}
+	return errors.Join(SetThreadCPUs(threadID, cpus), os.NewSyscallError("sched_setattr", unix.SchedSetAttr(threadID, attributes, 0)))
+}
+
+// ForEachThread changes a setting that a thread inherits from its creator. So it repeats until a
 // pass finds no new thread.
-func forEachThread(excludedIDs []int, change func(threadID int) error) error {
+func ForEachThread(excludedIDs []int, change func(threadID int) error) error {
 	isChanged := map[string]bool{}
 	for previousCount := -1; len(isChanged) != previousCount; {
 		previousCount = len(isChanged)

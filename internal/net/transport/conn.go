@@ -125,7 +125,7 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 	}
 	c.set.counts.sentMessages++
 	c.needsStream = c.needsStream || !message.MayBeLost
-	if delay > 0 && len(c.frames) < maxHeldBytes && (c.needsStream || len(c.frames) <= maxDatagramFrameBytes) {
+	if delay > 0 && len(c.frames) < maxHeldBytes && (c.needsStream || len(c.frames) <= c.getDatagramCapacity()) {
 		c.set.scheduleFlush(c, delay)
 	} else {
 		c.set.markDirty(c)

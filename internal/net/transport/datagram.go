@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -31,11 +33,12 @@ const (
 	datagramProtocol = "zephyr-datagrams/1"
 	datagramKeyLabel = "EXPORTER-zephyr-datagrams"
 
-	// maxDatagramBytes fits the smallest MTU of IPv6.
-	maxDatagramBytes      = 1232
-	datagramHeaderBytes   = 8
-	datagramTagBytes      = 16
-	maxDatagramFrameBytes = maxDatagramBytes - datagramHeaderBytes - datagramTagBytes
+	// maxDatagramBytes fits the smallest MTU of IPv6. Replies to a dialer of version 5 may instead be as large as a
+	// segment of the stream, up to maxLargeDatagramBytes.
+	maxDatagramBytes, maxLargeDatagramBytes = 1232, 4096
+	datagramHeaderBytes                     = 8
+	datagramTagBytes                        = 16
+	maxDatagramFrameBytes                   = maxDatagramBytes - datagramHeaderBytes - datagramTagBytes
 	// maxSequenceNumber keeps both directions together within the AES-GCM limit of RFC 9001, appendix B.1.
 	maxSequenceNumber = 1 << 27
 
@@ -72,6 +75,9 @@ type datagramPath struct {
 	peer socketAddress
 	// socket is a dialer's own, from its first probe on. It is 0 until then, and for an acceptor.
 	socket socket
+
+	// segmentBytes is the maximum segment size of an acceptor's stream, and 0 for a dialer.
+	segmentBytes int
 
 	penaltyEnd time.Duration
 	// unansweredSince is when a dialer first allowed a call with MayBeLost after its last receipt, or 0.
@@ -177,18 +183,30 @@ func (c *conn) closeDatagramSocket() {
 	c.datagrams = datagramPath{}
 }
 
+// getDatagramCapacity returns how many bytes of frames a datagram can have.
+func (c *conn) getDatagramCapacity() int {
+	if c.decoder.senderVersion < clusterversion.V5 {
+		return maxDatagramFrameBytes
+	}
+	return max(min(c.datagrams.segmentBytes, maxLargeDatagramBytes)-datagramHeaderBytes-datagramTagBytes, maxDatagramFrameBytes)
+}
+
+func (c *conn) canSendDatagram() bool {
+	return !c.needsStream && !c.blocked.outbound && c.datagrams.isUsable(c.set.loop.now)
+}
+
 // sendFramesAsDatagrams sends the unflushed frames if they may be lost and fit two datagrams, which cost less
 // than one write to the stream.
 func (c *conn) sendFramesAsDatagrams() {
-	frames := c.frames
-	if c.needsStream || len(frames) == 0 || c.blocked.outbound || !c.datagrams.isUsable(c.set.loop.now) {
+	frames, capacity := c.frames, c.getDatagramCapacity()
+	if len(frames) == 0 || !c.canSendDatagram() {
 		return
 	}
 	firstBytes := len(frames)
-	if firstBytes > maxDatagramFrameBytes {
-		firstBytes = countWholeFrameBytes(frames, maxDatagramFrameBytes)
+	if firstBytes > capacity {
+		firstBytes = countWholeFrameBytes(frames, capacity)
 	}
-	if len(frames)-firstBytes > maxDatagramFrameBytes {
+	if len(frames)-firstBytes > capacity {
 		return
 	}
 	c.frames = frames[:0]
@@ -209,10 +227,11 @@ func (c *conn) sendDatagram(frames []byte) {
 	if !c.isInbound {
 		source = path.socket
 	}
-	if !set.outgoing.hasSpace(source) {
+	length := datagramHeaderBytes + len(frames) + datagramTagBytes
+	if !set.outgoing.hasSpace(source, length) {
 		set.outgoing.send()
 	}
-	header := set.outgoing.add(source, &path.peer, datagramHeaderBytes+len(frames)+datagramTagBytes)[:0]
+	header := set.outgoing.add(source, &path.peer, length)[:0]
 	header = binary.BigEndian.AppendUint32(header, uint32(path.id))
 	header = binary.BigEndian.AppendUint32(header, path.sentNumber)
 	// The nonce contains the header, and so authenticates it.
@@ -255,8 +274,12 @@ func (c *conn) receiveDatagram(datagram []byte, source *socketAddress) {
 // receiveDatagrams reads source. owner is the connection that dialed it, or nil for the socket that
 // the inbound connections share.
 func (s *connSet) receiveDatagrams(source socket, owner *conn) {
+	slotBytes := maxDatagramBytes
+	if owner != nil {
+		slotBytes = maxLargeDatagramBytes
+	}
 	for range maxDatagramsPerIteration / datagramBatchSize {
-		count := s.incoming.receive(source)
+		count, isFull := s.incoming.receive(source, slotBytes)
 		for index := range count {
 			datagram, address := s.incoming.get(index)
 			s.counts.receivedBytes += len(datagram)
@@ -271,7 +294,7 @@ func (s *connSet) receiveDatagrams(source socket, owner *conn) {
 				c.receiveDatagram(datagram, address)
 			}
 		}
-		if count < datagramBatchSize || owner != nil && owner.isClosed || owner == nil && !s.hasClientWorkLeft() {
+		if !isFull || owner != nil && owner.isClosed || owner == nil && !s.hasClientWorkLeft() {
 			return
 		}
 	}

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
@@ -198,6 +200,32 @@ func TestOnlySmallOutputThatMayBeLostIsADatagram(t *testing.T) {
 	} {
 		require.Equal(t, test.datagramCount, client.sendOnPath(test.messages...), name)
 		client.requireEchoes(test.messages...)
+	}
+}
+
+func TestRepliesShareADatagramAsLargeAsThePathAndTheDialerAllow(t *testing.T) {
+	server := startDatagramServer(t, "127.0.0.1", 1)
+	client := dialEchoServer(t, server.address, server.clientCredentials)
+	client.waitForPath(true)
+	var accepted *conn
+	server.loops[0].Run(func() {
+		connections := server.loops[0].conns.bySocket
+		accepted = connections[slices.IndexFunc(connections, func(c *conn) bool { return c != nil })]
+	})
+	for _, test := range []struct {
+		segmentBytes, expectedCount int
+		version                     clusterversion.Version
+	}{{accepted.datagrams.segmentBytes, 1, clusterversion.V5}, {1448, 2, clusterversion.V5}, {8948, 2, clusterversion.V4}} {
+		messages := []*wire.Message{client.newCall(1000, true), client.newCall(1000, true)}
+		server.loops[0].Run(func() {
+			accepted.datagrams.segmentBytes, accepted.decoder.senderVersion = test.segmentBytes, test.version
+			previousNumber := accepted.datagrams.sentNumber
+			accepted.Send(messages[0])
+			accepted.Send(messages[1])
+			accepted.flush()
+			assert.EqualValues(t, test.expectedCount, accepted.datagrams.sentNumber-previousNumber, "%+v", test)
+		})
+		client.requireEchoes(messages...)
 	}
 }
 

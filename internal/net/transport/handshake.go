@@ -119,5 +119,9 @@ func (h handshake) agreeOnPath(result *handshakeResult) (_ datagramPath, err err
 	if err != nil {
 		return datagramPath{}, err
 	}
-	return newDatagramPath(&state, id)
+	path, err := newDatagramPath(&state, id)
+	if !h.isDialer {
+		path.segmentBytes = result.socket.getSegmentBytes()
+	}
+	return path, err
 }

@@ -101,6 +101,8 @@ type Loop struct {
 	intake    batching.Intake
 	activity  activity
 	ticker    ticker
+	// thread is nil unless the loop is pinned.
+	thread *pinnedThread
 	// reservation is nil without Pin.MayReserve.
 	reservation *reservation
 	conns       *connSet
@@ -165,6 +167,9 @@ func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
 // GetPacingInterval implements event.Loop.
 func (l *Loop) GetPacingInterval() time.Duration { return l.intake.GetInterval() }
 
+// LimitIntakeInterval implements event.Loop.
+func (l *Loop) LimitIntakeInterval(limit time.Duration) { l.intake.Limit = limit }
+
 // Rand implements event.Loop.
 func (l *Loop) Rand() *rand.Rand { return l.random }
 
@@ -228,6 +233,7 @@ func (l *Loop) runIterations() {
 // runIteration reports whether the loop is still open.
 func (l *Loop) runIteration() bool {
 	l.waitForEvents()
+	l.avoidPreemption() // Other threads have taken the goroutines that the last iteration woke.
 	posted, isOpen := l.inbox.take()
 	l.updateClocks()
 
@@ -271,7 +277,7 @@ func (l *Loop) pollSockets() bool {
 // pollForEvents is waitForEvents on a reserved CPU. A sender then wakes nobody, and in a virtual machine the
 // CPU stays with the guest.
 func (l *Loop) pollForEvents() {
-	deadline := l.timers.getNextDeadline(l.now + utilizationWindow)
+	deadline := l.timers.getNextDeadline(l.now + rescheduleInterval)
 	for !l.pollSockets() && !l.inbox.hasInput.Load() {
 		now := time.Since(clockOrigin)
 		if now >= deadline {
@@ -314,8 +320,8 @@ func (l *Loop) waitForEvents() {
 
 // yieldPeriodically keeps a busy loop from looking like a goroutine that never yields. The Go
 // runtime signals such a goroutine, takes its processor in every blocking system call, and polls
-// for that every 20 µs. For an idle loop a yield costs more than it saves, and for one with a thread
-// of its own it costs two thread switches.
+// for that every 20 µs. For an idle loop a yield costs more than it saves, and one with a thread
+// of its own has avoidPreemption.
 func (l *Loop) yieldPeriodically() {
 	if l.now-l.yieldedAt >= yieldInterval {
 		l.yieldedAt = l.now

@@ -7,7 +7,7 @@ import (
 
 // Metrics counts the traffic of any number of loops.
 type Metrics struct {
-	iterations                       prometheus.Counter
+	iterations, threadChanges        prometheus.Counter
 	receivedMessages, sentMessages   prometheus.Counter
 	receivedBytes, sentBytes         prometheus.Counter
 	reads, writes                    prometheus.Counter
@@ -34,6 +34,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	}
 	return &Metrics{
 		iterations:        newCounter("iterations", "Event loop iterations."),
+		threadChanges:     newCounter("thread_changes", "Moves of a pinned event loop to another thread."),
 		receivedMessages:  newCounter("received_messages", "Messages received."),
 		sentMessages:      newCounter("sent_messages", "Messages sent."),
 		receivedBytes:     newCounter("received_bytes", "Bytes read from sockets."),

@@ -81,6 +81,12 @@ func (s socket) getMinRoundTrip() time.Duration {
 	return time.Duration(info.Min_rtt) * time.Microsecond
 }
 
+// getSegmentBytes returns the maximum segment size, which both ends and the path allow, or 0 if unknown.
+func (s socket) getSegmentBytes() int {
+	byteCount, _ := unix.GetsockoptInt(int(s), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+	return byteCount
+}
+
 // discardOutputOnClose makes close reset the connection, so that the kernel frees its unsent output.
 func (s socket) discardOutputOnClose() {
 	_ = unix.SetsockoptLinger(int(s), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})

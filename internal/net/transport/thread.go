@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
 )
 
@@ -30,14 +28,17 @@ type Pin struct {
 	// MayReserve lets the loop keep the process's other threads off its CPUs while it is loaded. It then polls
 	// instead of sleeping. Some CPU must remain for those threads.
 	MayReserve bool
+	// HasPriority lowers the priority of the process's other threads. A thread cannot raise its priority again, so
+	// the loop then stays on its first thread, where the Go runtime preempts it.
+	HasPriority bool
 }
 
-// PinLoops gives each loop a thread of its own on its CPUs, and lowers the priority of the process's other
-// threads. It must not be called on a loop. After an error the loops still work, with a longer tail latency.
+// PinLoops gives each loop a thread of its own on its CPUs. It must not be called on a loop.
+// After an error the loops still work, with a longer tail latency.
 //
 // On a busy machine the kernel often queues one loop behind another while some CPU is idle, for a
 // whole iteration. Loops on different CPUs meet only workers and the garbage collector, which they
-// preempt by their priority and short time slice. journal/scheduling.md has the measurements.
+// preempt by their short time slice. journal/scheduling.md has the measurements.
 func PinLoops(pins []Pin) error {
 	cpus, err := cpuset.GetAllowed()
 	if err != nil {
@@ -49,34 +50,54 @@ func PinLoops(pins []Pin) error {
 	defer threads.mutex.Unlock()
 	for _, pin := range pins {
 		pin.Loop.Run(func() {
-			runtime.LockOSThread() // never unlocked, so the thread ends with the loop
-			pin.Loop.poller.hasOwnThread, threads.loopThreadIDs = true, append(threads.loopThreadIDs, unix.Gettid())
-			err = cmp.Or(err, cpuset.PinThread(pin.CPUs...), cpuset.SetTimeSlice(loopTimeSlice))
+			runtime.LockOSThread() // The thread ends with the loop.
+			thread := &pinnedThread{others: threads, pin: pin}
+			err = cmp.Or(err, thread.adopt())
+			threads.loopThreadIDs = append(threads.loopThreadIDs, thread.id)
+			pin.Loop.thread, pin.Loop.poller.hasOwnThread = thread, true
 			if pin.MayReserve {
-				pin.Loop.reservation = &reservation{threads: threads, cpus: pin.CPUs}
+				pin.Loop.reservation = &reservation{cpus: pin.CPUs}
 				threads.reservations = append(threads.reservations, pin.Loop.reservation)
 			}
 		})
+		if pin.HasPriority {
+			threads.niceness = backgroundNiceness
+		}
 	}
-	return cmp.Or(err, cpuset.LowerPriority(backgroundNiceness, backgroundTimeSlice, threads.loopThreadIDs))
+	return cmp.Or(err, cpuset.LowerPriority(threads.niceness, backgroundTimeSlice, threads.loopThreadIDs))
 }
 
 // backgroundThreads are those of the process that run no pinned loop.
 type backgroundThreads struct {
 	mutex         sync.Mutex
 	cpus          []int
+	niceness      int
 	loopThreadIDs []int
 	reservations  []*reservation
 }
 
-// updateAffinity restricts the threads to the CPUs that no loop has reserved.
-func (b *backgroundThreads) updateAffinity() error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	freeCPUs := slices.DeleteFunc(slices.Clone(b.cpus), func(cpu int) bool {
+// listFreeCPUs returns the CPUs that no loop has reserved.
+func (b *backgroundThreads) listFreeCPUs() []int {
+	return slices.DeleteFunc(slices.Clone(b.cpus), func(cpu int) bool {
 		return slices.ContainsFunc(b.reservations, func(r *reservation) bool { return r.isHeld.Load() && slices.Contains(r.cpus, cpu) })
 	})
-	return cpuset.PinOtherThreads(freeCPUs, b.loopThreadIDs)
+}
+
+// addThread gives the former thread of a loop the settings of the current thread, which is a background thread.
+func (b *backgroundThreads) addThread(threadID int) error {
+	return cpuset.CopyThreadSettings(threadID, b.listFreeCPUs())
+}
+
+// updateAffinity restricts the threads to the free CPUs. A loop may wait for the mutex, so it covers one thread at a time.
+func (b *backgroundThreads) updateAffinity() error {
+	return cpuset.ForEachThread(nil, func(threadID int) error {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if slices.Contains(b.loopThreadIDs, threadID) {
+			return nil
+		}
+		return cpuset.SetThreadCPUs(threadID, b.listFreeCPUs())
+	})
 }
 
 const (
@@ -88,9 +109,8 @@ const (
 
 // reservation is a loop's claim to its CPUs. Only that loop changes it.
 type reservation struct {
-	threads *backgroundThreads
-	cpus    []int
-	isHeld  atomic.Bool
+	cpus   []int
+	isHeld atomic.Bool
 	// busyTime is that of the iterations since windowStart.
 	windowStart, busyTime time.Duration
 }
@@ -112,10 +132,17 @@ func (r *reservation) recordIteration(start, end time.Duration) (hasChanged bool
 
 func (l *Loop) updateReservation() {
 	if r := l.reservation; r != nil && r.recordIteration(l.now, time.Since(clockOrigin)) {
-		l.Go(func() {
-			if err := r.threads.updateAffinity(); err != nil {
-				l.config.Logger.Warn("cannot move threads between CPUs, which raises the tail latency", "error", err)
-			}
-		}, nil)
+		l.updateBackgroundAffinity()
+	}
+}
+
+func (l *Loop) updateBackgroundAffinity() {
+	others := l.thread.others
+	l.Go(func() { l.logThreadError(others.updateAffinity()) }, nil)
+}
+
+func (l *Loop) logThreadError(err error) {
+	if err != nil {
+		l.config.Logger.Warn("cannot move threads between CPUs, which raises the tail latency", "error", err)
 	}
 }

@@ -32,7 +32,7 @@ func TestLoopsArePinnedAndPrioritized(t *testing.T) {
 	require.NoError(t, err)
 	original, pins := getThreadSettings(t), make([]Pin, len(cpus))
 	for index := range pins {
-		pins[index] = Pin{Loop: startLoop(t, LoopConfig{}), CPUs: cpus[index : index+1]}
+		pins[index] = Pin{Loop: startLoop(t, LoopConfig{}), CPUs: cpus[index : index+1], HasPriority: true}
 	}
 	require.NoError(t, PinLoops(pins))
 
@@ -77,6 +77,7 @@ func TestLoadedLoopReservesItsCPUAndReturnsIt(t *testing.T) {
 	}
 	require.Eventually(t, func() bool {
 		loop.Run(func() { time.Sleep(utilizationWindow) })
+		time.Sleep(time.Millisecond) // A goroutine that the loop has woken can start on its thread.
 		return hasOtherThreadCPUs(cpus[1:])
 	}, time.Minute, time.Millisecond)
 
@@ -85,4 +86,40 @@ func TestLoadedLoopReservesItsCPUAndReturnsIt(t *testing.T) {
 	<-hasFired
 	runtime.GC() // A polling loop must let a collection run.
 	require.Eventually(t, func() bool { return hasOtherThreadCPUs(cpus) }, time.Minute, time.Millisecond)
+}
+
+func TestLoopKeepsItsCPUsWhenItChangesThreads(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	original := getThreadSettings(t)
+	cpus, err := cpuset.GetAllowed()
+	require.NoError(t, err)
+	loop := startLoop(t, LoopConfig{})
+	require.NoError(t, PinLoops([]Pin{{Loop: loop, CPUs: cpus[:1]}}))
+	expected := threadSettings{niceness: original.niceness}
+	expected.cpus.Set(cpus[0])
+
+	var firstID, currentID int
+	loop.Run(func() { firstID = unix.Gettid() })
+	require.Eventually(t, func() bool {
+		loop.Run(func() {
+			currentID = unix.Gettid()
+			assert.Equal(t, expected, getThreadSettings(t))
+			go func() { // It precedes the loop in the local queue, unless another thread takes it.
+				for start := time.Now(); time.Since(start) < time.Millisecond; {
+					continue
+				}
+			}()
+			loop.yieldedAt = 0
+			loop.avoidPreemption()
+		})
+		return currentID != firstID
+	}, time.Minute, time.Millisecond)
+	require.Eventually(t, func() (isReleased bool) {
+		loop.Run(func() {
+			var set unix.CPUSet
+			assert.NoError(t, unix.SchedGetaffinity(firstID, &set))
+			isReleased = set == original.cpus || unix.Gettid() == firstID
+		})
+		return isReleased
+	}, time.Minute, time.Millisecond)
 }

@@ -1,6 +1,9 @@
 package transport
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // maxIdleWorkers bounds the goroutines that a loop keeps after a burst of work.
 const maxIdleWorkers = 1024
@@ -15,6 +18,8 @@ type workerPool struct {
 	workers    map[*worker]struct{}
 	// idle is a stack, so that the most recently used worker runs next.
 	idle []*worker
+	// unstartedCount counts the jobs whose workers have yet to run.
+	unstartedCount atomic.Int32
 }
 
 type worker struct {
@@ -32,6 +37,7 @@ func (p *workerPool) submit(work, done func()) {
 		w = p.startWorker()
 	}
 	w.job = job{work, done}
+	p.unstartedCount.Add(1)
 	w.start <- struct{}{}
 }
 
@@ -44,6 +50,7 @@ func (p *workerPool) startWorker() *worker {
 	finish := func() { p.finishJob(w) }
 	p.goroutines.Go(func() {
 		for range w.start {
+			p.unstartedCount.Add(-1)
 			w.job.work()
 			p.post(finish)
 		}

@@ -56,7 +56,7 @@ func listPins(cpus []int, first, last *node) (pins []transport.Pin) {
 		return []transport.Pin{{Loop: last.loops[0], CPUs: cpus}}
 	case last.config.Role == wire.NodeRole_NODE_ROLE_CACHE && !isColocated && loopCount == len(cpus):
 	case isColocated && loopCount == len(cpus)/2 && last.config.Cache.ThreadCount == 0:
-		pins = append(pins, transport.Pin{Loop: first.loops[0], CPUs: cpus[loopCount:]})
+		pins = append(pins, transport.Pin{Loop: first.loops[0], CPUs: cpus[loopCount:], HasPriority: true})
 	default:
 		return nil
 	}

@@ -34,8 +34,12 @@ func (s *loadSampler) initialize(reader *Reader) {
 }
 
 func (s *loadSampler) record(item *Read, key []byte, cost int, isShared bool) {
+	s.recordInRange(item.replica.rangeID, key, cost, isShared)
+}
+
+func (s *loadSampler) recordInRange(rangeID uint64, key []byte, cost int, isShared bool) {
 	if s.reader.isOnStoreLoop {
-		s.reader.source.config.OnLoad(item.replica.rangeID, key, cost, isShared)
+		s.reader.source.config.OnLoad(rangeID, key, cost, isShared)
 		return
 	}
 	s.remainingCost -= cost
@@ -46,7 +50,7 @@ func (s *loadSampler) record(item *Read, key []byte, cost int, isShared bool) {
 		sampledCost += meanSampleCost
 	}
 	if sampledCost > 0 {
-		s.samples = append(s.samples, loadSample{item.replica.rangeID, bytes.Clone(key), sampledCost})
+		s.samples = append(s.samples, loadSample{rangeID, bytes.Clone(key), sampledCost})
 		s.flusher.ScheduleAfter(sampleInterval)
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 const (
@@ -67,8 +66,7 @@ func (r *Reader) TryStart(item *Read) bool {
 		}
 		item.Response.Position = uint64(applied)
 		r.fail(item, ErrLagging)
-	case d.FrozenFor != nil || routing.IsSystem(d) ||
-		slices.ContainsFunc(GetKeys(request), func(key []byte) bool { return !routing.ContainsKey(d, key) }):
+	case slices.ContainsFunc(GetKeys(request), func(key []byte) bool { return !servesKey(d, key) }):
 		r.fail(item, ErrMismatch)
 	default:
 		item.Response.Position, item.rangeEnd = uint64(applied), d.EndKey

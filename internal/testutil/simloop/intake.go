@@ -21,6 +21,9 @@ func (l *Loop) PaceIntake(stage batching.Stage) { l.intake.Stage = stage }
 // GetPacingInterval implements [event.Loop].
 func (l *Loop) GetPacingInterval() time.Duration { return l.intake.GetInterval() }
 
+// LimitIntakeInterval implements [event.Loop].
+func (l *Loop) LimitIntakeInterval(limit time.Duration) { l.intake.Limit = limit }
+
 // enqueueEvent runs task behind everything that has arrived on c before.
 func (c *conn) enqueueEvent(task func()) {
 	l := c.loop

@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+	_ "unsafe" // for go:linkname
+
+	"golang.org/x/sys/unix"
+
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
+)
+
+// The Go runtime preempts a goroutine that has run for 10 ms. One that is locked to its thread then sleeps until
+// another thread has found a CPU and handed it back, which takes up to milliseconds on a busy machine. A pinned loop
+// avoids that by passing through the scheduler every rescheduleInterval, unlocked. Almost always its own thread
+// resumes it at once. Otherwise the two threads swap their settings. journal/request-path.md has the measurements.
+const (
+	rescheduleInterval = 4 * time.Millisecond
+	// threadChangePenalty is the pause after a swap. A loop that wakes many goroutines would otherwise swap each time.
+	threadChangePenalty = 50 * time.Millisecond
+)
+
+// yieldToLocalQueue is runtime.Gosched without the global queue, and without waking a thread that would take the
+// goroutine. The runtime keeps this name and signature for outside packages (go.dev/issue/67401).
+//
+//go:linkname yieldToLocalQueue runtime.goyield
+func yieldToLocalQueue()
+
+// pinnedThread is the thread of a pinned loop. It belongs to that loop.
+type pinnedThread struct {
+	others *backgroundThreads
+	pin    Pin
+	id     int
+}
+
+// adopt makes the current thread, which is locked, that of the loop.
+func (t *pinnedThread) adopt() error {
+	t.id = unix.Gettid()
+	return errors.Join(cpuset.PinThread(t.pin.CPUs...), cpuset.SetTimeSlice(loopTimeSlice))
+}
+
+func (l *Loop) avoidPreemption() {
+	t := l.thread
+	// A worker that has not started yet may be in the local queue, and would get the thread.
+	if t == nil || t.pin.HasPriority || l.now-l.yieldedAt < rescheduleInterval || l.workers.unstartedCount.Load() > 0 {
+		return
+	}
+	l.yieldedAt = l.now
+	runtime.UnlockOSThread()
+	yieldToLocalQueue()
+	runtime.LockOSThread()
+	if unix.Gettid() != t.id {
+		l.yieldedAt += threadChangePenalty
+		l.logThreadError(t.replace())
+		l.config.Metrics.threadChanges.Inc()
+		l.updateBackgroundAffinity() // The old thread may have started others, which have inherited its CPUs.
+	}
+}
+
+// replace adopts the current thread, and makes the old one a background thread.
+func (t *pinnedThread) replace() error {
+	t.others.mutex.Lock()
+	defer t.others.mutex.Unlock()
+	oldID := t.id
+	err := errors.Join(t.others.addThread(oldID), t.adopt())
+	t.others.loopThreadIDs[slices.Index(t.others.loopThreadIDs, oldID)] = t.id
+	return err
+}
