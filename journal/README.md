@@ -59,6 +59,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [One batching policy](batching.md)
 - [Where threads run](scheduling.md)
 - [A cache in its store's process](colocation.md)
+- [Doubling the main job's rate](request-path.md)
 - [Garbage collection pacing](gc-pacing.md)
 - [The cache's request path](cache-request-path.md)
 - [The cache's entry table](cache-entry-table.md)
