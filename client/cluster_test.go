@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"log/slog"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,8 +54,8 @@ func TestDialChoosesOneCluster(t *testing.T) {
 	for clusterID, caches := range map[string][]*fakeCache{"": {foreign, first, second}, "00000000000000a1": {foreign, first}} {
 		c, err := dialEndpoints(t, clusterID, caches...)
 		require.NoError(t, err)
-		for range 20 {
-			_, err = c.List(t.Context(), client.ListRequest{Bucket: "clips"}) // It goes to a random cache.
+		for index := range 20 {
+			_, err = c.List(t.Context(), client.ListRequest{Bucket: "clips", Prefix: strconv.Itoa(index)}) // The prefix selects the cache.
 			require.NoError(t, err)
 		}
 	}

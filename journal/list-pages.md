@@ -133,3 +133,30 @@ encryption of them, about 0.5 µs per operation with the kernel's copies. Agains
 - The bytes still leave a store and reach a client, and the target counts them either way.
 
 Not built.
+
+## The whole cost of a LIST
+
+Profiles of a whole cell accounted for the rest that the scans had left unexplained. A LIST cost about 60 µs on a cache's loop, 13% of its time: 24 in the kernel's TCP send, 13 in TLS and three copies,
+11 to copy a hit or wake a worker, 9 for a request over TCP, and 4 to finish. A worker spent 62 to 75 µs more on the scan, of which 20 to 34 encoded objects, and waking it cost about 13. The watches cost 6.
+Half of the process's garbage came from the page cache's buffers and those of the replies. The loops saturate first, so a microsecond there is worth about three elsewhere.
+
+**Wrong guess:** that a LIST which waits for its barrier makes followers apply in small batches. Apply differed by 0.13 µs per operation with and without LISTs, most of it the watches.
+
+**Roofline** for the mean page of 23 KB, on a Xeon: 3 µs to read it from memory, 6 to 10 for AES-GCM, about 15 for the kernel to copy and deliver it, 5 for the request and its check, and about 20 for
+the seeks and the 40 new objects. That is about 50 µs. The 86 bytes per object are close to their entropy, so a denser encoding would gain little.
+
+| Change | Gain by itself |
+| --- | --- |
+| The first 32 KiB of new objects stay plain. The cache encodes a page's plain objects once it has sent them again twice, plus 32 KiB. | `BenchmarkScansOfMain`: 45.5 to 35.8 µs per scan, for 22.7 to 27.4 KB. Encoding takes about 330 ns per object in such short batches, and sending the 110 bytes that it saves about 95. |
+| A client sends the listings of a prefix to one cache, unless that is twice as slow as a random other or grants no credit. | The same benchmark: 35.8 to 26.0 µs, and 104 to 102 bytes per object. A write is then read once instead of three times. That third of the directories has slightly shorter pages, of 245 objects instead of 263. |
+| The page cache keeps its items in blocks of 2 KiB, and a loop keeps 64 buffers instead of 16. | No garbage from items. Not timed alone. |
+| A loaded loop passes pages above 3 KiB to a worker, which frames, encrypts and sends them. Hits above 32 KiB are copied by a worker too. | 31 µs per LIST leave the loop, in a profile. The loop pays for one more wake-up per iteration with a page. |
+| A request for a page may be a datagram, unless another page is in flight on its connection. | It no longer forces its batch onto TCP. Not timed alone. |
+
+The worker and the loop share a connection's stream under a mutex. A state in which the worker owns the stream would have held other replies until it had run, and would have had to postpone the close of the socket.
+Replies to gets are datagrams, and take no lock.
+
+Not built:
+
+- **One worker for the scan and the send.** It would save a wake-up and a copy between CPUs, about 10 µs. But the second check of the replica, the barrier and the token would have to leave the loop.
+- **Stored pages with the newer records beside them,** for the client to merge. Most listed objects are in memtables, and a client would receive deleted objects.

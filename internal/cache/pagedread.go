@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -55,6 +57,12 @@ type pagedRead struct {
 	items                   []byte
 	decodedBytes, itemCount uint32
 	scanCount               int
+
+	// The remaining fields are memory for finishPage.
+	reply     wire.Message
+	replyBody wire.Message_ListReply
+	page      wire.ListReply
+	replier   pageReplier
 }
 
 // startPagedRead answers r, whose request is message, with the page of plan.
@@ -165,10 +173,27 @@ func (p *pagedRead) appendItems(items []byte) {
 }
 
 func (p *pagedRead) finishPage(nextPageToken string) {
-	p.finish(&wire.Message{Body: &wire.Message_ListReply{ListReply: &wire.ListReply{Items: p.items, NextPageToken: nextPageToken}}})
 	// A page of several scans is not recycled: a hedged fetch may still use an earlier resume key.
 	if p.scanCount == 1 && p.candidate.page != nil {
-		p.worker.loop.RecycleBuffer(p.candidate.page.Items)
+		p.replier = pageReplier{p.client, p.worker.loop, p.candidate.page.Items}
+		p.client = &p.replier
+	}
+	p.page.Items, p.page.NextPageToken, p.replyBody.ListReply, p.reply.Body = p.items, nextPageToken, &p.page, &p.replyBody
+	p.finish(&p.reply)
+}
+
+// pageReplier sends a reply that it may keep, and recycles buffer, which backs it.
+type pageReplier struct {
+	replier
+	loop   event.Loop
+	buffer []byte
+}
+
+// SendWithin implements replier.
+func (r *pageReplier) SendWithin(reply *wire.Message, delay time.Duration) {
+	if sender, isNative := r.replier.(event.PageSender); !isNative || !sender.TrySendPage(reply, r.buffer) {
+		r.replier.SendWithin(reply, delay)
+		r.loop.RecycleBuffer(r.buffer)
 	}
 }
 

@@ -108,6 +108,14 @@ type Conn interface {
 	Close()
 }
 
+// PageSender is a Conn outside a simulation.
+type PageSender interface {
+	// TrySendPage is like Send for a large reply, but leaves the work to another thread, so the reply may be overtaken.
+	// It takes ownership of message and of buffer, which backs it, and recycles buffer. It does nothing and returns
+	// false if Send is the better choice.
+	TrySendPage(message *wire.Message, buffer []byte) bool
+}
+
 // Handler receives the events of connections. It is never called from within Dial, Send or Close.
 type Handler interface {
 	// HandleMessage takes ownership of message. Its strings and byte slices share one buffer,

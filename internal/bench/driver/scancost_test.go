@@ -108,10 +108,10 @@ func BenchmarkScansOfMain(b *testing.B) {
 			}
 		case name == workload.OperationList:
 			directory := g.pickKey(o, c.readPicker).GetDirectory(c.List.PrefixDepth)
-			if random.IntN(scanStoreCount) != 0 {
+			scan := &wire.Scan{Prefix: keys.Encode(directory.Anchor.GetBucket(), directory.Prefix), Delimiter: []byte(c.List.Delimiter), MaxItems: uint32(c.List.MaxKeys)}
+			if keys.Hash(scan.Prefix)%scanStoreCount != 0 {
 				continue
 			}
-			scan := &wire.Scan{Prefix: keys.Encode(directory.Anchor.GetBucket(), directory.Prefix), Delimiter: []byte(c.List.Delimiter), MaxItems: uint32(c.List.MaxKeys)}
 			startedAt := time.Now()
 			page, err := machine.Scan(scan, []byte(keys.UserEnd), buffer, cache)
 			total := &totals[c.index]

@@ -156,8 +156,10 @@ func (c *cacheConn) callPeer(o *Operation, ticket admission.Ticket) {
 		c.loop.Post(func() { c.client.finishOperation(o, nil, nil) })
 		return
 	}
-	// A page or a large write fits no datagram, and a long attempt would notice a loss late.
-	mayBeLost := o.method.Kind != method.KindPage && o.requestBytes < largeWriteBytes && !o.hasLongAttempts && c.peer.TryDatagrams()
+	// A large write fits no datagram, and a long attempt would notice a loss late. Concurrent pages can fill the
+	// stream, and a cache with such a backlog drops datagrams.
+	isConcurrentPage := o.method.Kind == method.KindPage && c.unhedged[method.KindPage].first != nil
+	mayBeLost := !isConcurrentPage && o.requestBytes < largeWriteBytes && !o.hasLongAttempts && c.peer.TryDatagrams()
 	c.unhedged[o.method.Kind].pushBack(c.startAttempt(o, ticket, mayBeLost))
 }
 

@@ -51,11 +51,14 @@ func TestAnsweredDatagramIsNotRepeated(t *testing.T) {
 	}
 }
 
-func TestListIsNotADatagram(t *testing.T) {
+func TestOnlyTheFirstOfConcurrentPagesIsADatagram(t *testing.T) {
 	f := newDatagramFixture(t, simloop.DatagramFaults{})
-	f.client.List(&zephyrv1.ListRequest{Bucket: "clips"}, 0, recordResult[wire.ListReply](f))
-	f.waitForResults(1)
-	require.False(t, f.received[0].message.MayBeLost)
+	for range 2 {
+		f.client.List(&zephyrv1.ListRequest{Bucket: "clips"}, 0, recordResult[wire.ListReply](f))
+	}
+	f.waitForResults(2)
+	require.Equal(t, f.received[0].cache, f.received[1].cache)
+	require.NotEqual(t, f.received[0].message.MayBeLost, f.received[1].message.MayBeLost)
 }
 
 func TestLostDatagramIsRepeatedOverTheStream(t *testing.T) {

@@ -257,7 +257,7 @@ func (c *Client) routeOperation(o *Operation, m *method.Method) {
 		o.cost = admission.GetWriteCost(o.requestBytes)
 	case method.KindPage:
 		o.cost = admission.GetPageCost(m.EstimateReplyBytes(&o.message) / typicalItemBytes)
-		o.keyHash = c.loop.Rand().Uint64() // Pages are not cached, so any cache of the cell will do.
+		c.router.spreadPage(o)
 	}
 }
 

@@ -62,6 +62,17 @@ func (r *router) spreadHotKey(o *Operation) {
 	}
 }
 
+// spreadPage leaves o at the cache of its prefix, whose store has the directory's last page, unless a random other
+// cache has been answering pages twice as fast. So a directory that many clients list does not overload one cache.
+func (r *router) spreadPage(o *Operation) {
+	addresses := r.getCellAddresses(o.cell)
+	rank := r.loop.Rand().IntN(len(addresses))
+	first, other := r.getRankedCache(addresses, o.keyHash, 0), r.getRankedCache(addresses, o.keyHash, rank)
+	if !first.sender.IsEmpty() || first.listLatency.GetMean() > 2*other.listLatency.GetMean() {
+		o.rank = rank
+	}
+}
+
 // getKnownAddresses yields the caches of all cells, then the seeds. An address may repeat.
 func (r *router) getKnownAddresses() iter.Seq[string] {
 	return func(yield func(string) bool) {

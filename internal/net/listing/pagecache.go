@@ -2,6 +2,7 @@ package listing
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -17,6 +18,11 @@ const (
 	// Checkpoints are at least minStepItems or minStepBytes apart, except at the end of a page. A scan does not
 	// continue after a shorter step, or a growing directory would get a chunk for each object.
 	minStepItems, minStepBytes = 24, 4 << 10
+	// Encoding a page's plain objects costs about as much as sending them compactionFactor times, and compactionBaseBytes
+	// more. So it is done once that much has been sent again, which at most doubles the cost of the better choice.
+	compactionFactor, compactionBaseBytes = 2, 32 << 10
+	// Keys, checkpoints and entries have 1/indexDivisor of the memory, and items the rest.
+	indexDivisor = 8
 	// maxEvictionSteps bounds the entries that one scan examines to make room.
 	maxEvictionSteps = 256
 )
@@ -27,9 +33,10 @@ const (
 // measurements. It is safe for concurrent use, never waits, and serves one engine.
 type PageCache struct {
 	entries []CachedPage
-	// maxBytes limits usedBytes, the capacity of all entries' buffers.
-	maxBytes  int64
-	usedBytes atomic.Int64
+	blocks  *blockStore
+	// maxIndexBytes limits indexBytes, the capacity of all entries' slices.
+	maxIndexBytes int64
+	indexBytes    atomic.Int64
 	// clockHand counts the entries that eviction has examined.
 	clockHand atomic.Uint64
 }
@@ -57,6 +64,9 @@ type Progress struct {
 type CachedPage struct {
 	// isUsed is set by a hit, and protects the entry once.
 	isUsed atomic.Bool
+	// resentPlainBytes adds up the plainBytes of the hits since the entry last had none.
+	resentPlainBytes atomic.Int64
+	blocks           *blockStore
 
 	// mutex guards the fields below.
 	mutex sync.RWMutex
@@ -68,15 +78,17 @@ type CachedPage struct {
 	isSummary                                  bool
 	// items and checkpoints were valid when watch was renewed.
 	watch       storage.PrefixWatch
-	items       []byte
+	items       blockList
 	checkpoints []checkpoint
-	// chargedBytes is the entry's share of PageCache.usedBytes.
+	// chargedBytes is the entry's share of PageCache.indexBytes.
 	chargedBytes int
 }
 
 // checkpoint is the Progress of a prefix of the items, whose length is itemsEnd.
 type checkpoint struct {
 	itemsEnd, itemCount, decodedBytes int32
+	// plainBytes is Writer.plainBytes.
+	plainBytes int32
 	// CachedPage.keys[keyStart:keyEnd] is the next key.
 	keyStart, keyEnd int32
 }
@@ -84,7 +96,14 @@ type checkpoint struct {
 // NewPageCache returns a cache that keeps about maxBytes at most.
 func NewPageCache(maxBytes int64) *PageCache {
 	entryCount := max(1, maxBytes/bytesPerEntry)
-	return &PageCache{entries: make([]CachedPage, entryCount), maxBytes: maxBytes - entryCount*int64(unsafe.Sizeof(CachedPage{}))}
+	c := &PageCache{
+		entries: make([]CachedPage, entryCount), blocks: newBlockStore(maxBytes - maxBytes/indexDivisor),
+		maxIndexBytes: maxBytes/indexDivisor - entryCount*int64(unsafe.Sizeof(CachedPage{})),
+	}
+	for index := range c.entries {
+		c.entries[index].blocks = c.blocks
+	}
+	return c
 }
 
 func (c *PageCache) findEntry(query *Query) (entry *CachedPage, hash uint64) {
@@ -112,17 +131,44 @@ func (p *CachedPage) countUsable(query *Query, unchangedEnd []byte) int {
 	return count
 }
 
-// copyItems fills w, which is empty, and progress up to c.
+func (p *CachedPage) completesPage(query *Query, c checkpoint) bool {
+	return int(c.itemCount) >= query.MaxItems || int(c.decodedBytes) >= query.MaxDecodedBytes || bytes.Equal(p.getNextKey(c), query.End)
+}
+
+// isCompactionDue reports whether the plain objects up to c should be encoded before they are sent again.
+func (p *CachedPage) isCompactionDue(c checkpoint) bool {
+	return c.plainBytes > 0 && p.resentPlainBytes.Load() >= compactionFactor*int64(c.plainBytes)+compactionBaseBytes
+}
+
+// compactItems encodes the plain objects of each step, and leaves all items in w, which is empty. EndUpdate stores them.
+func (p *CachedPage) compactItems(w *Writer) {
+	count := slices.IndexFunc(p.checkpoints, func(c checkpoint) bool { return c.plainBytes > 0 })
+	start := int(p.getCheckpoint(count).itemsEnd)
+	w.items, p.items.length = p.blocks.appendBytes(w.items, &p.items, 0, start), start
+	for index := count; index < len(p.checkpoints); index++ {
+		c := &p.checkpoints[index]
+		w.cachedItems = p.blocks.appendBytes(w.cachedItems[:0], &p.items, start, int(c.itemsEnd))
+		w.addCompacted(w.cachedItems)
+		start, c.itemsEnd, c.plainBytes = int(c.itemsEnd), int32(len(w.items)), 0
+	}
+	p.resentPlainBytes.Store(0)
+}
+
+// copyItems completes w, which has the first items or none, and sets progress to c.
 func (p *CachedPage) copyItems(w *Writer, c checkpoint, progress *Progress) {
-	w.items = append(w.items, p.items[:c.itemsEnd]...)
+	w.items, w.plainBytes = p.blocks.appendBytes(w.items, &p.items, len(w.items), int(c.itemsEnd)), int(c.plainBytes)
+	if c.plainBytes > 0 {
+		p.resentPlainBytes.Add(int64(c.plainBytes))
+	}
 	*progress = Progress{int(c.itemCount), int(c.decodedBytes), append(progress.NextKey[:0], p.getNextKey(c)...)}
 	if !p.isUsed.Load() {
 		p.isUsed.Store(true)
 	}
 }
 
-// TryCopyPage adds the whole page of query to w, which is empty, and sets progress. Otherwise it changes neither.
-func (c *PageCache) TryCopyPage(query *Query, w *Writer, progress *Progress) bool {
+// TryCopyPage adds the whole page of query to w, which is empty, and sets progress. Otherwise, or if the page
+// exceeds maxBytes, it changes neither.
+func (c *PageCache) TryCopyPage(query *Query, maxBytes int, w *Writer, progress *Progress) bool {
 	p, _ := c.findEntry(query)
 	if !p.mutex.TryRLock() {
 		return false
@@ -137,7 +183,7 @@ func (c *PageCache) TryCopyPage(query *Query, w *Writer, progress *Progress) boo
 		return false
 	}
 	last := p.checkpoints[count-1]
-	if int(last.itemCount) < query.MaxItems && int(last.decodedBytes) < query.MaxDecodedBytes && !bytes.Equal(p.getNextKey(last), query.End) {
+	if !p.completesPage(query, last) || int(last.itemsEnd) > maxBytes || p.isCompactionDue(last) {
 		return false
 	}
 	p.copyItems(w, last, progress)
@@ -177,7 +223,10 @@ func (p *CachedPage) getCheckpoint(count int) checkpoint {
 
 func (p *CachedPage) truncate(count int) {
 	last := p.getCheckpoint(count)
-	p.checkpoints, p.items, p.keys = p.checkpoints[:count], p.items[:last.itemsEnd], p.keys[:last.keyEnd]
+	p.checkpoints, p.items.length, p.keys = p.checkpoints[:count], int(last.itemsEnd), p.keys[:last.keyEnd]
+	if last.plainBytes == 0 {
+		p.resentPlainBytes.Store(0)
+	}
 }
 
 func isShortStep(from checkpoint, itemCount, itemsEnd int) bool {
@@ -185,16 +234,23 @@ func isShortStep(from checkpoint, itemCount, itemsEnd int) bool {
 }
 
 // Resume adds the cached items that equal those of the scan's view to w, which is empty, and advances progress.
-func (p *CachedPage) Resume(query *Query, w *Writer, progress *Progress) {
+// It reports whether they are the whole page.
+func (p *CachedPage) Resume(query *Query, w *Writer, progress *Progress) (isComplete bool) {
 	// The view may have batches that followed BeginUpdate.
 	w.unchangedEnd = query.Watches.AppendUnchangedEnd(&p.watch, w.unchangedEnd[:0], query.Prefix)
 	count := p.countUsable(query, w.unchangedEnd)
-	for count > 0 && isShortStep(p.getCheckpoint(count-1), int(p.checkpoints[count-1].itemCount), int(p.checkpoints[count-1].itemsEnd)) {
+	isComplete = count > 0 && p.completesPage(query, p.checkpoints[count-1])
+	for !isComplete && count > 0 && isShortStep(p.getCheckpoint(count-1), int(p.checkpoints[count-1].itemCount), int(p.checkpoints[count-1].itemsEnd)) {
 		count--
 	}
-	if p.truncate(count); count > 0 {
-		p.copyItems(w, p.checkpoints[count-1], progress)
+	if p.truncate(count); count == 0 {
+		return false
 	}
+	if p.isCompactionDue(p.checkpoints[count-1]) {
+		p.compactItems(w)
+	}
+	p.copyItems(w, p.checkpoints[count-1], progress)
+	return isComplete
 }
 
 // AddCheckpoint lets a later scan continue at progress, unless w has yet to encode some of its items. It skips a
@@ -206,34 +262,33 @@ func (p *CachedPage) AddCheckpoint(w *Writer, progress *Progress, isFinal bool) 
 	last := p.getCheckpoint(len(p.checkpoints))
 	if isFinal || !isShortStep(last, progress.ItemCount, len(w.items)) {
 		p.keys = append(p.keys, progress.NextKey...)
-		p.checkpoints = append(p.checkpoints, checkpoint{int32(len(w.items)), int32(progress.ItemCount), int32(progress.DecodedBytes), last.keyEnd, int32(len(p.keys))})
+		p.checkpoints = append(p.checkpoints, checkpoint{
+			int32(len(w.items)), int32(progress.ItemCount), int32(progress.DecodedBytes), int32(w.plainBytes), last.keyEnd, int32(len(p.keys)),
+		})
 	}
 }
 
 // EndUpdate stores the items of w up to the last checkpoint, if there is room, and releases p.
 func (c *PageCache) EndUpdate(p *CachedPage, w *Writer) {
 	defer p.mutex.Unlock()
-	itemsEnd, capacity := int(p.getCheckpoint(len(p.checkpoints)).itemsEnd), cap(p.items)
-	if itemsEnd > capacity {
-		capacity = itemsEnd + itemsEnd/8
+	byteCount := cap(p.keys) + cap(p.checkpoints)*int(unsafe.Sizeof(checkpoint{})) + cap(p.items.indexes)*int(unsafe.Sizeof(uint32(0)))
+	if byteCount != p.chargedBytes {
+		c.indexBytes.Add(int64(byteCount - p.chargedBytes))
+		p.chargedBytes = byteCount
 	}
-	byteCount := capacity + cap(p.keys) + cap(p.checkpoints)*int(unsafe.Sizeof(checkpoint{}))
-	c.usedBytes.Add(int64(byteCount - p.chargedBytes))
-	if p.chargedBytes = byteCount; !c.tryMakeRoom() {
+	if itemsEnd := int(p.getCheckpoint(len(p.checkpoints)).itemsEnd); !c.tryMakeRoom(p, itemsEnd) {
 		c.freeEntry(p)
-		return
-	}
-	if capacity > cap(p.items) {
-		p.items = append(make([]byte, 0, capacity), p.items...)
-	}
-	if len(p.items) < itemsEnd {
-		p.items = append(p.items, w.items[len(p.items):itemsEnd]...)
+	} else if itemsEnd > p.items.length {
+		c.blocks.extendList(&p.items, w.items[p.items.length:itemsEnd])
 	}
 }
 
-// tryMakeRoom evicts entries by the CLOCK algorithm, and reports whether the cache is within its limit.
-func (c *PageCache) tryMakeRoom() bool {
-	for step := 0; step < maxEvictionSteps && c.usedBytes.Load() > c.maxBytes; step++ {
+// tryMakeRoom evicts entries by the CLOCK algorithm, until the cache is within its limit and updated has blocks for itemsEnd bytes.
+func (c *PageCache) tryMakeRoom(updated *CachedPage, itemsEnd int) bool {
+	for range maxEvictionSteps {
+		if c.indexBytes.Load() <= c.maxIndexBytes && c.blocks.tryResize(&updated.items, itemsEnd) {
+			return true
+		}
 		p := &c.entries[c.clockHand.Add(1)%uint64(len(c.entries))]
 		wasUsed := p.isUsed.Swap(false)
 		if !wasUsed && p.mutex.TryLock() {
@@ -241,10 +296,11 @@ func (c *PageCache) tryMakeRoom() bool {
 			p.mutex.Unlock()
 		}
 	}
-	return c.usedBytes.Load() <= c.maxBytes
+	return false
 }
 
 func (c *PageCache) freeEntry(p *CachedPage) {
-	c.usedBytes.Add(-int64(p.chargedBytes))
-	p.keys, p.items, p.checkpoints, p.chargedBytes = nil, nil, nil, 0
+	c.indexBytes.Add(-int64(p.chargedBytes))
+	c.blocks.tryResize(&p.items, 0)
+	p.keys, p.items, p.checkpoints, p.chargedBytes = nil, blockList{}, nil, 0
 }

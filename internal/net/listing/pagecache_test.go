@@ -17,7 +17,7 @@ func TestPageCacheKeepsItsLimitAndItsBusiestPage(t *testing.T) {
 		var progress Progress
 		query := &Query{Watches: watches, Prefix: fmt.Appendf(nil, "%d/", directory), End: []byte("z"), MaxItems: 100, MaxDecodedBytes: maxBytes}
 		query.Start = query.Prefix
-		if cache.TryCopyPage(query, &writer, &progress) {
+		if cache.TryCopyPage(query, maxBytes, &writer, &progress) {
 			return true
 		}
 		entry := cache.BeginUpdate(query, &writer)
@@ -38,7 +38,7 @@ func TestPageCacheKeepsItsLimitAndItsBusiestPage(t *testing.T) {
 		}
 		byteCount := 0
 		for index := range cache.entries {
-			byteCount += cap(cache.entries[index].items)
+			byteCount += len(cache.entries[index].items.indexes) * blockBytes
 		}
 		require.Less(t, byteCount, maxBytes)
 	}

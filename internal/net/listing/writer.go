@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage/page"
 )
 
@@ -35,35 +36,65 @@ const targetPageBytes = 32 << 10
 // and encoding them costs more CPU than sending them. journal/http-interfaces.md has the measurements.
 const minPlainValueBytes = 2 << 10
 
+// The first maxPlainBytes of a page's other objects are not put in a page either. Encoding an object costs three times
+// as much as sending the bytes that it saves, and more in a short batch. A PageCache encodes those that it sends repeatedly.
+const maxPlainBytes = 32 << 10
+
 // Writer encodes items. Call Reset before each use. A Writer keeps its buffers, so reuse it.
 type Writer struct {
 	items []byte
+	// plainBytes is the size of the objects in items that count against maxPlainBytes.
+	plainBytes int
 	// records has the objects that follow those in items, as keys and values after their lengths.
 	records     []byte
 	recordCount int
 	builder     page.Builder
 	encodedPage []byte
-	// unchangedEnd is scratch memory of a PageCache.
-	unchangedEnd []byte
+	// unchangedEnd and cachedItems are scratch memory of a PageCache.
+	unchangedEnd, cachedItems []byte
 }
 
 // Reset starts an empty list of items, which overwrites buffer if it fits.
 func (w *Writer) Reset(buffer []byte) {
-	w.items, w.records, w.recordCount = buffer[:0], w.records[:0], 0
+	w.items, w.plainBytes, w.records, w.recordCount = buffer[:0], 0, w.records[:0], 0
 }
 
 // AddObject adds a stored record, whose key is above those of all earlier objects.
 func (w *Writer) AddObject(storageKey, value []byte) {
-	if len(value) >= minPlainValueBytes {
+	key := storageKey[bytes.IndexByte(storageKey, 0)+1:]
+	switch {
+	case len(value) >= minPlainValueBytes:
 		w.Flush()
-		_, key, _ := bytes.Cut(storageKey, []byte{0})
 		w.items = appendObjectField(w.items, key, value)
-		return
+	case w.plainBytes < maxPlainBytes:
+		start := len(w.items)
+		w.items = appendObjectField(w.items, key, value)
+		w.plainBytes += len(w.items) - start
+	default:
+		w.addRecord(key, value)
 	}
-	w.records = protowire.AppendBytes(protowire.AppendBytes(w.records, storageKey), value)
+}
+
+// addRecord adds an object to the next page. Its storage key there has an empty bucket, which no reader needs.
+func (w *Writer) addRecord(key, value []byte) {
+	w.records = append(append(protowire.AppendVarint(w.records, uint64(1+len(key))), 0), key...)
+	w.records = protowire.AppendBytes(w.records, value)
 	if w.recordCount++; len(w.records) >= targetPageBytes || w.recordCount == page.MaxRecords {
 		w.Flush()
 	}
+}
+
+// addCompacted adds items, which a Writer has produced, with their small objects in pages.
+func (w *Writer) addCompacted(items []byte) {
+	for reader := (keys.FieldReader{Rest: items}); reader.ReadNext(); {
+		if object := (keys.FieldReader{Rest: reader.Data}); reader.Number == objectsField && object.ReadNext() && len(object.Rest) < minPlainValueBytes {
+			w.addRecord(object.Data, object.Rest)
+		} else {
+			w.Flush()
+			w.items = appendBytesField(w.items, reader.Number, reader.Data)
+		}
+	}
+	w.Flush()
 }
 
 // AddPage is like AddObject for each record of encodedPage, which has no deletion.

@@ -6,7 +6,9 @@ const (
 	// Buffers from minPooledBytes to maxRetainedBytes are pooled. They are mostly LIST pages, which
 	// would otherwise be most of what a cache allocates.
 	minPooledBytes = 8 << 10
-	maxPooledCount = 16
+	// maxPooledCount holds the pages that a commit releases at once, until workers have sent them.
+	maxPooledCount   = 64
+	defaultPoolBytes = 16 << 20
 )
 
 // bufferPool keeps the largest buffers that a loop has finished with.

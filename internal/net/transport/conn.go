@@ -74,6 +74,8 @@ type conn struct {
 	frames []byte
 	// backlog holds the flushed bytes that the socket has not accepted. They precede frames.
 	backlog backlog
+	// sharedStream is nil until a worker sends a page.
+	sharedStream *sharedStream
 	// lease is nil for an outbound connection, and without Limits.Clients.
 	lease  *budget.Lease
 	client clientState
@@ -180,7 +182,9 @@ func (c *conn) fail(err error) {
 }
 
 func (c *conn) release() {
+	c.lockStream()
 	c.isClosed, c.isForwarder = true, false
+	c.unlockStream()
 	c.lease.Close()
 	if c.socket != noSocket {
 		c.closeDatagramSocket()
@@ -216,7 +220,10 @@ func (c *conn) receive() {
 func (c *conn) decryptInput(ciphertext []byte) {
 	c.tls.setInput(ciphertext)
 	for !c.isClosed {
+		c.lockStream()
 		plaintext, err := c.tls.decrypt(c.set.plaintextBuffer)
+		c.hasTLSOutput = len(c.tls.stream.output) > 0
+		c.unlockStream()
 		if err != nil {
 			c.fail(err)
 		}
@@ -225,8 +232,7 @@ func (c *conn) decryptInput(ciphertext []byte) {
 		}
 		c.deliverStreamInput(plaintext)
 	}
-	if len(c.tls.stream.output) > 0 {
-		c.hasTLSOutput = true
+	if c.hasTLSOutput {
 		c.set.markDirty(c)
 	}
 }
@@ -294,6 +300,11 @@ func (c *conn) writeOutput() (err error) {
 		c.frames = nil
 		defer c.set.pool.put(data)
 	}
+	if len(data) == 0 && !c.hasTLSOutput && c.backlog.Len() == 0 {
+		return nil
+	}
+	c.lockStream()
+	defer c.unlockStream()
 	if c.hasTLSOutput {
 		c.hasTLSOutput = false
 		c.backlog.appendUnsent(c.tls.takeOutput())

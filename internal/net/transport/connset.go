@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type connSet struct {
 	ciphertextBuffer []byte
 	pool             bufferPool
 	messages         rpc.Decoder
+	pages            pageSender
 
 	// datagramSocket is shared by the inbound connections. It is noSocket if they have no datagram paths.
 	datagramSocket     socket
@@ -49,7 +51,7 @@ func newConnSet(loop *Loop) *connSet {
 	return &connSet{
 		loop: loop, readBuffer: make([]byte, maxReadBytes), plaintextBuffer: make([]byte, maxRecordBytes),
 		datagramSocket: noSocket, incoming: newDatagramBatch(), outgoing: newDatagramBatch(),
-		pool: bufferPool{maxBytes: loop.config.PoolBytes},
+		pool: bufferPool{maxBytes: cmp.Or(loop.config.PoolBytes, defaultPoolBytes)},
 	}
 }
 
@@ -146,6 +148,7 @@ func (s *connSet) flushAll() {
 		}
 	}
 	s.outgoing.send()
+	s.startPageJob()
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]
 }

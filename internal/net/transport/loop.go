@@ -63,7 +63,7 @@ type LoopConfig struct {
 	// this long, where no message or Post wakes it. It is for a load generator. Over loopback
 	// the server would otherwise pay for waking it, which it does not for a remote client.
 	PollInterval time.Duration
-	// PoolBytes, if positive, bounds the buffers that the loop keeps for reuse.
+	// PoolBytes bounds the buffers that the loop keeps for reuse. The default is 16 MiB.
 	PoolBytes int
 	// Faults injects network partitions. It may be nil.
 	Faults *Faults

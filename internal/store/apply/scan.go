@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -23,6 +24,8 @@ const (
 	maxPageReadBytes = 5 << 19
 	// maxPagePrefixes bounds the seeks of one page. Each visits every memtable and sorted run.
 	maxPagePrefixes = 256
+	// Copying maxLoopCopyBytes from memory costs an event loop as much as waking a worker.
+	maxLoopCopyBytes = 32 << 10
 )
 
 // The work of a scan is measured in point lookups.
@@ -74,7 +77,7 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 	}
 	s := m.acquireScanner(scan, rangeEnd, buffer)
 	defer scanners.Put(s)
-	if s.getSpan().IsEmpty() || cache != nil && s.tryCopyCachedPage(cache) {
+	if s.getSpan().IsEmpty() || cache != nil && s.tryCopyCachedPage(cache, math.MaxInt) {
 		return s.finishPage(), nil
 	}
 	if err := s.addPage(m.engine, cache); err != nil {
@@ -83,7 +86,7 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 	return s.finishPage(), nil
 }
 
-// TryScan is like Scan if cache has the whole page, and otherwise returns nil and leaves buffer as it is.
+// TryScan is like Scan if cache has the whole page in at most maxLoopCopyBytes, and otherwise returns nil and leaves buffer as it is.
 // It only copies memory, so an event loop may call it.
 func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) *wire.ScanPage {
 	if m.findRecordScan(scan) != nil || scan.Versions != nil || !isInBucket(scan.Prefix) {
@@ -91,7 +94,7 @@ func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *
 	}
 	s := m.acquireScanner(scan, rangeEnd, buffer)
 	defer scanners.Put(s)
-	if !s.tryCopyCachedPage(cache) {
+	if !s.tryCopyCachedPage(cache, maxLoopCopyBytes) {
 		return nil
 	}
 	return s.finishPage()
@@ -115,8 +118,8 @@ func (m *StateMachine) acquireScanner(scan *wire.Scan, rangeEnd, buffer []byte) 
 
 func (s *scanner) getSpan() storage.Span { return storage.Span{Start: s.query.Start, End: s.query.End} }
 
-func (s *scanner) tryCopyCachedPage(cache *listing.PageCache) bool {
-	isCached := cache.TryCopyPage(&s.query, &s.writer, &s.Progress)
+func (s *scanner) tryCopyCachedPage(cache *listing.PageCache, maxBytes int) bool {
+	isCached := cache.TryCopyPage(&s.query, maxBytes, &s.writer, &s.Progress)
 	s.copiedObjectCount = s.ItemCount
 	return isCached
 }
@@ -145,8 +148,10 @@ func (s *scanner) addPage(engine storage.Engine, cache *listing.PageCache) error
 	}
 	defer view.Close()
 	if s.cached != nil {
-		s.cached.Resume(&s.query, &s.writer, &s.Progress)
-		s.copiedObjectCount = s.ItemCount
+		isComplete := s.cached.Resume(&s.query, &s.writer, &s.Progress)
+		if s.copiedObjectCount = s.ItemCount; isComplete {
+			return nil
+		}
 	}
 	s.startKey = append(s.startKey[:0], s.NextKey...)
 	if span := (storage.Span{Start: s.startKey, End: s.query.End}); !span.IsEmpty() {

@@ -113,9 +113,11 @@ func TestCachedScanReadsOnlyWhatHasChanged(t *testing.T) {
 	require.NoError(t, s.Flush())
 	require.NoError(t, s.ExpireRequests(time.Hour, testTime.Add(time.Hour)))
 	engine.viewCount = 0
-	hit := s.TryScan(scan, []byte(keys.UserEnd), nil, cache)
+	hit, err := s.Scan(scan, []byte(keys.UserEnd), nil, cache)
+	require.NoError(t, err)
 	require.EqualValues(t, 500, hit.GetItemCount())
 	require.Zero(t, engine.viewCount)
+	require.Nil(t, s.TryScan(scan, []byte(keys.UserEnd), nil, cache), "the page exceeds maxLoopCopyBytes")
 
 	for index := range 200 {
 		s.applyWrites(1, &wire.Write{Key: formatKey(500 + index)})
@@ -135,4 +137,19 @@ func TestCachedScanHasAllOrNothingOfABatch(t *testing.T) {
 		s.applyWrites(1, &wire.Write{Key: formatKey(0), IsDelete: true}, &wire.Write{Key: formatKey(501)})
 	}
 	s.requireCachedScan(scan, []byte(keys.UserEnd), cache)
+}
+
+func TestRepeatedPageIsEncodedOnceThatPays(t *testing.T) {
+	s, cache := newUnmergedStore(t), listing.NewPageCache(1<<20)
+	for index := range 100 {
+		s.applyWrites(1, &wire.Write{Key: formatKey(index), Body: keys.AppendBody(nil, &zephyrv1.PutRequest{Location: make([]byte, 200)})})
+	}
+	scan := &wire.Scan{StartKey: keys.Encode("bucket", "logs/"), Prefix: keys.Encode("bucket", "logs/"), MaxItems: 1000}
+	var sizes []int
+	for range 10 {
+		sizes = append(sizes, len(s.requireCachedScan(scan, []byte(keys.UserEnd), cache).Items))
+	}
+	require.Equal(t, sizes[0], sizes[2])
+	require.Less(t, sizes[9], sizes[0]/4)
+	require.NotNil(t, s.TryScan(scan, []byte(keys.UserEnd), nil, cache))
 }

@@ -19,8 +19,8 @@ const (
 	// ten lookups, so the reads of an iteration share a job. Jobs grow with the backlog: with a fixed
 	// size, a busy loop would cap the read rate while CPUs are idle.
 	minReadJobCost, maxReadJobCost = 64, 512
-	// typicalItemBytes sizes the buffer of a page.
-	typicalItemBytes = 128
+	// typicalItemBytes sizes the buffer of a page. Its first objects may be plain.
+	typicalItemBytes = 256
 )
 
 // jobQueue admits the reads of a Reader that need the disk or a worker, and runs them as jobs.
@@ -185,7 +185,7 @@ func (q *jobQueue) startOnLoop(job *readJob) {
 	})
 }
 
-// startScans answers the scans whose whole page is cached, which costs the loop less than waking a worker, and
+// startScans answers the scans whose whole page is cached and small, which costs the loop less than waking a worker, and
 // leaves the others to one.
 func (q *jobQueue) startScans(job *readJob) {
 	uncached := job.items[:0]
