@@ -86,6 +86,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Placement policy](placement.md)
 - [Balancing against capacity](capacity.md)
 - [Scattering in all cells at once](scatter.md)
+- [Moving a small range quickly](fast-moves.md)
 - [Failure domains as constraints](failure-domains.md)
 - [Splitting by load](split-policy.md)
 - [What the controllers persist](controller-state.md)

@@ -136,6 +136,9 @@ type Status struct {
 	IsFlushImminent bool
 	// UnflushedBytes is the size of the batches that only memtables have.
 	UnflushedBytes int
+	// The memtables have consecutive numbers. A batch is durable once OldestMemTableNumber exceeds a
+	// NewestMemTableNumber from after its commit.
+	OldestMemTableNumber, NewestMemTableNumber uint64
 	// CommitDelayPerMebibyte is how long Commit now sleeps because the merges are behind. It grows with their debt.
 	CommitDelayPerMebibyte time.Duration
 	// RetainedMemTableCount counts the flushed memtables that stay allocated for views.

@@ -11,7 +11,7 @@ var clockMutants = []mutant{
 	{"retry-across-upgrade-is-new", "test/scenarios", replace("store/dedup", "t.refuseUntil(s.maxFirstSent)", "")},
 	{"history-is-a-horizon", simulationPackage, replace("store/dedup", "if h.isContinuedBy(b.times, windowStart) {", "if b.times.first = 0; true {")},
 	{"future-write-becomes-a-span", simulationPackage, replace("store/dedup", "if h.isContinuedBy(b.times, windowStart) {", "if true {")},
-	{"snapshot-omits-history", statePackage, replace("store/apply", "history: m.requests.table.GetHistory(),", "")},
+	{"snapshot-omits-history", statePackage, replace("store/apply", "s.history = m.requests.table.GetHistory()", "")},
 	{"history-is-not-loaded", statePackage, replace("store/apply", "s.table.MergeHistory(s.history.committed)", "")},
 	{"future-horizon-is-kept", statePackage, replace("store/apply", "min(horizon, wallTime.Add(-dedup.Window).UnixMilli())", "horizon")},
 	{"span-grows-into-the-future", dedupPackage, replace("store/dedup", " && times.last < windowStart", "")},

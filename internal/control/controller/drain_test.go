@@ -183,6 +183,22 @@ func TestRemovedCellRefusesAMoveThatItGrantedEarlier(t *testing.T) {
 	f.requireService("key")
 }
 
+func TestWithdrawnOfferNoLongerCountsInItsTargetCell(t *testing.T) {
+	f := newFixtureWithTwoKnownCells(t)
+	sendOffer := func(offer *wire.OfferRange) *wire.Message {
+		return f.call(&wire.Control{Cell: 2, Body: &wire.Control_OfferRange{OfferRange: offer}})
+	}
+	// The target takes one such range from this source, and would be busier than it with two.
+	source := &wire.CellUsage{Cell: 1, StoreCount: 3, WritesPerSecond: 20_000}
+	offerRange := func(rangeID uint64) *wire.Error {
+		return sendOffer(&wire.OfferRange{Load: &wire.RangeLoad{RangeId: rangeID, WritesPerSecond: 10_000}, Source: source, Total: source, IsForLoad: true}).GetError()
+	}
+	require.Nil(t, offerRange(1001))
+	require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, offerRange(1002).GetCode())
+	require.Nil(t, sendOffer(&wire.OfferRange{Load: &wire.RangeLoad{RangeId: 1001}, IsWithdrawal: true}).GetError())
+	require.Nil(t, offerRange(1002))
+}
+
 func TestCellDrainSurvivesRandomRestarts(t *testing.T) {
 	for _, seed := range []uint64{1, 2, 3, 24, 144, 204} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

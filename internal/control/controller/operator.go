@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
@@ -254,11 +255,21 @@ func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.
 			c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {
 				if reply.GetError() == nil {
 					c.events.add("export", record.id, "to cell %d (%s), %d MiB in %v", cell, reason, load.SizeBytes>>20, (c.loop.Now() - startedAt).Round(time.Millisecond))
+				} else {
+					o.withdrawOffer(record.id, cell)
 				}
 				o.endOperation(record, "export", reply.GetError(), balanceCooldown)
 			})
 		})
 	})
+}
+
+// withdrawOffer keeps cell from counting the load of a range that will not arrive. It would refuse the parts of a range that has split instead.
+func (o *operator) withdrawOffer(rangeID uint64, cell uint32) {
+	if o.cell.getClusterVersion() >= clusterversion.V5 {
+		offer := &wire.OfferRange{Load: &wire.RangeLoad{RangeId: rangeID}, IsWithdrawal: true}
+		o.cell.uplink.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_OfferRange{OfferRange: offer}}, offerTimeout, func(*wire.Message) {})
+	}
 }
 
 // reserveInboundMigration counts a range of another cell at its granted placement, until it arrives or its

@@ -106,6 +106,11 @@ func (s *scheduler) handleOffer(r request, offer *wire.OfferRange) {
 	ranges := s.cell.ranges
 	record := ranges.records[offer.GetLoad().GetRangeId()]
 	switch {
+	case offer.GetIsWithdrawal():
+		if record != nil && record.route == nil {
+			ranges.remove(record)
+		}
+		r.send(&wire.Message{})
 	case offer.GetLoad() == nil || !offer.IsManual && (offer.Source == nil || offer.Total == nil):
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "an OfferRange needs load, and either is_manual or source and total")
 	case record != nil && record.route != nil:

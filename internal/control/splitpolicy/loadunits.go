@@ -3,6 +3,7 @@ package splitpolicy
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -14,6 +15,10 @@ const (
 	// minStreamCorrelation separates a stream with some reordering from unordered keys whose prefix
 	// rolled over, which have a correlation of at most 0.75.
 	minStreamCorrelation = 0.85
+	// The correlation of a reordered stream grows with the sampled period, and that of a mix with unordered keys
+	// does not. driftPerSecond is over 3 standard deviations above the correlation of minDriftSampleCount unordered keys.
+	driftPerSecond      = 0.2
+	minDriftSampleCount = 256
 )
 
 // loadUnit is load that no split can divide: one key, or one stream of ascending keys.
@@ -49,7 +54,9 @@ type writeSample struct {
 
 // buildLoadUnits distributes the loads over their samples, and returns disjoint units in key order.
 // Samples outside d were taken before another split, and are ignored.
-func buildLoadUnits(d *wire.Descriptor, readKeys [][]byte, readLoad float64, writeKeys [][]byte, writeLoad float64) []loadUnit {
+func buildLoadUnits(
+	d *wire.Descriptor, period time.Duration, readKeys [][]byte, readLoad float64, writeKeys [][]byte, writeLoad float64,
+) []loadUnit {
 	var units []loadUnit
 	for _, key := range readKeys {
 		if routing.ContainsKey(d, key) {
@@ -65,7 +72,7 @@ func buildLoadUnits(d *wire.Descriptor, readKeys [][]byte, readLoad float64, wri
 		}
 	}
 	slices.SortStableFunc(writes, func(a, b writeSample) int { return bytes.Compare(a.key, b.key) })
-	for _, stream := range findStreams(writes) {
+	for _, stream := range append(findStreams(writes), findDriftingDirectories(writes, period)...) {
 		firstKey, lastKey := stream[0].key, stream[len(stream)-1].key
 		// The stable sort also orders the samples of a single hot key by arrival.
 		if float64(len(stream))*sampleLoad >= partLoad && !bytes.Equal(stream[len(stream)/4].key, stream[len(stream)*3/4].key) {
@@ -122,11 +129,34 @@ func findStreams(samples []writeSample) (streams [][]writeSample) {
 			index++
 		}
 		candidate := trimUnrelatedKeys(samples[runs[first].firstIndex : runs[index-1].lastIndex+1])
-		if !runs[first].isLate && runs[index-1].isLate && isAscending(candidate) {
+		if !runs[first].isLate && runs[index-1].isLate && isAscending(candidate, minStreamCorrelation) {
 			streams = append(streams, candidate)
 		}
 	}
 	return streams
+}
+
+// findDriftingDirectories returns the streams among samples that are reordered by about the whole period, as
+// they are by the clients' queues under saturation. Within one directory, unordered keys have no trend at all.
+func findDriftingDirectories(samples []writeSample, period time.Duration) (streams [][]writeSample) {
+	minCorrelation := driftPerSecond * max(1, period.Seconds())
+	for len(samples) > 0 {
+		directory, count := getDirectory(samples[0].key), 1
+		for count < len(samples) && bytes.Equal(getDirectory(samples[count].key), directory) {
+			count++
+		}
+		// Several streams in one directory have such a trend too, and a split can separate them.
+		if count >= minDriftSampleCount && isAscending(samples[:count], minCorrelation) && len(slices.Concat(findStreams(samples[:count])...)) < count*3/4 {
+			streams = append(streams, samples[:count])
+		}
+		samples = samples[count:]
+	}
+	return streams
+}
+
+// getDirectory returns key up to its last slash, and at least its bucket.
+func getDirectory(key []byte) []byte {
+	return key[:max(bytes.LastIndexByte(key, '/')+1, len(getBucketPrefix(key)))]
 }
 
 // trimUnrelatedKeys drops the adjacent keys that joined the first or last run by chance.
@@ -142,7 +172,7 @@ func trimUnrelatedKeys(samples []writeSample) []writeSample {
 }
 
 // isAscending tests the Pearson correlation between the index of a sample and its arrival.
-func isAscending(samples []writeSample) bool {
+func isAscending(samples []writeSample, minCorrelation float64) bool {
 	var meanArrival, covariance, indexVariance, arrivalVariance float64
 	for _, sample := range samples {
 		meanArrival += sample.arrival / float64(len(samples))
@@ -153,5 +183,5 @@ func isAscending(samples []writeSample) bool {
 		indexVariance += indexOffset * indexOffset
 		arrivalVariance += arrivalOffset * arrivalOffset
 	}
-	return covariance > 0 && covariance*covariance >= minStreamCorrelation*minStreamCorrelation*indexVariance*arrivalVariance
+	return covariance > 0 && covariance*covariance >= minCorrelation*minCorrelation*indexVariance*arrivalVariance
 }

@@ -30,6 +30,10 @@ const (
 	// than two evaluation intervals.
 	minHotDuration = 900 * time.Millisecond
 
+	// A range whose writes have risen by surgeFactor, and that saturates its store, splits after one interval. Each
+	// further one would add as much to the copies of its parts.
+	surgeFactor = 3
+
 	// minSampleCount is the fewest samples from which split keys are chosen.
 	minSampleCount = 64
 	// minReportedRate is the rate per second below which a decaying rate becomes 0.
@@ -131,7 +135,10 @@ func (t *Tracker) RecordScan(key []byte, cost int) {
 func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, environment Environment) Decision {
 	var decision Decision
 	if elapsed > 0 {
-		readLoad, writeLoad := getLoads(t.reads.finishInterval(elapsed), t.writes.finishInterval(elapsed), environment)
+		previousWriteRate := t.writes.smoothedRate
+		writeRate := t.writes.finishInterval(elapsed)
+		readLoad, writeLoad := getLoads(t.reads.finishInterval(elapsed), writeRate, environment)
+		isSurge := environment.SaturatedWriteRate > 0 && writeRate > surgeFactor*previousWriteRate
 		t.scans.finishInterval(elapsed)
 		t.buckets.finishInterval(t.reads.smoothedRate+t.writes.smoothedRate == 0)
 		var units []loadUnit
@@ -139,7 +146,7 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, environmen
 		if t.remainingHalvingDuration > 0 {
 			units, isFinished = t.sampleForHalving(elapsed, d, readLoad, writeLoad)
 			decision.SplitKeys, decision.EndsHalving = chooseHalvingKeys(d, units, readLoad+writeLoad >= 1), isFinished
-		} else if units, isFinished = t.sampleLoad(elapsed, d, readLoad, writeLoad); sumLoad(units) > partLoad {
+		} else if units, isFinished = t.sampleLoad(elapsed, d, readLoad, writeLoad, isSurge); sumLoad(units) > partLoad {
 			decision.SplitKeys = chooseSplitKeys(d, units)
 		}
 		decision.LoadShares = getLoadShares(units, decision.SplitKeys)
@@ -156,16 +163,18 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, environmen
 
 // sampleLoad returns the load of a range that has been hot for long enough, and isFinished unless
 // the next evaluation needs the samples.
-func (t *Tracker) sampleLoad(elapsed time.Duration, d *wire.Descriptor, readLoad, writeLoad float64) (units []loadUnit, isFinished bool) {
+func (t *Tracker) sampleLoad(
+	elapsed time.Duration, d *wire.Descriptor, readLoad, writeLoad float64, isSurge bool,
+) (units []loadUnit, isFinished bool) {
 	if readLoad+writeLoad < 1 || routing.IsSystem(d) || d.FrozenFor != nil {
 		return nil, true
 	}
 	t.hotDuration += elapsed
 	readKeys, writeKeys := t.reads.ensureSampler(1).keys, t.writes.ensureSampler(1).keys
-	if t.hotDuration < minHotDuration || len(readKeys)+len(writeKeys) < minSampleCount {
+	if t.hotDuration < minHotDuration && !isSurge || len(readKeys)+len(writeKeys) < minSampleCount {
 		return nil, false
 	}
-	units = slices.DeleteFunc(buildLoadUnits(d, readKeys, readLoad, writeKeys, writeLoad), loadUnit.isSweep)
+	units = slices.DeleteFunc(buildLoadUnits(d, t.hotDuration, readKeys, readLoad, writeKeys, writeLoad), loadUnit.isSweep)
 	if isSingleStream(units) && t.hotDuration < streamDurationFactor*minHotDuration {
 		return nil, false
 	}
@@ -181,5 +190,5 @@ func (t *Tracker) sampleForHalving(
 	if len(readKeys)+len(writeKeys) < minHalvingSampleCount || totalLoad == 0 {
 		return nil, t.remainingHalvingDuration <= 0
 	}
-	return buildLoadUnits(d, readKeys, readLoad/totalLoad, writeKeys, writeLoad/totalLoad), true
+	return buildLoadUnits(d, maxHalvingDuration, readKeys, readLoad/totalLoad, writeKeys, writeLoad/totalLoad), true
 }

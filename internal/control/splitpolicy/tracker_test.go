@@ -367,3 +367,25 @@ func TestSplitKeysEndAtCharacterBoundaries(t *testing.T) {
 		require.True(t, utf8.Valid(key), "split key %q", key)
 	}
 }
+
+func TestStreamThatSaturationReordersSplitsOnlyAtItsStart(t *testing.T) {
+	for _, maxDelaySeconds := range []float64{1, 2} {
+		s := newSimulation(t)
+		s.runFor(10*time.Second, s.newStream(60_000, "2027/01/07/", maxDelaySeconds))
+		require.LessOrEqual(t, slices.Max(s.splitTimes), 5*time.Second, "maxDelaySeconds=%v", maxDelaySeconds)
+	}
+}
+
+func TestSurgeThatSaturatesItsStoreSplitsAfterOneInterval(t *testing.T) {
+	s := newSimulation(t)
+	s.runFor(time.Second, s.newTenants(2000, false))
+	s.saturatedWriteRate = 40_000
+	s.runFor(evaluationInterval, s.newTenants(40_000, false))
+	require.Len(t, s.splitTimes, 1)
+
+	s = newSimulation(t)
+	s.runFor(time.Second, s.newTenants(20_000, false))
+	s.saturatedWriteRate = 20_000
+	s.runFor(evaluationInterval, s.newTenants(20_000, false))
+	require.Empty(t, s.splitTimes, "a pause under steady load is no surge")
+}

@@ -104,6 +104,7 @@ func (e *Engine) startMemTable(minCapacity int) error {
 		return err
 	}
 	v := e.versions.current.Load()
+	t.number = v.memTables[0].number + 1
 	e.versions.publish(slices.Concat([]*memTable{t}, v.memTables), v.tree, v.directory, nil, nil)
 	e.flusher.wake.notify()
 	return nil

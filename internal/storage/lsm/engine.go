@@ -139,6 +139,8 @@ func (e *Engine) GetStatus() storage.Status {
 	}
 	return storage.Status{
 		CommitDelayPerMebibyte: e.merger.getCommitDelay(1 << 20),
+		OldestMemTableNumber:   v.memTables[len(v.memTables)-1].number,
+		NewestMemTableNumber:   v.memTables[0].number,
 		UnflushedBytes:         unflushedBytes,
 		IsFlushImminent:        v.memTables[0].GetSize() >= v.memTables[0].GetCapacity()/16*15,
 		RetainedMemTableCount:  max(int(e.memTables.usedCount.Load())-len(v.memTables), 0),

@@ -10,6 +10,8 @@ import (
 // memTable is one use of a memtable.Table, from its first write to its last reader.
 type memTable struct {
 	*memtable.Table
+	// number counts the engine's earlier memtables.
+	number uint64
 	// references counts the versions and views that have the table.
 	references atomic.Int32
 	// flushed is closed once the content is durable, and the current version lacks the table.

@@ -95,7 +95,7 @@ func (b *Batch) applyChange(state *wire.RangeState, change *wire.Change, absorbe
 		}
 		state.LastVersion = max(state.LastVersion, absorbed.LastVersion)
 		state.ImportHistory = importhistory.Merge(state.ImportHistory, absorbed.ImportHistory)
-		b.deleteRange(right.RangeId, math.MaxUint32)
+		b.deleteRange(right, math.MaxUint32)
 	}
 	history := state.ImportHistory
 	state.Range, state.ImportHistory = change.Range, importhistory.Restrict(history, GetSpans(change.Range))

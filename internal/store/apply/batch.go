@@ -24,10 +24,13 @@ type batchBuffers struct {
 	changes storage.Batch
 	// states has the newest state of each range that the batch changed and did not destroy.
 	states map[uint64]*wire.RangeState
-	// section collects the deduplication records of sectionRangeID, and blob the finished sections.
-	section        dedup.SectionBuilder
-	sectionRangeID uint64
-	blob           []byte
+	// section collects the deduplication records of sectionRange, and blob the finished sections.
+	section      dedup.SectionBuilder
+	sectionRange *wire.Descriptor
+	blob         []byte
+	// groups divides blob by range.
+	groups            []dedup.Group
+	descriptorChanges []descriptorChange
 }
 
 var batchBufferPool = sync.Pool{New: func() any {
@@ -77,7 +80,7 @@ func (b *Batch) DestroyRange(d *wire.Descriptor, tombstone uint32, deletesKeys b
 	if b.err != nil {
 		return
 	}
-	b.deleteRange(d.RangeId, tombstone)
+	b.deleteRange(d, tombstone)
 	if deletesKeys {
 		b.deleteKeys(d)
 	}
@@ -103,12 +106,20 @@ func (b *Batch) deleteKeys(d *wire.Descriptor) {
 
 func (b *Batch) putRange(state *wire.RangeState) error {
 	b.states[state.Range.RangeId] = state
+	b.descriptorChanges = append(b.descriptorChanges, newDescriptorChange(state.Range))
 	return putDescriptorRecord(&b.changes, state)
 }
 
-func (b *Batch) deleteRange(rangeID uint64, tombstone uint32) {
-	delete(b.states, rangeID)
-	deleteRangeRecords(&b.changes, rangeID, tombstone)
+func (b *Batch) deleteRange(d *wire.Descriptor, tombstone uint32) {
+	delete(b.states, d.RangeId)
+	b.descriptorChanges = append(b.descriptorChanges, newDescriptorChange(d))
+	deleteRangeRecords(&b.changes, d.RangeId, tombstone)
+}
+
+// finishSections moves the deduplication records of sectionRange to blob.
+func (b *Batch) finishSections() {
+	b.blob = b.section.Finish(b.blob)
+	b.groups = append(b.groups, dedup.Group{Range: b.sectionRange, End: len(b.blob)})
 }
 
 // Commit makes the batch visible to new readers and to LookupRequest. It is durable after the
@@ -118,7 +129,6 @@ func (b *Batch) Commit() error {
 		return b.err
 	}
 	defer b.Abort()
-	changesRanges := len(b.changes.Writes) > 0
 	for index := range b.writes.writes {
 		b.changes.Writes = append(b.changes.Writes, b.writes.writes[index].Write)
 	}
@@ -126,16 +136,16 @@ func (b *Batch) Commit() error {
 	for _, state := range b.states {
 		putAppliedRecord(&b.changes, state)
 	}
-	b.blob = b.section.Finish(b.blob)
+	b.finishSections()
 	commit := b.machine.requests.commitBatch
 	if b.isNonBlocking {
 		commit = b.machine.requests.tryCommitBatch
 	}
-	if err := commit(&b.changes, b.blob); err != nil {
+	if err := commit(&b.changes, b.blob, b.groups); err != nil {
 		return fmt.Errorf("commit storage batch: %w", err)
 	}
-	if changesRanges {
-		b.machine.dependencies.changeCount.Add(1)
+	if len(b.descriptorChanges) > 0 {
+		b.machine.dependencies.addChanges(b.machine.engine, b.descriptorChanges...)
 	}
 	return nil
 }
@@ -156,7 +166,7 @@ func (b *Batch) endOnError(err error) {
 		clear(b.changes.Writes)
 		b.changes = storage.Batch{Writes: b.changes.Writes[:0]}
 		clear(b.states)
-		b.blob = b.section.Finish(b.blob)[:0]
+		b.blob, b.groups, b.descriptorChanges = b.section.Finish(b.blob)[:0], b.groups[:0], nil
 		batchBufferPool.Put(b.batchBuffers)
 	}
 	b.batchBuffers = nil

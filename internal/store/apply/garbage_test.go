@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
@@ -102,7 +103,7 @@ func TestSnapshotReplacesGarbage(t *testing.T) {
 	snapshot, err := source.NewSnapshot(1)
 	require.NoError(t, err)
 	defer snapshot.Close()
-	writer, err := target.NewSnapshotWriter(snapshot.GetState())
+	writer, err := target.NewSnapshotWriter(snapshot.GetState(), clusterversion.Latest)
 	require.NoError(t, err)
 	for chunk := (&wire.SnapshotChunk{}); !chunk.IsLast; {
 		chunk, err = snapshot.NextChunk(testChunkBytes)

@@ -12,16 +12,17 @@ import (
 type localKind byte
 
 const (
-	kindApplied        localKind = 'a'
-	kindCheckpoint     localKind = 'c'
-	kindDescriptor     localKind = 'd'
-	kindRequestHistory localKind = 'e'
-	kindFormat         localKind = 'f'
-	kindGeneration     localKind = 'g'
-	kindHorizon        localKind = 'h'
-	kindLogTail        localKind = 'l'
-	kindRequestBlob    localKind = 'q'
-	kindTombstone      localKind = 't'
+	kindApplied          localKind = 'a'
+	kindCheckpoint       localKind = 'c'
+	kindDescriptor       localKind = 'd'
+	kindRequestHistory   localKind = 'e'
+	kindFormat           localKind = 'f'
+	kindGeneration       localKind = 'g'
+	kindHorizon          localKind = 'h'
+	kindLogTail          localKind = 'l'
+	kindRequestBlob      localKind = 'q'
+	kindReceivedRequests localKind = 'r'
+	kindTombstone        localKind = 't'
 )
 
 const localPrefixBytes = 2

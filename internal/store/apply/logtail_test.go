@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -15,7 +16,7 @@ func TestInstallAppliesLogTailDurably(t *testing.T) {
 	source.writeSequence(6000, false)
 	snapshot := source.takeSnapshot(1)
 	defer snapshot.Close()
-	writer, err := target.NewSnapshotWriter(snapshot.GetState())
+	writer, err := target.NewSnapshotWriter(snapshot.GetState(), clusterversion.Latest)
 	require.NoError(t, err)
 	var requests []*wire.Write
 	for isLast := false; !isLast; {

@@ -12,9 +12,8 @@ import (
 // historyStore persists a dedup.History in parts, so that a change costs only its own size. Part 0
 // has the spans, and each later part has writes.
 type historyStore struct {
-	committed   dedup.History
-	commitCount int64
-	lastPart    uint64
+	committed dedup.History
+	lastPart  uint64
 	// horizon is the value of kindHorizon, or 0 once a commit has deleted it.
 	horizon int64
 }
@@ -69,6 +68,5 @@ func (s *historyStore) commitBatch(engine storage.Engine, batch storage.Batch, h
 		return err
 	}
 	s.committed, s.horizon = history, 0
-	s.commitCount++
 	return nil
 }

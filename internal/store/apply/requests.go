@@ -17,6 +17,8 @@ type requestStore struct {
 	engine storage.Engine
 	table  dedup.Table
 	blobs  blobReader
+	// spans has each blob from before its commit until after the history covers it.
+	spans dedup.SpanIndex
 
 	// bucketMutex is held shared from the choice of a blob's bucket until its records are in the table,
 	// and exclusively to close that bucket.
@@ -40,7 +42,7 @@ func loadRequestStore(engine storage.Engine, reader *Reader) (*requestStore, err
 	scanErr := reader.visitSpan(start, end, func(key, blob []byte) bool {
 		id := dedup.BlobID{Bucket: getKeyComponent(key, 0), Number: getKeyComponent(key, 1)}
 		s.blobs.keepBlob(id, blob) // The last writes before a restart are those that are retried.
-		err = s.table.LoadBlob(id, blob)
+		err = errors.Join(s.table.LoadBlob(id, blob), s.spans.Add([]dedup.Blob{{ID: id, Sections: blob}}, nil))
 		return err == nil
 	})
 	s.table.CloseBucket()
@@ -49,30 +51,35 @@ func loadRequestStore(engine storage.Engine, reader *Reader) (*requestStore, err
 }
 
 // commitBatch commits batch together with sections, which may be empty.
-func (s *requestStore) commitBatch(batch *storage.Batch, sections []byte) error {
+func (s *requestStore) commitBatch(batch *storage.Batch, sections []byte, groups []dedup.Group) error {
 	if len(sections) == 0 {
 		return s.engine.Commit(*batch)
 	}
 	s.bucketMutex.RLock()
 	defer s.bucketMutex.RUnlock()
-	return s.commitWithBlobs(storage.Engine.Commit, batch, sections)
+	return s.commitWithBlobs(storage.Engine.Commit, batch, sections, groups)
 }
 
 // tryCommitBatch is commitBatch with storage.Engine.TryCommit. The IDs of the blobs of a failed call stay unused.
-func (s *requestStore) tryCommitBatch(batch *storage.Batch, sections []byte) error {
+func (s *requestStore) tryCommitBatch(batch *storage.Batch, sections []byte, groups []dedup.Group) error {
 	isLocked := s.bucketMutex.TryRLock() // An expiry may be waiting for it behind a stalled commit.
 	if !isLocked {
 		return storage.ErrWouldBlock
 	}
 	defer s.bucketMutex.RUnlock()
-	return s.commitWithBlobs(storage.Engine.TryCommit, batch, sections)
+	return s.commitWithBlobs(storage.Engine.TryCommit, batch, sections, groups)
 }
 
 // commitWithBlobs requires bucketMutex for reading.
-func (s *requestStore) commitWithBlobs(commit func(storage.Engine, storage.Batch) error, batch *storage.Batch, sections []byte) error {
+func (s *requestStore) commitWithBlobs(
+	commit func(storage.Engine, storage.Batch) error, batch *storage.Batch, sections []byte, groups []dedup.Group,
+) error {
 	var memory [8]dedup.Blob
 	blobs, err := s.table.PrepareBlobs(memory[:0], sections)
 	if err != nil {
+		return err
+	}
+	if err := s.spans.Add(blobs, groups); err != nil {
 		return err
 	}
 	for _, blob := range blobs {
@@ -94,20 +101,13 @@ func (s *requestStore) importRecords(history dedup.History, blob []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := s.commitBatch(&storage.Batch{}, unknown); err != nil {
+	if err := s.commitBatch(&storage.Batch{}, unknown, nil); err != nil {
 		return err
 	}
 	s.expiryMutex.Lock()
 	defer s.expiryMutex.Unlock()
 	s.table.MergeHistory(history)
 	return s.commitExpiry()
-}
-
-// getHistoryCommitCount returns how many changes of the history are in the memtables or below.
-func (s *requestStore) getHistoryCommitCount() int64 {
-	s.expiryMutex.Lock()
-	defer s.expiryMutex.Unlock()
-	return s.history.commitCount
 }
 
 // commitExpiry stores the table's history and deletes the blobs of its evicted buckets, atomically.
@@ -123,6 +123,7 @@ func (s *requestStore) commitExpiry() error {
 		return err
 	}
 	s.firstStoredBucket = firstBucket
+	s.spans.RemoveBucketsBefore(firstBucket)
 	return nil
 }
 

@@ -15,8 +15,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
-// maxChunkReadBytes bounds the deduplication records that one chunk reads. Most may belong to other ranges,
-// and the receiver ends a transfer that sends nothing.
+// maxChunkReadBytes bounds the deduplication records that one chunk reads. After a split or a boot, most may belong to
+// other ranges, and the receiver ends a transfer that sends nothing.
 const maxChunkReadBytes = 4 << 20
 
 var errLacksKeys = errors.New("the replica has discarded its outdated keys, and waits for a snapshot")
@@ -25,11 +25,10 @@ var errLacksKeys = errors.New("the replica has discarded its outdated keys, and 
 type Snapshot struct {
 	reader *Reader
 	state  *wire.RangeState
-	// remainingSpans and nextBlobKey are where the next chunk starts. They are empty once all keys, or
-	// all deduplication records, have been returned.
+	// remainingSpans and remainingBlobs have the keys and the deduplication records that no chunk has returned.
 	remainingSpans []storage.Span
-	nextBlobKey    []byte
-	// history is taken after the view, so it has every write whose record the view lacks.
+	remainingBlobs []dedup.BlobID
+	// history is taken after the view and remainingBlobs, so it has every write whose record they lack.
 	history    dedup.History
 	chunkCount uint64
 }
@@ -44,10 +43,10 @@ func (m *StateMachine) NewSnapshot(rangeID uint64) (*Snapshot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create snapshot: %w", err)
 	}
-	return &Snapshot{
-		reader: reader, state: state, remainingSpans: GetSpans(state.Range), nextBlobKey: encodeLocalKey(kindRequestBlob),
-		history: m.requests.table.GetHistory(),
-	}, nil
+	s := &Snapshot{reader: reader, state: state, remainingSpans: GetSpans(state.Range)}
+	s.remainingBlobs = m.requests.spans.Find(state.Range.StartKey, state.Range.EndKey)
+	s.history = m.requests.table.GetHistory()
+	return s, nil
 }
 
 // openRange returns a view that pins the files of no other range. Only a view tells the range's span,
@@ -81,13 +80,13 @@ func (s *Snapshot) NextChunk(targetBytes int) (*wire.SnapshotChunk, error) {
 	if len(s.remainingSpans) > 0 {
 		chunk.Data, err = s.exportRecords(targetBytes)
 	}
-	if err == nil && len(s.remainingSpans) == 0 && s.nextBlobKey != nil {
+	if err == nil && len(s.remainingSpans) == 0 {
 		chunk.RequestRecords, err = s.readRequestRecords(targetBytes - len(chunk.Data))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read snapshot of range %d: %w", s.state.Range.RangeId, err)
 	}
-	chunk.IsLast = s.nextBlobKey == nil
+	chunk.IsLast = len(s.remainingSpans) == 0 && len(s.remainingBlobs) == 0
 	return chunk, nil
 }
 
@@ -111,20 +110,25 @@ func (s *Snapshot) exportRecords(targetBytes int) (data []byte, err error) {
 func (s *Snapshot) readRequestRecords(targetBytes int) (records []byte, err error) {
 	records = protowire.AppendBytes(nil, s.history.Encode())
 	s.history = dedup.History{}
-	start := s.nextBlobKey
-	_, end := getLocalSpan(kindRequestBlob)
-	s.nextBlobKey = nil
-	readBytes := 0
-	scanErr := s.reader.visitSpan(start, end, func(key, blob []byte) bool {
-		if (len(records) >= targetBytes || readBytes >= maxChunkReadBytes) && !bytes.Equal(key, start) {
-			s.nextBlobKey = bytes.Clone(key)
-			return false
+	var span storage.Span
+	span.Start, span.End = getLocalSpan(kindRequestBlob)
+	iterator := s.reader.view.NewIterator(span, storage.IteratorOptions{})
+	var key, blob []byte
+	// The first blob is read in any case. The view lacks those that were committed after it, or never.
+	for readBytes := 0; len(s.remainingBlobs) > 0 && err == nil && (readBytes == 0 || len(records) < targetBytes && readBytes < maxChunkReadBytes); {
+		target := encodeBlobKey(s.remainingBlobs[0])
+		s.remainingBlobs = s.remainingBlobs[1:]
+		if bytes.Compare(key, target) < 0 {
+			key, blob = iterator.Seek(target)
 		}
-		readBytes += len(blob)
-		records, err = dedup.AppendOverlapping(records, blob, s.state.Range.StartKey, s.state.Range.EndKey)
-		return err == nil
-	})
-	return records, errors.Join(scanErr, err)
+		if key == nil {
+			s.remainingBlobs = nil
+		} else if bytes.Equal(key, target) {
+			readBytes += len(blob)
+			records, err = dedup.AppendOverlapping(records, blob, s.state.Range.StartKey, s.state.Range.EndKey)
+		}
+	}
+	return records, errors.Join(iterator.Close(), err)
 }
 
 func appendPair(buffer, key, value []byte) []byte {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
@@ -31,8 +32,12 @@ func (s *testStore) computeChecksum(rangeID uint64) (checksum []byte, keyCount u
 
 // installSnapshot transfers and closes snapshot.
 func (s *testStore) installSnapshot(snapshot *Snapshot, replaced ...*wire.Descriptor) (chunkCount int) {
+	return s.installAtVersion(clusterversion.Latest, snapshot, replaced...)
+}
+
+func (s *testStore) installAtVersion(version clusterversion.Version, snapshot *Snapshot, replaced ...*wire.Descriptor) (chunkCount int) {
 	defer snapshot.Close()
-	writer, err := s.NewSnapshotWriter(snapshot.GetState())
+	writer, err := s.NewSnapshotWriter(snapshot.GetState(), version)
 	require.NoError(s.t, err)
 	for isLast := false; !isLast; chunkCount++ {
 		chunk, err := snapshot.NextChunk(testChunkBytes)
@@ -73,7 +78,7 @@ func TestSnapshotIsConsistentAndDurable(t *testing.T) {
 
 	// Neither later writes nor a later excision change the view.
 	source.writeSequence(100, true)
-	source.installSnapshot(newStore(t).takeSnapshot(1))
+	source.installSnapshot(newStore(t).takeSnapshot(1), source.states[1].Range)
 	_, keyCount := source.computeChecksum(1)
 	require.Zero(t, keyCount)
 
@@ -86,22 +91,24 @@ func TestSnapshotIsConsistentAndDurable(t *testing.T) {
 func TestInstallFlushesOnlyItsDependencies(t *testing.T) {
 	source, target := openMemoryStore(t, vfs.NewMem()), openMemoryStore(t, vfs.NewCrashableMem())
 	target.createRange(newDescriptor(100, "y", "z"))
-	for rangeID, bucket := range []string{"a", "b", "c", "d", "e"} {
+	for rangeID, bucket := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
 		source.createRange(newDescriptor(uint64(rangeID), bucket, bucket+"\x01"))
 		source.applyWrites(uint64(rangeID), newPut(bucket+"\x00new", ""))
 	}
+	version := clusterversion.Latest
 	// requireInstall returns the target after a crash.
 	requireInstall := func(rangeID uint64, flushes bool, replaced ...*wire.Descriptor) *testStore {
 		t.Helper()
 		unrelated := newPut(fmt.Sprint("y\x00", target.states[100].AppliedPosition), "")
 		target.applyWrites(100, unrelated)
-		target.installSnapshot(source.takeSnapshot(rangeID), replaced...)
+		target.installAtVersion(version, source.takeSnapshot(rangeID), replaced...)
 		crashed := target.openAfterCrash(t)
 		require.True(t, source.states[rangeID].EqualVT(crashed.states[rangeID]))
 		require.Equal(t, flushes, crashed.getValue(unrelated.Key) != nil)
 		return crashed
 	}
 	requireInstall(0, true)
+	target.createRange(newDescriptor(102, "w", "x"))
 	requireInstall(1, false)
 
 	target.states[1] = source.states[1]
@@ -119,14 +126,45 @@ func TestInstallFlushesOnlyItsDependencies(t *testing.T) {
 
 	request := newRequest("d\x00request", testTime)
 	source.applyWrites(3, request)
-	require.NotZero(t, requireInstall(3, true).LookupRequest(request, testTime).GetVersion())
+	require.NotZero(t, requireInstall(3, false).LookupRequest(request, testTime).GetVersion())
+
+	// The previous release would ignore the copy of the records.
+	version, request = clusterversion.V4, newRequest("f\x00request", testTime)
+	source.applyWrites(5, request)
+	require.NotZero(t, requireInstall(5, true).LookupRequest(request, testTime).GetVersion())
+	version = clusterversion.Latest
+
+	// The target has the record already, but only in a memtable. A flush drops the copy, and keeps the record.
+	request = newRequest("g\x00request", testTime)
+	source.applyWrites(6, request)
+	snapshot := source.takeSnapshot(6)
+	chunk, err := snapshot.NextChunk(1 << 20)
+	require.NoError(t, err)
+	snapshot.Close()
+	_, err = target.importRequests(chunk.RequestRecords)
+	require.NoError(t, err)
+	require.NotZero(t, requireInstall(6, false).LookupRequest(request, testTime).GetVersion())
+	require.NoError(t, target.Flush())
+	require.Nil(t, target.getValue(encodeLocalKey(kindReceivedRequests, target.GetGeneration(), 0)))
+	require.NotZero(t, target.openAfterCrash(t).LookupRequest(request, testTime).GetVersion())
+	require.Zero(t, target.receivedRequestBytes.Load())
+
+	// Another flush has made the removal durable.
+	target.createRange(newDescriptor(103, "h", "i"))
+	batch = target.NewBatch()
+	batch.DestroyRange(target.states[103].Range, 1, true)
+	require.NoError(t, batch.Commit())
+	require.NoError(t, target.Flush())
+	requireInstall(7, false)
 
 	// The target already has the history, but only in a memtable.
+	request = newRequest("e\x00request", testTime)
+	source.applyWrites(4, request)
 	for _, s := range []*testStore{source, target} {
 		require.NoError(t, s.ExpireRequests(0, testTime))
 		require.NoError(t, s.ExpireRequests(time.Hour, testTime))
 	}
-	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, requireInstall(4, true).LookupRequest(request, testTime).GetCode())
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, requireInstall(4, false).LookupRequest(request, testTime).GetCode())
 }
 
 func TestChecksumDependsOnValues(t *testing.T) {
@@ -240,7 +278,7 @@ func TestSnapshotWriterRefusesInvalidInput(t *testing.T) {
 		"the last chunk is missing":    {{Data: pair}},
 		"does not overlap":             {{Data: pair, IsLast: true}},
 	} {
-		writer, err := s.NewSnapshotWriter(state)
+		writer, err := s.NewSnapshotWriter(state, clusterversion.Latest)
 		require.NoError(t, err)
 		for _, chunk := range chunks {
 			err = writer.Add(chunk)
@@ -257,7 +295,7 @@ func TestSnapshotWriterRefusesInvalidInput(t *testing.T) {
 	require.Nil(t, s.getValue([]byte("c")))
 
 	for _, d := range []*wire.Descriptor{nil, newDescriptor(2, "\x00", keys.UserEnd), newDescriptor(2, "b", "b")} {
-		_, err := s.NewSnapshotWriter(&wire.RangeState{Range: d})
+		_, err := s.NewSnapshotWriter(&wire.RangeState{Range: d}, clusterversion.Latest)
 		require.ErrorContains(t, err, "invalid span")
 	}
 	_, err = s.NewSnapshot(9)

@@ -7,11 +7,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 func TestSnapshotChunkReadsBoundedRecordsOfOtherRanges(t *testing.T) {
 	const valueBytes, minChunkCount = 8000, 3
-	source, target := openMemoryStore(t, vfs.NewMem()), openMemoryStore(t, vfs.NewMem())
+	source, target := openMemoryStore(t, vfs.NewCrashableMem()), openMemoryStore(t, vfs.NewMem())
 	source.createRange(newDescriptor(1, "a", "m"))
 	source.createRange(newDescriptor(2, "m", "z"))
 	for index := range minChunkCount * maxChunkReadBytes / valueBytes {
@@ -21,6 +23,28 @@ func TestSnapshotChunkReadsBoundedRecordsOfOtherRanges(t *testing.T) {
 	}
 	own := newRequest("b\x00key", testTime)
 	source.applyWrites(1, own)
-	require.GreaterOrEqual(t, target.installSnapshot(source.takeSnapshot(1)), minChunkCount)
+	require.Equal(t, 1, openMemoryStore(t, vfs.NewMem()).installSnapshot(source.takeSnapshot(1)))
+
+	// A boot does not learn the ranges of the records.
+	require.NoError(t, source.Flush())
+	require.GreaterOrEqual(t, target.installSnapshot(source.openAfterCrash(t).takeSnapshot(1)), minChunkCount)
 	require.NotZero(t, target.LookupRequest(own, testTime).GetVersion())
+}
+
+func TestInstallFlushesRecordsBeyondTheLimitOfItsCopy(t *testing.T) {
+	const valueBytes = 8000
+	source, target := newStore(t), openMemoryStore(t, vfs.NewCrashableMem())
+	require.NoError(t, target.Flush())
+	var requests []*wire.Write
+	for index := range maxReceivedRequestBytes/valueBytes + 2 {
+		request := newRequest(fmt.Sprint("n\x00", index), testTime)
+		request.Key, request.Body, request.ReturnPrevious = []byte("n\x00key"), newPut("", strings.Repeat("x", valueBytes)).Body, true
+		source.applyWrites(1, request)
+		requests = append(requests, request)
+	}
+	target.installSnapshot(source.takeSnapshot(1))
+	require.Zero(t, target.receivedRequestBytes.Load())
+	crashed := target.openAfterCrash(t)
+	require.Equal(t, target.countBlobs(), crashed.countBlobs())
+	require.NotZero(t, crashed.LookupRequest(requests[len(requests)-1], testTime).GetVersion())
 }

@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"math"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
-	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
 var errSnapshotWriterEnded = errors.New("the snapshot writer has already ended")
@@ -21,19 +19,19 @@ var errSnapshotWriterEnded = errors.New("the snapshot writer has already ended")
 // SnapshotWriter writes a received snapshot to files and installs them. It belongs to one goroutine
 // at a time, and ends with Install, Abort or its first error.
 type SnapshotWriter struct {
-	machine           *StateMachine
-	state             *wire.RangeState
-	ingestion         storage.Ingestion
-	tail              logTail
-	chunkCount        uint64
-	isIngested        bool
-	hasRequestRecords bool
-	hasLastChunk      bool
-	hasEnded          bool
+	machine      *StateMachine
+	state        *wire.RangeState
+	ingestion    storage.Ingestion
+	tail         logTail
+	requests     receivedRequests
+	chunkCount   uint64
+	isIngested   bool
+	hasLastChunk bool
+	hasEnded     bool
 }
 
-// NewSnapshotWriter starts to receive the snapshot with the given state.
-func (m *StateMachine) NewSnapshotWriter(state *wire.RangeState) (*SnapshotWriter, error) {
+// NewSnapshotWriter starts to receive the snapshot with the given state. version is the store's cluster version.
+func (m *StateMachine) NewSnapshotWriter(state *wire.RangeState, version clusterversion.Version) (*SnapshotWriter, error) {
 	d := state.GetRange()
 	if len(d.GetStartKey()) == 0 || d.StartKey[0] == keys.LocalPrefix || bytes.Compare(d.StartKey, d.EndKey) >= 0 {
 		return nil, fmt.Errorf("the snapshot of range %d has the invalid span [%q, %q)", d.GetRangeId(), d.GetStartKey(), d.GetEndKey())
@@ -42,7 +40,8 @@ func (m *StateMachine) NewSnapshotWriter(state *wire.RangeState) (*SnapshotWrite
 		return nil, fmt.Errorf("the snapshot of range %d: %w", d.RangeId, err)
 	}
 	tail := logTail{machine: m, id: m.lastLogTailID.Add(1), lastPosition: routing.Position(state.AppliedPosition)}
-	return &SnapshotWriter{machine: m, state: state, ingestion: m.engine.NewIngestion(GetSpans(d)...), tail: tail}, nil
+	requests := receivedRequests{machine: m, isAllowed: version >= clusterversion.V5}
+	return &SnapshotWriter{machine: m, state: state, requests: requests, ingestion: m.engine.NewIngestion(GetSpans(d)...), tail: tail}, nil
 }
 
 // GetState returns the snapshot's state, which Install advances to the end of the log tail.
@@ -79,16 +78,7 @@ func (w *SnapshotWriter) addChunk(chunk *wire.SnapshotChunk) error {
 			return err
 		}
 	}
-	if len(chunk.RequestRecords) == 0 {
-		return nil
-	}
-	encoded, historyBytes := protowire.ConsumeBytes(chunk.RequestRecords)
-	history, err := dedup.DecodeHistory(encoded) // also fails if ConsumeBytes did
-	if err != nil {
-		return err
-	}
-	w.hasRequestRecords = w.hasRequestRecords || len(chunk.RequestRecords) > historyBytes
-	return w.machine.requests.importRecords(history, chunk.RequestRecords[historyBytes:])
+	return w.requests.addPart(chunk.RequestRecords)
 }
 
 // Install replaces the range's keys and state, durably and in one step, and then applies the log tail.
@@ -146,15 +136,22 @@ func (w *SnapshotWriter) ingest(replaced []*wire.Descriptor) error {
 	if err := w.flushDependencies(replaced); err != nil {
 		return err
 	}
-	return w.machine.generation.advance(func(key []byte) error {
+	var copied []storage.Write
+	err := w.machine.generation.advance(func(key []byte) error {
 		records.Set(key, nil)
-		return w.ingestion.Install(getStoredSpans(span), records.Writes)
+		copied = w.requests.getWrites(getKeyComponent(key, 0))
+		return w.ingestion.Install(getStoredSpans(span), append(records.Writes, copied...))
 	})
+	if err == nil {
+		_ = w.machine.deleteReceivedRequests(copied) // or the next boot does it
+	}
+	return err
 }
 
 // Abort deletes the files that were not installed. It has no effect on a writer that has ended.
 func (w *SnapshotWriter) Abort() {
 	w.ingestion.Abort()
 	w.tail.deleteParts()
+	w.requests.release()
 	w.hasEnded = true
 }

@@ -26,6 +26,8 @@ type StateMachine struct {
 	generation    generationCounter
 	lastLogTailID atomic.Uint64
 	uploads       uploadSet
+	// receivedRequestBytes is the sum of receivedRequests.byteCount.
+	receivedRequestBytes atomic.Int64
 }
 
 // New loads the state machine in engine, which stays the caller's to flush and to close.
@@ -51,6 +53,9 @@ func New(engine storage.Engine) (*StateMachine, error) {
 	if m.requests, err = loadRequestStore(engine, reader); err != nil {
 		return nil, err
 	}
+	if err := m.loadReceivedRequests(reader); err != nil {
+		return nil, err
+	}
 	return m, nil
 }
 
@@ -60,8 +65,9 @@ func (m *StateMachine) recordFormat(reader *Reader) error {
 	if isEmpty, err := reader.checkFormat(); err != nil || !isEmpty {
 		return err
 	}
-	m.dependencies.changeCount.Add(1)
-	return m.commitRecord(encodeLocalKey(kindFormat), []byte(formatVersion))
+	err := m.commitRecord(encodeLocalKey(kindFormat), []byte(formatVersion))
+	m.dependencies.addChanges(m.engine, descriptorChange{span: storage.AllKeys})
+	return err
 }
 
 // checkFormat returns an error unless the engine is empty or has the current format version.

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -213,7 +214,7 @@ func (s *stressTest) installState(m *rangeModel, replaced ...*wire.Descriptor) e
 		}
 	}
 	chunk := &wire.SnapshotChunk{Data: exportChunk(s.t, records.Writes...), IsLast: true}
-	writer, err := s.NewSnapshotWriter(next.replica)
+	writer, err := s.NewSnapshotWriter(next.replica, clusterversion.Latest)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func TestUnknownStateIsNeitherReceivedNorLoaded(t *testing.T) {
 		{Range: newInitialState().Range, ImportHistory: addUnknownField(&wire.ImportHistory{})},
 	} {
 		s := newStore(t)
-		_, err := s.NewSnapshotWriter(state)
+		_, err := s.NewSnapshotWriter(state, clusterversion.Latest)
 		require.ErrorIs(t, err, knownfields.ErrUnknown)
 		batch := s.NewBatch()
 		batch.CreateRange(state)
@@ -76,7 +76,7 @@ func TestUnknownStateIsNeitherReceivedNorLoaded(t *testing.T) {
 }
 
 func TestSnapshotWithUnknownEntryInItsLogTailIsRefused(t *testing.T) {
-	writer, err := newStore(t).NewSnapshotWriter(newInitialState())
+	writer, err := newStore(t).NewSnapshotWriter(newInitialState(), clusterversion.Latest)
 	require.NoError(t, err)
 	command, err := addUnknownField(&wire.Command{}).MarshalVT()
 	require.NoError(t, err)

@@ -30,8 +30,9 @@ type writeEntry struct {
 // applyWrites evaluates the writes of command in order, and completes outcome.
 func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResults bool) error {
 	state, entry := outcome.State, &b.entry
-	if b.sectionRangeID != state.Range.RangeId {
-		b.blob, b.sectionRangeID = b.section.Finish(b.blob), state.Range.RangeId
+	if b.sectionRange != state.Range {
+		b.finishSections()
+		b.sectionRange = state.Range
 	}
 	entry.number++
 	entry.evaluation.UnixNanoseconds, entry.evaluation.LastVersion = command.UnixNanoseconds, state.LastVersion

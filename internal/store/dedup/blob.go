@@ -144,7 +144,7 @@ func hasRequestHash(write *wire.Write) bool { return write.RequestHashHigh|write
 // [start, end).
 func AppendOverlapping(output, blob, start, end []byte) ([]byte, error) {
 	err := visitSections(blob, func(s section) error {
-		if bytes.Compare(s.minKeyPrefix, end) < 0 && bytes.Compare(truncateKey(start, len(s.maxKeyPrefix)), s.maxKeyPrefix) <= 0 {
+		if s.mayOverlap(start, end) {
 			output = append(output, s.encoded...)
 		}
 		return nil
@@ -183,9 +183,9 @@ func searchBlob(blob []byte, hash requestHash) (found *record, previous []byte, 
 
 // section is a decoded header. Its slices alias the blob.
 type section struct {
-	minKeyPrefix, maxKeyPrefix []byte
-	maxFirstSent               int64
-	records                    []byte
+	keyBounds
+	maxFirstSent int64
+	records      []byte
 	// encoded is the whole section.
 	encoded []byte
 }
@@ -194,7 +194,7 @@ func visitSections(blob []byte, visit func(section) error) error {
 	for d := (fields.Reader{Remaining: blob}); len(d.Remaining) > 0; {
 		encoded := d.Remaining
 		s := section{
-			minKeyPrefix: d.ReadBytes(), maxKeyPrefix: d.ReadBytes(),
+			keyBounds:    keyBounds{d.ReadBytes(), d.ReadBytes()},
 			maxFirstSent: int64(d.ReadVarint()), records: d.ReadBytes(),
 		}
 		if d.Err != nil {

@@ -61,6 +61,9 @@ func NewHistoryAt(unixMilliseconds int64) History {
 	return History{spans: []timeSpan{{unixMilliseconds, unixMilliseconds}}}
 }
 
+// IsEmpty reports whether h contains no write.
+func (h History) IsEmpty() bool { return len(h.spans) == 0 && len(h.writes) == 0 }
+
 // mayContain reports whether a write with this digest and first-sent time may have expired.
 func (h History) mayContain(digest uint64, firstSent int64) bool {
 	if h.overlapsSpan(timeSpan{firstSent, firstSent + maxSectionSpread}) {

@@ -32,3 +32,12 @@ func (t *outgoingTransfer) getPriority() priority {
 }
 
 func (p priority) isHot() bool { return p != priorityCold }
+
+// getChunkFactor multiplies SenderConfig.ChunkBytes. On a saturated store each chunk waits for about 35 ms, for
+// a worker and then for the loop, whatever its size.
+func (p priority) getChunkFactor() int {
+	if p == priorityHotAndSmall {
+		return 4
+	}
+	return 1
+}

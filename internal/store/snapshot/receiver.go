@@ -119,8 +119,9 @@ func (r *Receiver) HandleOffer(call rpc.IncomingCall, offer *wire.OfferSnapshot)
 	transfer := &incomingTransfer{conn: call.Conn, state: offer.State.CloneVT()}
 	r.transfers = append(r.transfers, transfer)
 	r.abortWhenIdle(transfer)
+	version := r.loop.GetIdentity().ClusterVersion
 	r.runWrite(call, transfer, func() (err error) {
-		transfer.writer, err = r.config.Machine.NewSnapshotWriter(transfer.state)
+		transfer.writer, err = r.config.Machine.NewSnapshotWriter(transfer.state, version)
 		return err
 	}, func() { call.Reply(&wire.Message{}) })
 }

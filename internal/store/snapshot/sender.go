@@ -34,6 +34,9 @@ const (
 	windowChunks = 4
 	// maxLogTailBytes is the size of a chunk's log tail beyond which it gets no further entry.
 	maxLogTailBytes = 256 << 10
+	// logTailDelay is the age of a transfer from which it has a log tail. Its receiver must flush a tail, so a
+	// shorter transfer leaves the entries to Raft.
+	logTailDelay = time.Second
 	// catchUpPeriod is how long a delivered snapshot still holds the log after its position.
 	catchUpPeriod = 10 * time.Second
 	// callTimeout covers the last chunk, whose reply waits for a flush and an ingest.
@@ -108,11 +111,12 @@ const (
 )
 
 type outgoingTransfer struct {
-	source Source
-	target *wire.Replica
-	phase  sendPhase
-	view   *apply.Snapshot
-	peer   *rpc.Peer
+	source    Source
+	target    *wire.Replica
+	phase     sendPhase
+	view      *apply.Snapshot
+	peer      *rpc.Peer
+	startedAt time.Duration
 	// lastIndex is that of the view or of its log tail so far, or 0 before the view exists.
 	lastIndex uint64
 	// unansweredCount counts the calls in flight.
@@ -249,7 +253,7 @@ func (s *Sender) reportResult(transfer *outgoingTransfer, isInstalled bool) {
 func (s *Sender) sendOffer(transfer *outgoingTransfer) {
 	transfer.peer = rpc.NewPeer(s.loop, transfer.target.Store.Address)
 	rangeID := transfer.source.GetDescriptor().RangeId
-	transfer.phase = sendReading
+	transfer.phase, transfer.startedAt = sendReading, s.loop.Now()
 	s.config.Workers.Run(func() (err error) {
 		transfer.view, err = s.config.Machine.NewSnapshot(rangeID)
 		return err
@@ -298,8 +302,9 @@ func (s *Sender) sendChunk(transfer *outgoingTransfer) {
 	}
 	var chunk *wire.SnapshotChunk
 	transfer.phase = sendReading
-	s.runThrottled(transfer.getPriority(), func() (err error) {
-		chunk, err = transfer.view.NextChunk(s.config.ChunkBytes)
+	priority := transfer.getPriority()
+	s.runThrottled(priority, func() (err error) {
+		chunk, err = transfer.view.NextChunk(priority.getChunkFactor() * s.config.ChunkBytes)
 		return err
 	}, func(err error) {
 		if err == nil && routing.FindReplica(transfer.source.GetDescriptor(), transfer.target.Id) == nil {
@@ -310,7 +315,10 @@ func (s *Sender) sendChunk(transfer *outgoingTransfer) {
 			s.finishTransfer(transfer, err)
 			return
 		}
-		if chunk.LogTail = transfer.takeLogTail(); chunk.IsLast {
+		if s.loop.Now()-transfer.startedAt >= logTailDelay {
+			chunk.LogTail = transfer.takeLogTail()
+		}
+		if chunk.IsLast {
 			transfer.phase = sendComplete
 		}
 		s.config.SentBytes.Add(float64(len(chunk.Data) + len(chunk.RequestRecords) + len(chunk.LogTail)))

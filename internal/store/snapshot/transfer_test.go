@@ -204,9 +204,20 @@ func TestQuorumSlotIsReassignedInEveryPhaseOfATransfer(t *testing.T) {
 	}
 }
 
+func TestShortTransferLeavesTheEntriesAfterItsViewToRaft(t *testing.T) {
+	f := newFixture(t)
+	f.startTransfer()
+	f.log = raft.NewLog(raft.HardState{}, routing.InitialPosition, []raft.Entry{{Position: routing.InitialPosition + 1}})
+	f.state.AppliedPosition++
+	f.RunFor(time.Second)
+	require.EqualValues(t, routing.InitialPosition, f.installed.GetAppliedPosition())
+	require.Equal(t, routing.InitialPosition.Index(), f.sender.GetTruncationLimit(f))
+}
+
 func TestTransferCarriesAndRetainsTheEntriesAfterItsView(t *testing.T) {
 	f := newFixture(t)
 	f.startTransfer()
+	f.sender.running[0].startedAt -= logTailDelay
 	first, second := routing.InitialPosition+1, routing.InitialPosition+2
 	f.log = raft.NewLog(raft.HardState{}, routing.InitialPosition, []raft.Entry{{Position: first}, {Position: second}})
 	f.state.AppliedPosition = uint64(first)

@@ -3853,7 +3853,9 @@ type OfferRange struct {
 	// The range's start key if that is a manual split, which the cell must not merge away. Otherwise empty.
 	PinnedKey []byte `protobuf:"bytes,5,opt,name=pinned_key,json=pinnedKey,proto3" json:"pinned_key,omitempty"`
 	// The source is near its capacity. Otherwise the range moves for its space.
-	IsForLoad     bool `protobuf:"varint,100,opt,name=is_for_load,json=isForLoad,proto3" json:"is_for_load,omitempty"`
+	IsForLoad bool `protobuf:"varint,100,opt,name=is_for_load,json=isForLoad,proto3" json:"is_for_load,omitempty"`
+	// From version 5 on: the move has failed, so the cell forgets its grant. Answered with a plain acknowledgement.
+	IsWithdrawal  bool `protobuf:"varint,101,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3926,6 +3928,13 @@ func (x *OfferRange) GetPinnedKey() []byte {
 func (x *OfferRange) GetIsForLoad() bool {
 	if x != nil {
 		return x.IsForLoad
+	}
+	return false
+}
+
+func (x *OfferRange) GetIsWithdrawal() bool {
+	if x != nil {
+		return x.IsWithdrawal
 	}
 	return false
 }
@@ -5088,7 +5097,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12#\n" +
 	"\rload_capacity\x18d \x01(\x01R\floadCapacity\x12&\n" +
-	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\"\xfb\x01\n" +
+	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\"\xa0\x02\n" +
 	"\n" +
 	"OfferRange\x12-\n" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
@@ -5097,7 +5106,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\tis_manual\x18\x04 \x01(\bR\bisManual\x12\x1d\n" +
 	"\n" +
 	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\x12\x1e\n" +
-	"\vis_for_load\x18d \x01(\bR\tisForLoad\"\xf1\a\n" +
+	"\vis_for_load\x18d \x01(\bR\tisForLoad\x12#\n" +
+	"\ris_withdrawal\x18e \x01(\bR\fisWithdrawal\"\xf1\a\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +

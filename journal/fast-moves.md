@@ -1,0 +1,41 @@
+# Moving a small range quickly
+
+## Problem
+
+A flood of twice a cell's capacity, with a new prefix every 18 s, was 71 to 80% served on four cells. The steady state served
+everything. The loss came after each new prefix, while ranges of under 1 MiB took 0.7 to 19 s to move.
+
+## Causes and changes
+
+A build that logged each step of a move found them, in this order. Each figure is one run of `hot-prefix-rollover.json` at 130,000
+writes per second, with one CPU per cell, on a host that others used too. Runs of one build differ by about 4 points.
+
+| Cause | Change | Served |
+| --- | --- | --- |
+| | None | 74% |
+| The receiver flushed its memtables, which took up to 2.8 s: for the deduplication records, for any changed descriptor, and for the log tail. The sender read all deduplication records of its store. | The four changes below | 80% |
+| Each chunk of 256 KiB waited about 35 ms on the saturated sender. A range split only after two intervals. | Chunks of 1 MiB for small hot ranges. A surge that saturates a store splits after one interval. | 84% |
+| A move that a split abandoned left its load reserved in the target cell for 20 s, so that cell refused the parts. Truncated key bounds selected the records of the previous prefix. | The source withdraws its offer. The index also compares descriptors. | See [the performance page](../docs/performance.md#one-tenant-floods-a-prefix). |
+
+- **The ingestion includes a copy of the received records and history,** under a key of its own, which the next batch deletes. A boot imports
+  a copy that it finds. Ingesting the blobs and the history under their usual keys was rejected: an older deletion in a memtable
+  sorts above an ingestion, and would hide the history.
+- **Only a descriptor in the snapshot's span forces a flush,** and only while a memtable still has it. The engine numbers its memtables for that.
+- **A transfer gets a log tail only after a second.** Raft sends the entries of a shorter one.
+- **An index in memory finds the blobs of a span.** It has one entry per descriptor and second, and 4 bytes per blob of that.
+
+## What remains
+
+A record has no key, and a section of random keys overlaps every part of a split. So each part carries all records of its parent, which were
+two to four times its data, to each of three receivers. Sorting each batch by key would narrow the sections, at a cost on every replica's write path. It was not built.
+
+A move for load continues after its range has cooled. One copied 36 MB three times, for 20 s, for a prefix that had ended.
+
+## Reordered ascending keys
+
+Under saturation, the clients' queues delay writes by up to 2 s, and a sample covers 1 s. The correlation of key and arrival then falls from 1
+to 0.45, and to 0.3 just after a split, so the stream looked like random keys. In a test with that delay its tail split every second, without end.
+
+Random keys in one directory have no trend at all. So a directory now counts as a stream from a correlation of 0.2 for each sampled second. A fixed
+threshold of 0.3 missed the stream after a split, and a lower one would never split random keys that share a directory with a small stream.
+With a delay of 1 s the test splits once, and with 2 s twice.
