@@ -14,6 +14,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/internal/server/statuspage"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -38,9 +39,26 @@ func newStatusCommand() *cobra.Command {
 				err = errors.Join(err, printEvents(command.OutOrStdout(), cell.Events))
 			}
 		}
-		return err
+		return errors.Join(err,
+			printHottest(command.OutOrStdout(), "HOTTEST ACCOUNTS", statuspage.SumNamedLoads(response, (*zephyrv1.NodeStatus).GetAccounts)),
+			printHottest(command.OutOrStdout(), "HOTTEST KEYS", statuspage.SumNamedLoads(response, (*zephyrv1.NodeStatus).GetKeys)))
 	}
 	return command
+}
+
+// printHottest prints the first of loads, if there are any. They are the sums over all cells.
+func printHottest(writer io.Writer, title string, loads []statuspage.NamedLoad) error {
+	const maxRowCount = 5
+	if len(loads) == 0 {
+		return nil
+	}
+	fmt.Fprintln(writer)
+	rows := newTable(writer)
+	rows.addRow("READS/S", "WRITES/S", title)
+	for _, load := range loads[:min(len(loads), maxRowCount)] {
+		rows.addRow(roundRate(load.ReadsPerSecond), roundRate(load.WritesPerSecond), load.Name)
+	}
+	return rows.Flush()
 }
 
 // unknown stands for a figure that only a controller has.

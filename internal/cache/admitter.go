@@ -153,6 +153,7 @@ func (a *admitter) addRunningCost(o *operation, sign int) {
 // tryStartWaiting is tryStart for an operation in the queue, which may have ended and been reused when that returns.
 func (a *admitter) tryStartWaiting(o *operation, wait time.Duration) admission.Verdict {
 	isContender := o.isContender()
+	o.stageTimes.addSample(waitForAdmission, a.iterationAt-o.arrivedAt)
 	verdict := a.tryStart(o, wait)
 	if verdict == admission.Started && isContender {
 		a.contendingCount--

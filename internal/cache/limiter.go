@@ -140,14 +140,3 @@ func sumLimitUsages(workers []*worker) []*wire.LimitUsage {
 	}
 	return admission.SumLimitUsages(reports...)
 }
-
-// distributeLimits passes the limits and their usage in response to the workers.
-func (m *membership) distributeLimits(response *wire.HeartbeatResponse) {
-	settings := m.link.GetSettings()
-	if len(settings.GetLimits()) == 0 && response.Settings == nil {
-		return
-	}
-	for _, w := range m.workers {
-		w.loop.Post(func() { w.limiter.update(settings, response.LimitUsages, w.loop.Now()) })
-	}
-}

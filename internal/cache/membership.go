@@ -11,6 +11,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/settings"
 )
 
 const (
@@ -93,7 +94,7 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 		m.report.HitRate = float64(current.hits-m.measured.hits) / float64(max(1, current.lookups-m.measured.lookups))
 		m.report.ErrorsPerSecond = float64(current.errors-m.measured.errors) / elapsed.Seconds()
 		m.report.LookupsPerSecond = float64(current.lookups-m.measured.lookups) / elapsed.Seconds()
-		m.report.Accounts, m.report.Buckets = measureNames(m.workers, elapsed)
+		m.report.Accounts, m.report.Buckets, m.report.Keys = measureNames(m.workers, elapsed)
 		m.measured, m.measuredAt = current, m.loop.Now()
 		m.updateUnreachableStores()
 	}
@@ -103,7 +104,21 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 
 func (m *membership) handleResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
 	m.probeStores(response)
-	m.distributeLimits(response)
+	m.distributeSettings(response)
+}
+
+// distributeSettings passes the settings, and the usage of the limits in response, to the workers.
+func (m *membership) distributeSettings(response *wire.HeartbeatResponse) {
+	current := m.link.GetSettings()
+	if len(current.GetLimits()) == 0 && response.Settings == nil {
+		return
+	}
+	for _, w := range m.workers {
+		w.loop.Post(func() {
+			w.limiter.update(current, response.LimitUsages, w.loop.Now())
+			w.slowLog.threshold = settings.SlowRequestTime.Get(current, settings.SlowRequestTime.Default)
+		})
+	}
 }
 
 // bindWorkers gives the other loops the cluster ID that the link has given to its own.

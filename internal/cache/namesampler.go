@@ -19,12 +19,12 @@ const (
 	// samplesPerStride is the number of samples after which the mean stride doubles. It makes the
 	// work and memory of one period logarithmic in the number of requests.
 	samplesPerStride = 512
-	// maxReportedNames is the number of accounts, and of buckets, that a heartbeat has for their requests.
+	// maxReportedNames is the number of accounts, of buckets and of keys that a heartbeat has for their requests.
 	// As many more follow for their writes.
 	maxReportedNames = 10
 )
 
-// nameSampler estimates one worker's requests by account and by bucket. It counts every request at
+// nameSampler estimates one worker's requests by account, by bucket and by key. It counts every request at
 // a low rate, and a random subset at a high one. The zero value is ready.
 type nameSampler struct {
 	// skippedCount is the number of requests since the last sample. Only the worker uses it.
@@ -35,6 +35,7 @@ type nameSampler struct {
 	// mutex guards the fields below, which describe the period since the last takeCounts.
 	mutex             sync.Mutex
 	accounts, buckets requestCounts
+	keys              keyCounter
 	sampleCount       int
 	random            rand.PCG
 }
@@ -49,7 +50,7 @@ func (c *requestCounts) add(name string, reads, writes uint64) {
 	if *c == nil {
 		*c = requestCounts{}
 	}
-	name = strings.ToValidUTF8(name[:min(len(name), keys.MaxAccountBytes)], "?")
+	name = strings.ToValidUTF8(truncateName(name), "?")
 	count := (*c)[name]
 	if count == nil {
 		count = &requestCount{}
@@ -58,6 +59,8 @@ func (c *requestCounts) add(name string, reads, writes uint64) {
 	count.reads += reads
 	count.writes += writes
 }
+
+func truncateName(name string) string { return name[:min(len(name), keys.MaxAccountBytes)] }
 
 // observe is called by the worker for each request of a client.
 func (s *nameSampler) observe(m *method.Method, request *wire.Message) {
@@ -78,30 +81,34 @@ func (s *nameSampler) addSample(kind method.Kind, target method.Target) {
 	defer s.mutex.Unlock()
 	s.accounts.add(cmp.Or(target.Account, target.Bucket), reads, writes)
 	s.buckets.add(target.Bucket, reads, writes)
+	if kind != method.KindPage {
+		s.keys.add(target, reads, writes)
+	}
 	s.sampleCount++
 	// A fixed stride could be in step with a client's pattern.
 	s.stride.Store(1 + s.random.Uint64()%(1<<(s.sampleCount/samplesPerStride)))
 }
 
 // takeCounts ends the period. It may be called from any goroutine.
-func (s *nameSampler) takeCounts() (accounts, buckets requestCounts) {
+func (s *nameSampler) takeCounts() (accounts, buckets, hotKeys requestCounts) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	accounts, buckets = s.accounts, s.buckets
 	s.accounts, s.buckets, s.sampleCount = nil, nil, 0
 	s.stride.Store(1)
-	return accounts, buckets
+	return accounts, buckets, s.keys.takeCounts()
 }
 
-// measureNames ends the workers' periods, and returns the busiest accounts and buckets.
-func measureNames(workers []*worker, period time.Duration) (accounts, buckets []*zephyrv1.NamedLoad) {
-	var accountSums, bucketSums requestCounts
+// measureNames ends the workers' periods, and returns the busiest accounts, buckets and keys.
+func measureNames(workers []*worker, period time.Duration) (accounts, buckets, hotKeys []*zephyrv1.NamedLoad) {
+	var accountSums, bucketSums, keySums requestCounts
 	for _, w := range workers {
-		accountCounts, bucketCounts := w.stats.names.takeCounts()
+		accountCounts, bucketCounts, keyCounts := w.stats.names.takeCounts()
 		accountSums.merge(accountCounts)
 		bucketSums.merge(bucketCounts)
+		keySums.merge(keyCounts)
 	}
-	return accountSums.listBusiest(period), bucketSums.listBusiest(period)
+	return accountSums.listBusiest(period), bucketSums.listBusiest(period), keySums.listBusiest(period)
 }
 
 func (c *requestCounts) merge(other requestCounts) {

@@ -28,7 +28,7 @@ func TestSamplerFindsTheBusiestAccountInBoundedMemory(t *testing.T) {
 			sampler.observe(method.Get.Method, newAccountGet(fmt.Sprint(index)))
 		}
 	}
-	accounts, buckets := sampler.takeCounts()
+	accounts, buckets, _ := sampler.takeCounts()
 	require.Less(t, len(accounts), 12*samplesPerStride)
 	busiest := accounts.listBusiest(time.Second)
 	require.Len(t, busiest, maxReportedNames)
@@ -40,7 +40,7 @@ func TestSamplerFindsTheBusiestAccountInBoundedMemory(t *testing.T) {
 func TestSamplerReportsInvalidNamesAsValidText(t *testing.T) {
 	var sampler nameSampler
 	sampler.observe(method.Get.Method, newAccountGet("\xff"+strings.Repeat("a", 1<<20)))
-	accounts, _ := sampler.takeCounts()
+	accounts, _, _ := sampler.takeCounts()
 	require.Equal(t, "?"+strings.Repeat("a", keys.MaxAccountBytes-1), accounts.listBusiest(time.Second)[0].Name)
 }
 
@@ -51,7 +51,7 @@ func TestForwardedRequestsAreNotReportedTwice(t *testing.T) {
 	h.requireSuccess(h.submitTo(h.cache, forwarded))
 	h.requireSuccess(h.startPut("a"))
 	require.EqualValues(t, 1, sumTotals(h.cache.workers).writes)
-	accounts, _ := measureNames(h.cache.workers, time.Second)
+	accounts, _, _ := measureNames(h.cache.workers, time.Second)
 	require.Len(t, accounts, 1)
 	require.Equal(t, testBucket, accounts[0].Name)
 	require.EqualValues(t, 1, accounts[0].WritesPerSecond)
@@ -71,4 +71,27 @@ func TestShedWritesAreNotReportedAsWrites(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.cache.workers[0].stats.countReply(&request{method: method.Put.Method}, wire.Code_CODE_RESOURCE_EXHAUSTED)
 	require.Zero(t, sumTotals(h.cache.workers).writes)
+}
+
+func TestSamplerNamesOnlyTheHotKeys(t *testing.T) {
+	const requestCount = 400_000
+	var sampler nameSampler
+	for index := range requestCount {
+		switch {
+		case index%10 == 0:
+			sampler.observe(method.Get.Method, newGet("read"))
+		case index%50 == 1:
+			sampler.observe(method.Put.Method, newPut(&zephyrv1.PutRequest{Key: "written"}))
+		default:
+			sampler.observe(method.Get.Method, newGet(fmt.Sprint(index)))
+		}
+	}
+	_, _, hotKeys := sampler.takeCounts()
+	busiest := hotKeys.listBusiest(time.Second)
+	require.Len(t, busiest, 2)
+	require.Equal(t, []string{testBucket + "/read", testBucket + "/written"}, []string{busiest[0].Name, busiest[1].Name})
+	require.InEpsilon(t, requestCount/10, busiest[0].ReadsPerSecond, 0.3)
+	require.InEpsilon(t, requestCount/50, busiest[1].WritesPerSecond, 0.5)
+	_, _, hotKeys = sampler.takeCounts()
+	require.Empty(t, hotKeys)
 }

@@ -62,7 +62,8 @@ type operationState struct {
 	lastFailure string
 	retryCount  int
 	// stallKey holds cost in admitter.stalled during stageStalled.
-	stallKey uint32
+	stallKey   uint32
+	stageTimes stageTimes
 
 	isRetryDue          bool // no attempt is in flight, and the next poll starts one
 	isForwarded         bool
@@ -91,6 +92,7 @@ func (o *operation) getStoreWork() admission.Work {
 
 func (o *operation) poll(now time.Duration) {
 	age, lacksLeader := now-o.arrivedAt, o.isWaitingForLeader && o.isRetryDue
+	o.stageTimes.addSample(o.getWaitStage(), age)
 	if o.stage == stageRunning && (age >= stallAge || lacksLeader) {
 		o.worker.admitter.stallIfPossible(o)
 	}
@@ -189,8 +191,12 @@ func (o *operation) fail(code wire.Code, text string) {
 // finish sends the reply and releases everything that the operation holds.
 func (o *operation) finish(reply *wire.Message) {
 	w := o.worker
+	now := w.loop.Now()
+	if now-o.arrivedAt >= w.slowLog.threshold {
+		w.slowLog.add(o, reply, now)
+	}
 	w.sendReply(o.request, reply, w.load.getReplyDelay(w.loop, &o.request))
-	w.stats.latencies[o.method.Index].observe(w.loop.Now() - o.arrivedAt)
+	w.stats.latencies[o.method.Index].observe(now - o.arrivedAt)
 	o.client.Release(o.reservedBytes)
 	if o.stage != stageQueued {
 		w.admitter.release(o)

@@ -8,6 +8,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/control/settings"
 	"github.com/zephyrline/zephyr/internal/net/method"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -30,6 +31,7 @@ type worker struct {
 	fetcher *fetcher
 	writer  *writer
 	stats   stats
+	slowLog slowLog
 	load    loadMeter
 
 	admitter   *admitter
@@ -54,6 +56,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 		router:  newRouter(loop, config.Node, spans, grants),
 		checker: newChecker(loop, grants, config),
 	}
+	w.slowLog = slowLog{logger: config.Logger, threshold: settings.SlowRequestTime.Default}
 	w.admitter = newAdmitter(loop, config)
 	w.poller = newPoller(loop)
 	w.fetcher = newFetcher(w, config)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
@@ -38,4 +39,22 @@ func TestLimitCommandBlocksAndReleasesAnAccount(t *testing.T) {
 
 	c.runClientCommand("limit", "remove", "tenant").requireSuccess(t)
 	waitUntilPutPrints("")
+}
+
+func TestStatusNamesTheHottestAccountAndKeyAsText(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{})
+	writer := c.dialClient()
+	waitUntil(t, "status names them", func() error {
+		for range 20 {
+			_, err := writer.Put(newContext(t), client.PutRequest{Bucket: "hot", Key: "a\x1b[2J", Account: "line\nbreak"})
+			require.NoError(t, err)
+		}
+		output := c.runClientCommand("status").requireSuccess(t)
+		require.NotContains(t, output, "\x1b")
+		if !strings.Contains(output, `"line\nbreak"`) || !strings.Contains(output, `"hot/a\x1b[2J"`) {
+			return fmt.Errorf("status printed %s", output)
+		}
+		return nil
+	})
 }

@@ -33,7 +33,7 @@ var mutants = []struct {
 		Location: "internal/store/dedup", Original: "\tcase r == nil:\n", Replacement: "case true:\n",
 	}},
 	{"snapshots lack request records", []promise{promiseAtMostOnce}, mutation.Mutation{
-		Location: "internal/store/apply", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
+		Location: "internal/store/apply", Original: "w.requests.addPart(chunk.RequestRecords)", Replacement: "w.requests.addPart(nil)",
 	}},
 	{"a merge forgets the right range's versions", []promise{promiseVersions}, mutation.Mutation{
 		Location: "internal/store/apply", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",

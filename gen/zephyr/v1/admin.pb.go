@@ -634,6 +634,8 @@ type NodeStatus struct {
 	// The 10 busiest of each, estimated from a sample.
 	Accounts []*NamedLoad `protobuf:"bytes,19,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Buckets  []*NamedLoad `protobuf:"bytes,20,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// The same for the keys of gets and writes, as the first 255 bytes of BUCKET/KEY.
+	Keys []*NamedLoad `protobuf:"bytes,140,rep,name=keys,proto3" json:"keys,omitempty"`
 	// From the node's last heartbeat. Unset if that is unknown, or if the controller has version 4.
 	Release       *Release `protobuf:"bytes,90,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -834,6 +836,13 @@ func (x *NodeStatus) GetAccounts() []*NamedLoad {
 func (x *NodeStatus) GetBuckets() []*NamedLoad {
 	if x != nil {
 		return x.Buckets
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetKeys() []*NamedLoad {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -2226,7 +2235,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"rangeCount\x12\x12\n" +
 	"\x04veto\x18\x06 \x01(\tR\x04veto\x126\n" +
 	"\x17skipped_in_milliseconds\x18\a \x01(\rR\x15skippedInMilliseconds\x12\x16\n" +
-	"\x06advice\x18\b \x01(\tR\x06advice\"\x82\a\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\"\xad\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2254,7 +2263,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x11errors_per_second\x18\x11 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
 	"\x12lookups_per_second\x18\x12 \x01(\x01R\x10lookupsPerSecond\x120\n" +
 	"\baccounts\x18\x13 \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
-	"\abuckets\x18\x14 \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x12,\n" +
+	"\abuckets\x18\x14 \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x12)\n" +
+	"\x04keys\x18\x8c\x01 \x03(\v2\x14.zephyr.v1.NamedLoadR\x04keys\x12,\n" +
 	"\arelease\x18Z \x01(\v2\x12.zephyr.v1.ReleaseR\arelease\"u\n" +
 	"\tNamedLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -2451,48 +2461,49 @@ var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	3,  // 7: zephyr.v1.CellStatus.change_queue:type_name -> zephyr.v1.ChangeQueueStatus
 	7,  // 8: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
 	7,  // 9: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
-	27, // 10: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
-	12, // 11: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	11, // 12: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
-	12, // 13: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
-	21, // 14: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	0,  // 15: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	9,  // 16: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	13, // 17: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	15, // 18: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	17, // 19: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	28, // 20: zephyr.v1.AdminService.Maintenance:input_type -> zephyr.v1.MaintenanceRequest
-	19, // 21: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	29, // 22: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
-	22, // 23: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	24, // 24: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
-	30, // 25: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
-	31, // 26: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
-	32, // 27: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
-	33, // 28: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
-	34, // 29: zephyr.v1.AdminService.ListLimits:input_type -> zephyr.v1.ListLimitsRequest
-	35, // 30: zephyr.v1.AdminService.ChangeLimit:input_type -> zephyr.v1.ChangeLimitRequest
-	1,  // 31: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	10, // 32: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	14, // 33: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	16, // 34: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	18, // 35: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	36, // 36: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
-	20, // 37: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	37, // 38: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	23, // 39: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	25, // 40: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
-	38, // 41: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
-	39, // 42: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
-	40, // 43: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
-	41, // 44: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
-	42, // 45: zephyr.v1.AdminService.ListLimits:output_type -> zephyr.v1.ListLimitsResponse
-	43, // 46: zephyr.v1.AdminService.ChangeLimit:output_type -> zephyr.v1.ChangeLimitResponse
-	31, // [31:47] is the sub-list for method output_type
-	15, // [15:31] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 10: zephyr.v1.NodeStatus.keys:type_name -> zephyr.v1.NamedLoad
+	27, // 11: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
+	12, // 12: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	11, // 13: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
+	12, // 14: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
+	21, // 15: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	0,  // 16: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	9,  // 17: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	13, // 18: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	15, // 19: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	17, // 20: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	28, // 21: zephyr.v1.AdminService.Maintenance:input_type -> zephyr.v1.MaintenanceRequest
+	19, // 22: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	29, // 23: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	22, // 24: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	24, // 25: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
+	30, // 26: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
+	31, // 27: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
+	32, // 28: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
+	33, // 29: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
+	34, // 30: zephyr.v1.AdminService.ListLimits:input_type -> zephyr.v1.ListLimitsRequest
+	35, // 31: zephyr.v1.AdminService.ChangeLimit:input_type -> zephyr.v1.ChangeLimitRequest
+	1,  // 32: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	10, // 33: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	14, // 34: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	16, // 35: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	18, // 36: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	36, // 37: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
+	20, // 38: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	37, // 39: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	23, // 40: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	25, // 41: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	38, // 42: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
+	39, // 43: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
+	40, // 44: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
+	41, // 45: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
+	42, // 46: zephyr.v1.AdminService.ListLimits:output_type -> zephyr.v1.ListLimitsResponse
+	43, // 47: zephyr.v1.AdminService.ChangeLimit:output_type -> zephyr.v1.ChangeLimitResponse
+	32, // [32:48] is the sub-list for method output_type
+	16, // [16:32] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }

@@ -142,6 +142,11 @@ func (m *NodeStatus) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.Keys {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	if err := m.GetRelease().CheckKnownFields(); err != nil {
 		return err
 	}

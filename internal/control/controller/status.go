@@ -96,7 +96,7 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 		status.CacheHitRate, status.ShedPerSecond = report.GetHitRate(), report.GetShedPerSecond()
 		status.ErrorsPerSecond, status.LookupsPerSecond = report.GetErrorsPerSecond(), report.GetLookupsPerSecond()
 		status.IsInMaintenance = c.maintenance.covers(cache.node)
-		status.Accounts, status.Buckets = report.GetAccounts(), report.GetBuckets()
+		status.Accounts, status.Buckets, status.Keys = report.GetAccounts(), report.GetBuckets(), report.GetKeys()
 		statuses = append(statuses, status)
 	}
 	return statuses

@@ -37,6 +37,8 @@ var (
 		"most operations per second of a cold range")
 	SplitPinDuration = define("split-pin", "1h", parseDurationFrom(time.Second),
 		"how long a split by command is exempt from merges")
+	SlowRequestTime = define("slow-request", "250ms", parseDurationFrom(time.Millisecond),
+		"time in a cache from which a request is logged")
 	VerifyInterval = define("verify-interval", "24h", parseDurationFrom(time.Minute),
 		"time in which the checksums of every range's replicas are compared once")
 	// MaxChangeBacklogBytes has no default, because that depends on each store's disk.

@@ -17,11 +17,11 @@ type bucketFinder struct {
 	// measured holds the ranges whose leaders have named buckets, in key order.
 	measured []*zephyrv1.RangeStatus
 	// clientLoads is used only if measured is empty, as in a cluster of version 4.
-	clientLoads []namedLoad
+	clientLoads []NamedLoad
 }
 
 // newBucketFinder requires that ranges is in key order.
-func newBucketFinder(ranges []*zephyrv1.RangeStatus, clientLoads []namedLoad) bucketFinder {
+func newBucketFinder(ranges []*zephyrv1.RangeStatus, clientLoads []NamedLoad) bucketFinder {
 	measured := slices.DeleteFunc(listUserRanges(ranges), func(r *zephyrv1.RangeStatus) bool { return len(r.BusyBuckets) == 0 })
 	return bucketFinder{measured: measured, clientLoads: clientLoads}
 }
@@ -57,7 +57,7 @@ func (f bucketFinder) sumMeasuredLoads(start, end string) map[string]float64 {
 
 // estimateLoads assumes that the overlapping buckets send all their requests to the span, and have the same hit rate.
 func (f bucketFinder) estimateLoads(start, end string, readsPerSecond float64) map[string]float64 {
-	var overlapping []namedLoad
+	var overlapping []NamedLoad
 	var clientReadsPerSecond float64
 	for _, bucket := range f.clientLoads {
 		if prefix := keys.Encode(bucket.Name, ""); string(prefix) < end && string(keys.GetPrefixEnd(prefix)) > start {

@@ -155,7 +155,7 @@ func TestHotRangeIsNamedAfterTheBusyBucketBetweenItsBounds(t *testing.T) {
 			{Id: 2, StartKey: keys.Encode("b", "x"), EndKey: []byte(keys.UserEnd), WritesPerSecond: 3000},
 		},
 	}))
-	require.Equal(t, []namedLoad{{"c", 0, 3000}, {"a", 2000, 0}}, decoded.HotAccounts)
+	require.Equal(t, []NamedLoad{{"c", 0, 3000}, {"a", 2000, 0}}, decoded.HotAccounts)
 	require.EqualValues(t, 2, decoded.HotRanges[0].ID)
 	require.Equal(t, []string{"c"}, decoded.HotRanges[0].Buckets)
 	require.Equal(t, []string{"a"}, decoded.Rows[0].Buckets)
@@ -203,13 +203,15 @@ func TestGroupRangesBoundsSpansAndKeepsLoad(t *testing.T) {
 
 func TestWriterIsNamedAmongBusierCachedReaders(t *testing.T) {
 	cache := &zephyrv1.NodeStatus{Role: "cache", IsUp: true, Buckets: []*zephyrv1.NamedLoad{{Name: "writer", WritesPerSecond: 200}}}
+	cache.Keys = []*zephyrv1.NamedLoad{{Name: "writer/a\nb", WritesPerSecond: 100}}
 	for index := range maxHotCount {
 		cache.Buckets = append(cache.Buckets, &zephyrv1.NamedLoad{Name: fmt.Sprint("reader", index), ReadsPerSecond: 300})
 	}
 	hot := &zephyrv1.RangeStatus{Id: 1, State: "healthy", StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd), WritesPerSecond: 200}
 	decoded := requestReport(t, New(&fakeSource{nodes: []*zephyrv1.NodeStatus{cache}, ranges: []*zephyrv1.RangeStatus{hot}}))
 	require.Equal(t, "writer", decoded.HotRanges[0].Buckets[0])
-	require.Contains(t, decoded.HotBuckets, namedLoad{Name: "writer", WritesPerSecond: 200})
+	require.Contains(t, decoded.HotBuckets, NamedLoad{Name: "writer", WritesPerSecond: 200})
+	require.Equal(t, []NamedLoad{{Name: `"writer/a\nb"`, WritesPerSecond: 100}}, decoded.HotKeys)
 }
 
 func TestRangeIsBlamedOnlyOnTheBucketsThatItsLeaderNames(t *testing.T) {

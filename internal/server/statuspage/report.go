@@ -12,7 +12,7 @@ import (
 
 const (
 	maxDegradedRangeCount = 50
-	// maxHotCount bounds each list of the hottest ranges, accounts and buckets.
+	// maxHotCount bounds each list of the hottest ranges, accounts, buckets and keys.
 	maxHotCount = 10
 )
 
@@ -26,8 +26,9 @@ type report struct {
 	DegradedRanges     []rangeSummary `json:"degradedRanges"`
 	DegradedRangeCount int            `json:"degradedRangeCount"`
 	HotRanges          []rangeSummary `json:"hotRanges"`
-	HotAccounts        []namedLoad    `json:"hotAccounts"`
-	HotBuckets         []namedLoad    `json:"hotBuckets"`
+	HotAccounts        []NamedLoad    `json:"hotAccounts"`
+	HotBuckets         []NamedLoad    `json:"hotBuckets"`
+	HotKeys            []NamedLoad    `json:"hotKeys"`
 	// Rows and Columns are the key and time axes of the heat map.
 	Rows                 []row    `json:"rows"`
 	Columns              []column `json:"columns"`
@@ -64,7 +65,7 @@ func newReport(status *zephyrv1.GetStatusResponse, ranges []*zephyrv1.RangeStatu
 	if err != nil {
 		return nil, err
 	}
-	accounts, buckets := sumNamedLoads(status, (*zephyrv1.NodeStatus).GetAccounts), sumNamedLoads(status, (*zephyrv1.NodeStatus).GetBuckets)
+	accounts, buckets := SumNamedLoads(status, (*zephyrv1.NodeStatus).GetAccounts), SumNamedLoads(status, (*zephyrv1.NodeStatus).GetBuckets)
 	finder := newBucketFinder(ranges, buckets)
 	summarizeRanges := func(ranges []*zephyrv1.RangeStatus, limit int) []rangeSummary {
 		summaries := []rangeSummary{}
@@ -77,7 +78,7 @@ func newReport(status *zephyrv1.GetStatusResponse, ranges []*zephyrv1.RangeStatu
 	result := &report{
 		Status: encodedStatus, DegradedRanges: summarizeRanges(degraded, maxDegradedRangeCount), DegradedRangeCount: len(degraded),
 		HotRanges:   summarizeRanges(listActiveRanges(ranges), maxHotCount),
-		HotAccounts: listHottest(accounts), HotBuckets: listHottest(buckets),
+		HotAccounts: listHottest(accounts), HotBuckets: listHottest(buckets), HotKeys: listHottest(SumNamedLoads(status, (*zephyrv1.NodeStatus).GetKeys)),
 		Rows: []row{}, IntervalMilliseconds: sampleInterval.Milliseconds(),
 	}
 	rows := history[len(history)-1].spans

@@ -23,8 +23,8 @@ type traffic struct {
 	IsPartial bool `json:"isPartial"`
 }
 
-// namedLoad is the load of an account or a bucket.
-type namedLoad struct {
+// NamedLoad is the load of an account, a bucket or a key.
+type NamedLoad struct {
 	Name            string  `json:"name"`
 	ReadsPerSecond  float64 `json:"readsPerSecond"`
 	WritesPerSecond float64 `json:"writesPerSecond"`
@@ -61,26 +61,26 @@ func sumTraffic(status *zephyrv1.GetStatusResponse) traffic {
 	return total
 }
 
-// sumNamedLoads adds up one list of each cache, and returns the sums in descending order.
-func sumNamedLoads(status *zephyrv1.GetStatusResponse, getLoads func(*zephyrv1.NodeStatus) []*zephyrv1.NamedLoad) []namedLoad {
-	sums := map[string]namedLoad{}
+// SumNamedLoads adds up one list of each cache, and returns the sums in descending order.
+func SumNamedLoads(status *zephyrv1.GetStatusResponse, getLoads func(*zephyrv1.NodeStatus) []*zephyrv1.NamedLoad) []NamedLoad {
+	sums := map[string]NamedLoad{}
 	for cache := range listReportingCaches(status) {
 		for _, load := range getLoads(cache) {
 			sum := sums[load.Name]
-			sums[load.Name] = namedLoad{load.Name, sum.ReadsPerSecond + load.ReadsPerSecond, sum.WritesPerSecond + load.WritesPerSecond}
+			sums[load.Name] = NamedLoad{load.Name, sum.ReadsPerSecond + load.ReadsPerSecond, sum.WritesPerSecond + load.WritesPerSecond}
 		}
 	}
-	loads := slices.AppendSeq([]namedLoad{}, maps.Values(sums))
-	slices.SortFunc(loads, func(a, b namedLoad) int {
+	loads := slices.AppendSeq([]NamedLoad{}, maps.Values(sums))
+	slices.SortFunc(loads, func(a, b NamedLoad) int {
 		return cmp.Or(cmp.Compare(b.ReadsPerSecond+b.WritesPerSecond, a.ReadsPerSecond+a.WritesPerSecond), strings.Compare(a.Name, b.Name))
 	})
 	return loads
 }
 
 // listHottest returns the first of loads, and then those that are among the busiest writers, with printable names.
-func listHottest(loads []namedLoad) []namedLoad {
-	writers := slices.SortedStableFunc(slices.Values(loads), func(a, b namedLoad) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
-	hottest := []namedLoad{}
+func listHottest(loads []NamedLoad) []NamedLoad {
+	writers := slices.SortedStableFunc(slices.Values(loads), func(a, b NamedLoad) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
+	hottest := []NamedLoad{}
 	for index, load := range loads {
 		if index < maxHotCount || slices.Contains(writers[:maxHotCount], load) {
 			load.Name = formatName(load.Name)

@@ -2827,6 +2827,7 @@ type CacheReport struct {
 	LookupsPerSecond float64         `protobuf:"fixed64,7,opt,name=lookups_per_second,json=lookupsPerSecond,proto3" json:"lookups_per_second,omitempty"`
 	Accounts         []*v1.NamedLoad `protobuf:"bytes,8,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Buckets          []*v1.NamedLoad `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Keys             []*v1.NamedLoad `protobuf:"bytes,141,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The stores of the cell to which the last connection of one of the cache's loops has failed. Ascending.
 	UnreachableStoreIds []uint32 `protobuf:"varint,20,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
 	// Those of HeartbeatResponse.probed_stores that have answered their last ping.
@@ -2925,6 +2926,13 @@ func (x *CacheReport) GetAccounts() []*v1.NamedLoad {
 func (x *CacheReport) GetBuckets() []*v1.NamedLoad {
 	if x != nil {
 		return x.Buckets
+	}
+	return nil
+}
+
+func (x *CacheReport) GetKeys() []*v1.NamedLoad {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -5005,7 +5013,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa5\x04\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xd0\x04\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
@@ -5016,7 +5024,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11errors_per_second\x18\x06 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
 	"\x12lookups_per_second\x18\a \x01(\x01R\x10lookupsPerSecond\x120\n" +
 	"\baccounts\x18\b \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
-	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x122\n" +
+	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x12)\n" +
+	"\x04keys\x18\x8d\x01 \x03(\v2\x14.zephyr.v1.NamedLoadR\x04keys\x122\n" +
 	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\x12.\n" +
 	"\x13reachable_store_ids\x18\x15 \x03(\rR\x11reachableStoreIds\x12>\n" +
 	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsages\"[\n" +
@@ -5381,48 +5390,49 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	23,  // 75: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
 	78,  // 76: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
 	78,  // 77: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	76,  // 78: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	79,  // 79: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	80,  // 80: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	81,  // 81: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	79,  // 82: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	36,  // 83: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	54,  // 84: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	76,  // 85: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	34,  // 86: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
-	66,  // 87: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
-	66,  // 88: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	36,  // 89: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	36,  // 90: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	81,  // 91: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	36,  // 92: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	67,  // 93: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	76,  // 94: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	19,  // 95: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	36,  // 96: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	36,  // 97: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	46,  // 98: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	45,  // 99: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	44,  // 100: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	82,  // 101: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	39,  // 102: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	46,  // 103: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	54,  // 104: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	81,  // 105: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	83,  // 106: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	63,  // 107: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	81,  // 108: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	42,  // 109: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	57,  // 110: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	43,  // 111: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	74,  // 112: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	8,   // 113: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	7,   // 114: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	78,  // 78: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
+	76,  // 79: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	79,  // 80: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	80,  // 81: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	81,  // 82: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	79,  // 83: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	36,  // 84: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	54,  // 85: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	76,  // 86: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	34,  // 87: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
+	66,  // 88: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
+	66,  // 89: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	36,  // 90: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	36,  // 91: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	81,  // 92: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	36,  // 93: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	67,  // 94: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	76,  // 95: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	19,  // 96: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	36,  // 97: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	36,  // 98: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	46,  // 99: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	45,  // 100: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	44,  // 101: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	82,  // 102: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	39,  // 103: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	46,  // 104: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	54,  // 105: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	81,  // 106: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	83,  // 107: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	63,  // 108: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	81,  // 109: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	42,  // 110: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	57,  // 111: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	43,  // 112: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	74,  // 113: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	8,   // 114: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	7,   // 115: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

@@ -639,6 +639,11 @@ func (m *CacheReport) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.Keys {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	for _, element := range m.LimitUsages {
 		if err := element.CheckKnownFields(); err != nil {
 			return err

@@ -87,6 +87,7 @@ function renderHottest(report) {
     createRangeTable(ranges, "id", "cell", "start", "end", "buckets", "leader", "size", "reads", "writes"));
   renderList("hot-accounts", report.hotAccounts, (loads) => createNameTable("Account", loads));
   renderList("hot-buckets", report.hotBuckets, (loads) => createNameTable("Bucket", loads));
+  updateElement("hot-keys", report.hotKeys.length > 0 ? createNameTable("Key", report.hotKeys) : createNote("No key stands out."));
 }
 
 function renderEvents(cells) {
