@@ -11,7 +11,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/test/versioncheck"
 )
 
 const (
@@ -28,7 +30,7 @@ func (e *environment) backUpRepeatedly(ctx context.Context, random *rand.Rand, l
 		if err := e.runCommand(e.cluster, random, "backup", "--to="+url, "--keep=2"); err != nil {
 			return err
 		}
-		check := restoreCheck{environment: e, random: random, lanes: lanes, backup: interval{start, readClock()}}
+		check := restoreCheck{environment: e, random: random, lanes: lanes, backup: interval{start, readClock()}, versionRounds: e.versions.listRecentRounds()}
 		return check.restoreBackup(context.WithoutCancel(ctx), url)
 	})
 }
@@ -36,9 +38,10 @@ func (e *environment) backUpRepeatedly(ctx context.Context, random *rand.Rand, l
 // restoreCheck compares one backup with the records of the run.
 type restoreCheck struct {
 	*environment
-	random *rand.Rand
-	lanes  []*lane
-	backup interval
+	random        *rand.Rand
+	lanes         []*lane
+	backup        interval
+	versionRounds []*versioncheck.Recorder
 }
 
 // restoreBackup loads the newest backup at url into a temporary cluster, and checks that cluster.
@@ -66,6 +69,9 @@ func (c restoreCheck) restoreBackup(ctx context.Context, url string) (err error)
 	}
 	for !c.timeline.isCompleteUntil(c.backup.end) {
 		time.Sleep(pollInterval)
+	}
+	for _, round := range c.versionRounds {
+		c.versions.checkRound(round, func() zephyrv1connect.MetadataServiceClient { return newPlainService(cluster.Endpoints()[0]) }, &c.backup)
 	}
 	if c.changes != nil {
 		err = c.checkChanges(native)

@@ -26,6 +26,7 @@ const (
 	promiseEqualReplicas   promise = "equal replicas"
 	promiseNoLeak          promise = "no leak"
 	promiseNoLiveEntry     promise = "no live entry"
+	promiseHistory         promise = "version history"
 	promiseNoLostChange    promise = "no lost change"
 	promiseNoFalseChange   promise = "no false change"
 	promiseChangeOrder     promise = "change order"

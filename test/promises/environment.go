@@ -69,6 +69,9 @@ type environment struct {
 	timeline             *timeline
 	replayer             *replayer
 	lastWriteID          atomic.Uint64
+	versions             *versionLane
+	// isFinalized is set once all caches accept the calls and fields of this release.
+	isFinalized atomic.Bool
 }
 
 // startEnvironment starts cells that have spare stores and a spare witness, for repairs and drains.

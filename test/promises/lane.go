@@ -33,7 +33,7 @@ type lane struct {
 	bucket  string
 	random  *rand.Rand
 	garbage *garbageModel
-	// allowsUpdates is false in a run that starts with the previous release.
+	// allowsUpdates says whether the cluster was finalized when the lane took its current keys.
 	allowsUpdates bool
 	// prefixNumber selects the keys. It rises when the lane passes its keys to the ledger.
 	prefixNumber atomic.Int64
@@ -67,6 +67,7 @@ func (l *lane) runRounds(ctx context.Context) {
 		if len(findings) > 0 || len(states) < len(r.keys) || l.random.IntN(4) == 0 || ctx.Err() != nil {
 			l.ledger.addKeys(l.bucket, states)
 			l.prefixNumber.Add(1)
+			l.allowsUpdates = l.isFinalized.Load()
 			states = map[string]keyState{}
 		}
 	}

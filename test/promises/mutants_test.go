@@ -22,6 +22,16 @@ var mutants = []struct {
 	{"an update takes the time of its entry", []promise{promiseLinearizability}, mutation.Mutation{
 		Location: "internal/store/writeop", Original: "current.ModifiedAt.AsTime().UnixNano()", Replacement: "e.UnixNanoseconds",
 	}},
+	{"a batch returns its results in the order of their arrival", []promise{promiseHistory}, mutation.Mutation{
+		Location: "internal/server/httpapi", Original: "b.results[ended.index] =", Replacement: "b.results[len(b.results)-b.pendingCount] =",
+	}},
+	{"a promotion is cached as a missing key", []promise{promiseHistory}, mutation.Mutation{
+		Location: "internal/store/writeop", Original: "(d *versionDeletion) AppendFinalValue([]byte, *wire.WriteResult) ([]byte, bool) {\n",
+		Replacement: "(d *versionDeletion) AppendFinalValue([]byte, *wire.WriteResult) ([]byte, bool) {\nreturn nil, true\n",
+	}},
+	{"backups lack histories", []promise{promiseHistory}, mutation.Mutation{
+		Location: "internal/base/keys", Original: `End: UserEnd + "i", IsBackedUp: true`, Replacement: `End: UserEnd + "i"`,
+	}},
 	{"entries are served unchecked", []promise{promiseLinearizability}, mutation.Mutation{
 		Location: "internal/cache", Original: "	r.target.quorumLostAt = 0\n",
 		Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",

@@ -73,13 +73,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, kind := range requiredEvents {
 		assert.Positive(t, runReport.getCount(groupEvents, kind), "events of kind %q", kind)
 	}
-	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit", "put after a restore"} {
+	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit", "put after a restore", "calls on versions", "batch"} {
 		assert.Positive(t, runReport.getCount(groupOperations, name), "operations of kind %q", name)
 	}
 	for _, name := range slices.Concat(slices.Collect(maps.Values(requiredMetrics))...) {
 		assert.Positive(t, runReport.getCount(groupProbes, "scrapes with "+name), "scrapes in which %s is positive", name)
 	}
-	for _, name := range []string{"refused without a majority", "listed garbage entries", "imported objects", "restored garbage entries"} {
+	for _, name := range []string{"refused without a majority", "listed garbage entries", "imported objects", "restored garbage entries", "restored versions"} {
 		assert.Positive(t, runReport.getCount(groupProbes, name), name)
 	}
 }

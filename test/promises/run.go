@@ -57,7 +57,8 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 		}
 	}
 	faultInjector := &injector{environment: e, random: forkRandom(random), maxHoldTime: config.maxHoldTime}
-	stopLoad := e.startLoad(ctx, random, config.loadUnits, config.previousBinaryPath == "")
+	e.isFinalized.Store(config.previousBinaryPath == "")
+	stopLoad := e.startLoad(ctx, random, config.loadUnits)
 	if config.previousBinaryPath == "" {
 		err = faultInjector.runFaults(config)
 	} else {
@@ -78,7 +79,7 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 }
 
 // startLoad starts the lanes, audits, splits, imports and backups. stop returns once all is checked.
-func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCount int, allowsUpdates bool) (stop func()) {
+func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCount int) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	e.replayer = &replayer{ctx: ctx, endpoints: slices.Concat(e.httpEndpoints, e.nativeEndpoints), report: e.report}
 	var workers sync.WaitGroup
@@ -88,7 +89,7 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 		if index%(1+backgroundLanesPerUnit) == 0 {
 			l.laneShape = contendedShape
 		}
-		l.garbage, l.allowsUpdates = newGarbageModel(l.bucket), allowsUpdates
+		l.garbage = newGarbageModel(l.bucket)
 		lanes = append(lanes, l)
 		workers.Go(func() { l.runRounds(ctx) })
 	}
@@ -97,6 +98,7 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 		workers.Go(func() { e.runChangeLoad(ctx, changeRandom) })
 	}
 	splitRandom, importRandom, backupRandom := forkRandom(random), forkRandom(random), forkRandom(random)
+	e.versions = &versionLane{environment: e}
 	workers.Go(func() { e.splitRandomly(ctx, splitRandom, lanes) })
 	workers.Go(func() { e.importRandomly(ctx, importRandom, lanes) })
 	workers.Go(func() { e.backUpRepeatedly(ctx, backupRandom, lanes) })
@@ -104,6 +106,8 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 		auditRandom := forkRandom(random)
 		workers.Go(func() { e.auditRandomKeys(ctx, auditRandom, source) })
 	}
+	versionRandom := forkRandom(random)
+	workers.Go(func() { e.versions.runRounds(ctx, versionRandom) })
 	workers.Go(func() { e.countEvents(ctx) })
 	workers.Go(func() { e.sampleMetrics(ctx) })
 	return func() {

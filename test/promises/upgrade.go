@@ -116,7 +116,9 @@ func (u *upgrader) finalizeAmongCrashes(*injector) error {
 		time.Sleep(pickDuration(u.random, 3*pollInterval))
 	}
 	time.Sleep(pickDuration(u.random, u.maxHoldTime))
-	return errors.Join(err, u.installRelease(lateName, true), waitUntil(progressTimeout, u.checkFinalization))
+	err = errors.Join(err, u.installRelease(lateName, true), waitUntil(progressTimeout, u.checkFinalization))
+	u.isFinalized.Store(err == nil)
+	return err
 }
 
 func (u *upgrader) checkFinalization() error {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -83,7 +84,8 @@ func (b *backupClient) addPart(request *zephyrv1.ExportPartRequest, response *ze
 		b.sendRequest(remaining)
 	} else if b.pendingCount--; err == nil && b.pendingCount == 0 {
 		if _, err = b.job.Commit(context.Background()); err == nil {
-			err = b.recordBackup(b.cluster.Backups, b.workload.keys, b.start)
+			err = errors.Join(b.recordBackup(b.cluster.Backups, b.workload.keys, b.start),
+				b.workload.versions.recordBackup(b.cluster.Backups, b.start, func([]byte) bool { return true }))
 		}
 		b.Process.After(backupDelay, b.startBackup)
 	}
@@ -115,7 +117,10 @@ func ReadBackup(files *backuptest.Repository) (map[string]*zephyrv1.Object, erro
 		if keys.FindKeyspace(storageKey) != keys.Objects {
 			return nil
 		}
-		_, key := keys.Decode(storageKey)
+		bucket, key := keys.Decode(storageKey)
+		if string(bucket) == versionedBucket {
+			return nil
+		}
 		if objects[string(key)] != nil {
 			return fmt.Errorf("the backup has key %q twice", key)
 		}

@@ -80,11 +80,14 @@ func (c *changer) split(route *wire.Route) {
 	var splitKeys [][]byte
 	for _, key := range c.keys {
 		storageKey := keys.Encode(Bucket, key+pick(c.Rand(), "", "", "", "+"))
+		if c.options.HasVersions && isChosen(c.Rand(), 70) {
+			storageKey = append([]byte(versionedBucket), storageKey[len(Bucket):]...)
+		}
 		if routing.ContainsKey(route.Range, storageKey) && !bytes.Equal(storageKey, route.Range.StartKey) && isChosen(c.Rand(), 40) {
 			splitKeys = append(splitKeys, storageKey)
 		}
 	}
-	if len(splitKeys) > 0 {
+	if slices.SortFunc(splitKeys, bytes.Compare); len(splitKeys) > 0 {
 		c.Operator.Split(route, splitKeys, c.newReplyLogger("split"))
 	}
 }

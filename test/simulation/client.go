@@ -67,6 +67,12 @@ func (c *Cluster) NewClient() *Client {
 			})
 		case *wire.Message_List:
 			core.List(body.List, timeout, finishList)
+		case *wire.Message_GetVersion:
+			core.GetVersion(body.GetVersion, timeout, finishList)
+		case *wire.Message_DeleteVersion:
+			core.DeleteVersion(body.DeleteVersion, timeout, finishWrite)
+		case *wire.Message_ListVersions:
+			core.ListVersions(body.ListVersions, timeout, finishList)
 		case *wire.Message_ListGarbage:
 			core.ListGarbage(body.ListGarbage, timeout, finishList)
 		case *wire.Message_AckGarbage:
@@ -235,6 +241,7 @@ func (c *Client) call(request *wire.Message, done func(reply *wire.Message)) {
 		switch code := reply.GetError().GetCode(); {
 		case reply.GetError() == nil, isWrite && code == wire.Code_CODE_FAILED_PRECONDITION:
 		case request.GetUpdate() != nil && code == wire.Code_CODE_NOT_FOUND:
+		case reply.GetError().NeedsLaterVersion && c.cluster.options.HasVersions && c.cluster.options.InitialVersion < clusterversion.V5:
 		case code == wire.Code_CODE_UNAVAILABLE, code == wire.Code_CODE_DEADLINE_EXCEEDED, code == wire.Code_CODE_RESOURCE_EXHAUSTED:
 			c.logger.Debug("attempt failed", "request", request, "code", code, "error", reply.GetError().Message)
 		default:

@@ -39,6 +39,8 @@ const (
 
 // Options sizes a cluster. A zero value means the default.
 type Options struct {
+	// HasVersions adds calls on version histories to a random run.
+	HasVersions bool
 	// CellCount is 1 by default.
 	CellCount int
 	// The nodes per cell. The defaults are 3 stores, 3 witnesses and 2 caches.

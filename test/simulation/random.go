@@ -43,6 +43,13 @@ func RunSeedWithPositionHolders(seed uint64, log LogOptions) (Result, error) {
 	return runSeedWith(seed, options, log)
 }
 
+// RunSeedWithVersions is RunSeed with further calls on version histories.
+func RunSeedWithVersions(seed uint64, log LogOptions) (Result, error) {
+	options := chooseOptions(rand.New(rand.NewPCG(seed, 0)))
+	options.HasVersions = true
+	return runSeedWith(seed, options, log)
+}
+
 func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, err error) {
 	if seed%2 == 0 {
 		options.Store.OpenEngine = OpenUncachedEngine
@@ -88,7 +95,7 @@ func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, e
 	if seed%importSeedInterval == 0 {
 		c.NewImporter(minRandomUploadBytes)
 	}
-	if err = runFaultsAndRecover(c, seed%backupSeedInterval == 0); err == nil && seed%clockErrorSeedInterval == 0 {
+	if err = runFaultsAndRecover(c, seed%backupSeedInterval == 0 || options.HasVersions && seed%3 == 0); err == nil && seed%clockErrorSeedInterval == 0 {
 		err = runClockError(c)
 	}
 	return result, errors.Join(c.History.Check(), err)
@@ -103,6 +110,7 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 		c.barriers.startProbing(30 * time.Millisecond)
 	}
 	clients, garbageCollectors, changeConsumers := newWorkload(c), startCollectors(c), startConsumers(c)
+	clients.versions = startVersionWorkload(clients)
 	duration := pick(c.Rand(), 2*time.Second, 4*time.Second, 8*time.Second)
 	if isChosen(c.Rand(), 2) {
 		duration = 40 * time.Second // long enough for request records to expire
@@ -141,6 +149,9 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 		return err
 	}
 	if err := c.WaitUntil("the end of the upgrade", c.CheckUpgrade); err != nil {
+		return err
+	}
+	if err := clients.versions.readAndCheck(); err != nil {
 		return err
 	}
 	return c.WaitUntilConsistent()

@@ -43,6 +43,10 @@ func TestRandomFaultsWithPositionHolders(t *testing.T) {
 	runSeeds(t, max(1, *seedCount/4), RunSeedWithPositionHolders)
 }
 
+func TestRandomFaultsWithVersions(t *testing.T) {
+	runSeeds(t, max(1, *seedCount/2), RunSeedWithVersions)
+}
+
 func runSeeds(t *testing.T, count uint64, runSeed func(uint64, LogOptions) (Result, error)) {
 	log := getLogOptions()
 	if log.Writer != nil {

@@ -78,9 +78,11 @@ func SalvageImages(files *backuptest.Repository, images []*vfs.MemFS) (*Salvaged
 }
 
 // IsCurrent reports whether the salvage has proven that it has every acknowledged write of key.
-func (s *Salvaged) IsCurrent(key string) bool {
+func (s *Salvaged) IsCurrent(key string) bool { return s.isKeyCurrent(keys.Encode(Bucket, key)) }
+
+func (s *Salvaged) isKeyCurrent(storageKey []byte) bool {
 	return slices.ContainsFunc(s.Manifest.Parts, func(part *zephyrv1.BackupPart) bool {
-		return part.IncompleteUntil == nil && backup.GetBounds(part).Contains(backup.EncodeBound(keys.Encode(Bucket, key)))
+		return part.IncompleteUntil == nil && backup.GetBounds(part).Contains(backup.EncodeBound(storageKey))
 	})
 }
 
@@ -97,7 +99,8 @@ func (w *workload) checkSalvage() error {
 	original := *c.History
 	defer func() { *c.History = original }()
 	c.History.versions = maps.Clone(original.versions)
-	if err := errors.Join(w.clients[0].recordBackup(salvaged.Files, checkedKeys, w.clients[0].newInstant()), c.History.Check()); err != nil {
+	versionsErr := w.versions.checkSalvage(salvaged, hasLostData)
+	if err := errors.Join(w.clients[0].recordBackup(salvaged.Files, checkedKeys, w.clients[0].newInstant()), c.History.Check(), versionsErr); err != nil {
 		return fmt.Errorf("the salvaged disks, with the spans %v: %w", salvaged.Spans, err)
 	}
 	return nil

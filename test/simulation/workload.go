@@ -29,6 +29,7 @@ type workload struct {
 	// lastSeen holds a recent value of each key, for conditional writes.
 	lastSeen map[string]Value
 	writes   []*Write
+	versions *versionWorkload
 
 	isStopped   bool
 	activeCount int
