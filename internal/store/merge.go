@@ -40,7 +40,7 @@ func (s *replicaSet) findAbsorbed(left *localReplica, change *wire.Change) (abso
 // lacksAbsorbedReplica reports whether the next entry of left is a merge whose right replica is not ready.
 func (s *replicaSet) lacksAbsorbedReplica(left *localReplica) bool {
 	entries := left.GetLog().GetEntriesAfter(left.GetApplied().Index())
-	if left.IsStopped() || len(entries) == 0 {
+	if left.IsStopped() || len(entries) == 0 || !replica.IsAdminEntry(entries[0]) {
 		return false
 	}
 	_, isReady := s.findAbsorbed(left, replica.MustDecodeCommand(entries[0]).GetChange())

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -74,4 +75,35 @@ func TestReplicaStopsAtUnknownEntry(t *testing.T) {
 
 	chunks.release()
 	s.pollUntil("a snapshot", func() bool { return s.getAppliedPosition(follower, leftKey) == s.getAppliedPosition(leader, leftKey) })
+}
+
+func TestLeaderSurvivesAnEntryOfAnUnknownKind(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	leader, follower, other := s.getReplicas(leftKey)
+	initialPosition, rangeID := s.getAppliedPosition(follower, leftKey), s.getRangeID(leftKey)
+	// Both followers get the modified entry, and neither learns that it is committed.
+	appends := s.observeMessages(func(packet *simloop.Packet) (isModified bool) {
+		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
+			if message.RangeId == rangeID && len(message.Entries) > 0 {
+				message.Entries[0].Data, isModified = slices.Concat([]byte{0xff}, message.Entries[0].Data[1:]), true
+			}
+		}
+		return isModified
+	})
+	s.startWrite(s.writer, s.newWrite(leftKey))
+	s.waitUntil("the modified entry", appends.hasMatched)
+	leader.CutPower()
+	s.RunFor(10 * time.Millisecond)
+	appends.stop()
+	announcements := s.observeMessages(func(packet *simloop.Packet) bool {
+		return slices.ContainsFunc(packet.Message.GetAnnounceRequest().GetAnnouncements(), func(a *wire.Announcement) bool { return a.RangeId == rangeID && a.RaisesFloor })
+	})
+	s.waitUntil("the next leader invalidates all keys", announcements.hasMatched)
+	s.putValue(rightKey)
+	for _, store := range []*node{follower, other} {
+		require.Equal(t, initialPosition, s.getAppliedPosition(store, leftKey))
+	}
 }

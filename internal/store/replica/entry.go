@@ -35,6 +35,10 @@ func IsAdminEntry(entry raft.Entry) bool {
 	return len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
 }
 
+func hasUnknownKind(entry raft.Entry) bool {
+	return len(entry.Data) > 0 && entry.Data[0] != writeEntryKind && entry.Data[0] != adminEntryKind
+}
+
 // IsEmptyAdminEntry reports whether entry is that of [Leader.ReservePosition], or another admin entry without effect.
 func IsEmptyAdminEntry(entry raft.Entry) bool {
 	return IsAdminEntry(entry) && !hasAdminOperation(MustDecodeCommand(entry))
@@ -48,6 +52,7 @@ func hasAdminOperation(command *wire.Command) bool {
 func GetEncodedCommand(entry raft.Entry) []byte { return entry.Data[min(1, len(entry.Data)):] }
 
 // MustDecodeCommand is DecodeCommand for the loop. A checksum has covered entry since a leader encoded it.
+// That leader may have run a later release, so the caller must have checked the kind of entry.
 func MustDecodeCommand(entry raft.Entry) *wire.Command {
 	command, err := DecodeCommand(&wire.Command{}, entry)
 	if err != nil {

@@ -63,7 +63,11 @@ func (r *Replica) startLeadership() {
 	r.outbox.add(StartLeadership{Leader: l, CommitIndex: l.witnessedIndex, IsFailover: r.election.cause == causeFailover})
 	// The acknowledgements of earlier terms are unknown, so every uncommitted entry is announced again.
 	for _, entry := range r.log.GetEntriesAfter(l.witnessedIndex) {
-		l.announce(entry.Position, MustDecodeCommand(entry))
+		if hasUnknownKind(entry) {
+			l.announceUnknownEntry(entry.Position)
+		} else {
+			l.announce(entry.Position, MustDecodeCommand(entry))
+		}
 	}
 }
 
@@ -119,6 +123,20 @@ func (l *Leader) announce(position routing.Position, command *wire.Command) {
 		witnesses = r.log.findWitnesses(r.GetDescriptor(), epoch)
 	}
 	r.outbox.addAnnounce(position.Index(), newAnnouncement(r.GetRangeID(), position, command), witnesses)
+}
+
+// announceUnknownEntry invalidates all keys for an entry of a later release, which has no readable witness epoch. The
+// entry can take effect only in the epoch that the changes before it lead to.
+func (l *Leader) announceUnknownEntry(position routing.Position) {
+	r := l.replica
+	d := r.GetDescriptor()
+	for _, change := range r.log.changes {
+		if change.index < position.Index() && change.BaseGeneration == d.Generation {
+			d = change.Range
+		}
+	}
+	announcement := &wire.Announcement{RangeId: r.GetRangeID(), WitnessEpoch: d.WitnessEpoch, Position: uint64(position), RaisesFloor: true}
+	r.outbox.addAnnounce(position.Index(), announcement, d.Witnesses)
 }
 
 // HandleWitnessed lets the entries up to index commit, which have passed the commit gate.
