@@ -27,6 +27,7 @@ func TestPromisesHoldDuringAnUpgrade(t *testing.T) {
 	}
 	runReport := runWithReport(t, config)
 	require.Zero(t, len(runReport.getFindings()), "number of findings")
+	require.Positive(t, runReport.getCount(groupOperations, "batch"), "batches after the finalization")
 	for _, name := range []string{"release upgraded", "release rolled back", "finalization"} {
 		require.Positive(t, runReport.getCount(groupFaults, name), name)
 	}

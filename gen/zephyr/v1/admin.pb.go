@@ -2063,9 +2063,11 @@ func (x *RecoverResponse) GetPlanId() string {
 type LocateKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In storage encoding.
-	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The highest cluster version that the importer's release supports. 0 means 4.
+	ReleaseVersion uint32 `protobuf:"varint,2,opt,name=release_version,json=releaseVersion,proto3" json:"release_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocateKeyRequest) Reset() {
@@ -2103,6 +2105,13 @@ func (x *LocateKeyRequest) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *LocateKeyRequest) GetReleaseVersion() uint32 {
+	if x != nil {
+		return x.ReleaseVersion
+	}
+	return 0
 }
 
 type LocateKeyResponse struct {
@@ -2361,9 +2370,10 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12 \n" +
 	"\fnew_range_id\x18\x02 \x01(\x04R\n" +
 	"newRangeId\x12\x17\n" +
-	"\aplan_id\x18\x03 \x01(\tR\x06planId\"$\n" +
+	"\aplan_id\x18\x03 \x01(\tR\x06planId\"M\n" +
 	"\x10LocateKeyRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"\x91\x01\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
+	"\x0frelease_version\x18\x02 \x01(\rR\x0ereleaseVersion\"\x91\x01\n" +
 	"\x11LocateKeyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +

@@ -168,7 +168,7 @@ func (r *restorer) checkCluster(ctx context.Context, state clusterState) error {
 		return err
 	}
 	return adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {
-		response, err := r.Admin.LocateKey(ctx, connect.NewRequest(&zephyrv1.LocateKeyRequest{Key: userStart}))
+		response, err := r.Admin.LocateKey(ctx, connect.NewRequest(importer.NewLocateKeyRequest(userStart)))
 		if err == nil && response.Msg.ClusterId == r.manifest.ClusterId {
 			err = fmt.Errorf("the backup is of this cluster, %s, whose versions would go back; restore it into a new one", r.summary.ClusterID)
 		}

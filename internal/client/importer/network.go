@@ -11,6 +11,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/net/certs"
@@ -42,10 +43,15 @@ func Connect(admin zephyrv1connect.AdminServiceClient, certificateDirectory stri
 	return &Loader{Network: &nativeNetwork{admin: admin, loop: loop, peers: rpc.NewPool(loop)}, Timeout: timeout}, nil
 }
 
+// NewLocateKeyRequest returns the request with which this release finds the store for key.
+func NewLocateKeyRequest(key []byte) *zephyrv1.LocateKeyRequest {
+	return &zephyrv1.LocateKeyRequest{Key: key, ReleaseVersion: uint32(clusterversion.Latest)}
+}
+
 func (n *nativeNetwork) FindLeader(ctx context.Context, key []byte) (uint64, *wire.Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := n.admin.LocateKey(ctx, connect.NewRequest(&zephyrv1.LocateKeyRequest{Key: key}))
+	response, err := n.admin.LocateKey(ctx, connect.NewRequest(NewLocateKeyRequest(key)))
 	if adminclient.IsRetryable(err) || connect.CodeOf(err) == connect.CodeResourceExhausted {
 		return 0, nil, &CallError{"the endpoint", &wire.Error{Code: wire.Code_CODE_UNAVAILABLE, Message: err.Error()}}
 	} else if err != nil {

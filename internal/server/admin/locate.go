@@ -8,6 +8,8 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -23,14 +25,19 @@ func (s *service) LocateKey(
 	if err != nil {
 		return nil, err
 	}
-	clusterIDs := make(chan uint64, 1)
-	s.loop.Post(func() { clusterIDs <- s.loop.GetIdentity().ClusterID })
+	identities := make(chan event.Identity, 1)
+	s.loop.Post(func() { identities <- s.loop.GetIdentity() })
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case clusterID := <-clusterIDs:
+	case identity := <-identities:
+		// The stores would close the connections of such an importer, which it retries until its timeout.
+		if release := clusterversion.Decode(request.Msg.ReleaseVersion); release < identity.ClusterVersion {
+			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(
+				"the command is from a release of version %d, and the cluster has version %d; use the cluster's release of zephyr", release, identity.ClusterVersion))
+		}
 		return connect.NewResponse(&zephyrv1.LocateKeyResponse{
-			ClusterId: clusterID, RangeId: rangeID, LeaderId: leader.Id, LeaderAddress: leader.Address,
+			ClusterId: identity.ClusterID, RangeId: rangeID, LeaderId: leader.Id, LeaderAddress: leader.Address,
 		}), nil
 	}
 }
