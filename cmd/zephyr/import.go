@@ -39,19 +39,11 @@ The data goes directly to the stores, so their native ports must be reachable.`,
 	recreatesDeleted := command.Flags().Bool("recreate-deleted", false, "load every absent object, even if a client has deleted it before")
 
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		var inputs []importer.Input
-		for _, path := range paths {
-			if path == "-" {
-				inputs = append(inputs, importer.Input{Name: "standard input", Reader: command.InOrStdin()})
-				continue
-			}
-			file, err := os.Open(path)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			inputs = append(inputs, importer.Input{Name: path, Reader: file})
+		inputs, closeInputs, err := openInputs(command, paths)
+		if err != nil {
+			return err
 		}
+		defer closeInputs()
 		loader, err := importer.Connect(endpoint.admin, endpoint.certificateDirectory, endpoint.timeout)
 		if err != nil {
 			return err
@@ -72,6 +64,71 @@ The data goes directly to the stores, so their native ports must be reachable.`,
 			fmt.Fprintf(command.OutOrStdout(), "%d of those have been deleted or replaced since, and were not loaded again\n", result.ChangedCount)
 		}
 		return nil
+	}
+	return command
+}
+
+// openInputs takes the path "-" for the standard input.
+func openInputs(command *cobra.Command, paths []string) (inputs []importer.Input, closeInputs func(), _ error) {
+	var files []*os.File
+	closeInputs = func() {
+		for _, file := range files {
+			file.Close()
+		}
+	}
+	for _, path := range paths {
+		if path == "-" {
+			inputs = append(inputs, importer.Input{Name: "standard input", Reader: command.InOrStdin()})
+			continue
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			closeInputs()
+			return nil, nil, err
+		}
+		files, inputs = append(files, file), append(inputs, importer.Input{Name: path, Reader: file})
+	}
+	return inputs, closeInputs, nil
+}
+
+func newImportVersionsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE...",
+		Short: "Load version histories from JSON lines",
+		Long: `Load one version per line, in the order of S3's ListObjectVersions: by key, and newest
+first within a key. A line is as for "zephyr import", with "modified_at", and optionally
+"source_version" and "is_delete_marker". One without "source_version" is the null version.
+
+All input is checked before anything is written. Repeating the command completes an
+interrupted run. It skips a key whose latest version is not in the input, and then
+exits with 1.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	endpoint := addEndpointFlags(command, 25*time.Second, certs.RoleClient)
+	command.Flags().Lookup("timeout").Usage = "time limit of each request, retries included"
+	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the checked input, which needs about its size")
+
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		inputs, closeInputs, err := openInputs(command, paths)
+		if err != nil {
+			return err
+		}
+		defer closeInputs()
+		result, err := importer.RunVersions(command.Context(), importer.VersionsConfig{
+			Metadata: endpoint.metadata, Timeout: endpoint.timeout, TemporaryDirectory: *directory, Progress: command.ErrOrStderr(),
+		}, inputs)
+		if err != nil {
+			return err
+		}
+		if endpoint.isJSON {
+			err = printJSON(command.OutOrStdout(), result)
+		} else {
+			fmt.Fprintf(command.OutOrStdout(), "wrote %d of %d versions\n", result.WrittenCount, result.VersionCount)
+		}
+		if err == nil && result.SkippedKeyCount > 0 {
+			err = fmt.Errorf("%d keys were skipped, because they have versions that are not in the input", result.SkippedKeyCount)
+		}
+		return err
 	}
 	return command
 }

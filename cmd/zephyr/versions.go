@@ -14,8 +14,8 @@ import (
 )
 
 func newVersionsCommand() *cobra.Command {
-	return newCommandGroup("versions", "Read and remove the versions that writes with --versioning keep",
-		newGetVersionCommand(), newDeleteVersionCommand(), newListVersionsCommand())
+	return newCommandGroup("versions", "Read, remove and import the versions that writes with --versioning keep",
+		newGetVersionCommand(), newDeleteVersionCommand(), newListVersionsCommand(), newImportVersionsCommand())
 }
 
 func newGetVersionCommand() *cobra.Command {

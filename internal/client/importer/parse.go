@@ -24,6 +24,8 @@ type lineParser struct {
 	decoder jsontext.Decoder
 	put     zephyrv1.PutRequest
 	parsed  record
+	// readOtherField, unless it is nil, reads the fields that an object lacks.
+	readOtherField func(name string) error
 	// text is the memory for a string with escapes.
 	text []byte
 	// These count the fields of a line that have two spellings. The decoder finds other repetitions.
@@ -108,6 +110,9 @@ func (p *lineParser) readField(name []byte) (err error) {
 		}
 		return p.readObject("user_metadata", p.readMetadataEntry)
 	default:
+		if p.readOtherField != nil {
+			return p.readOtherField(string(name))
+		}
 		return fmt.Errorf("unknown field %q; expected bucket, key, size, checksum, location, attributes, user_metadata or modified_at", name)
 	}
 	return err

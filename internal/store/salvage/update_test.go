@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -66,6 +67,31 @@ func TestUpdatedObjectWithoutAStateIsUnproven(t *testing.T) {
 		require.Equal(t, "cold", string(line.NewPutRequest(write).Attributes))
 		return nil
 	}))
+}
+
+// A salvage orders a stored object among the logged writes by its modified_at, unless the object has a revision.
+func TestPutWithModifiedAtStoresItsRevision(t *testing.T) {
+	logged := &wire.Write{Key: keys.Encode("bucket", "key")}
+	writeop.EncodePut(logged, &zephyrv1.PutRequest{ModifiedAt: &timestamppb.Timestamp{Seconds: 1}})
+	object := writeop.Decode(logged).Evaluate(&writeop.Evaluation{LastVersion: 8}, &wire.WriteResult{})[0]
+	_, stored, err := describeRecord(logged.Key, keys.AppendRevisedValue(nil, object.Version, object.Revision, object.ModifiedUnixNanoseconds, object.Body), false)
+	require.NoError(t, err)
+	_, isDecided := (&unproven.Line{BackupVersion: 5, Writes: []unproven.Write{stored, {Operation: unproven.Delete}}}).FindLastEffective()
+	require.False(t, isDecided)
+}
+
+func TestLoggedWritesKeepTheirVersionFields(t *testing.T) {
+	marker, removal := &wire.Write{Key: keys.Encode("bucket", "key")}, &wire.Write{Key: keys.Encode("bucket", "key")}
+	writeop.EncodeDelete(marker, &zephyrv1.DeleteRequest{Versioning: zephyrv1.Versioning_VERSIONING_ENABLED, SourceVersion: "id"})
+	writeop.EncodeDeleteVersion(removal, &zephyrv1.DeleteVersionRequest{NullVersion: true})
+	var writes []unproven.Write
+	require.NoError(t, visitWrites(&wire.Command{Writes: []*wire.Write{marker, removal}}, func(_ []byte, write unproven.Write) error {
+		writes = append(writes, write)
+		return nil
+	}))
+	require.Equal(t, []unproven.Write{
+		{Operation: unproven.Delete, Versioning: "VERSIONING_ENABLED", SourceVersion: "id"}, {Operation: unproven.DeleteVersion, NullVersion: true},
+	}, writes)
 }
 
 func TestLoggedUpdateKeepsItsFields(t *testing.T) {
