@@ -93,7 +93,7 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 		lanes = append(lanes, l)
 		workers.Go(func() { l.runRounds(ctx) })
 	}
-	if changeRandom := forkRandom(random); allowsUpdates {
+	if changeRandom := forkRandom(random); e.isFinalized.Load() {
 		e.changes = newChangeModel()
 		workers.Go(func() { e.runChangeLoad(ctx, changeRandom) })
 	}
