@@ -96,10 +96,10 @@ func (w *workload) checkSalvage() error {
 	}
 	hasLostData := c.losses.totalCount > 0 || slices.ContainsFunc(stores, func(store *Node) bool { return store.isDiskAltered })
 	checkedKeys := slices.DeleteFunc(slices.Clone(w.keys), func(key string) bool { return hasLostData && !salvaged.IsCurrent(key) })
+	versionsErr := w.versions.checkSalvage(salvaged, hasLostData)
 	original := *c.History
 	defer func() { *c.History = original }()
 	c.History.versions = maps.Clone(original.versions)
-	versionsErr := w.versions.checkSalvage(salvaged, hasLostData)
 	if err := errors.Join(w.clients[0].recordBackup(salvaged.Files, checkedKeys, w.clients[0].newInstant()), c.History.Check(), versionsErr); err != nil {
 		return fmt.Errorf("the salvaged disks, with the spans %v: %w", salvaged.Spans, err)
 	}

@@ -49,7 +49,7 @@ func (v *versionWorkload) scheduleCall(client *Client) {
 	client.Process.After(delay, func() { v.startCall(client) })
 }
 
-func (v *versionWorkload) readClock() int64 { return int64(v.clients[0].newInstant().sequence) }
+func (v *versionWorkload) readClock() int64 { return v.clients[0].newInstant().sequence }
 
 func (v *versionWorkload) startCall(client *Client) {
 	if v.isStopped {
@@ -232,7 +232,7 @@ func (v *versionWorkload) recordBackup(files *backuptest.Repository, start insta
 		if recordCount != heads[key].Length {
 			err = errors.Join(err, fmt.Errorf("a backup has the head %+v of %q with the versions %v", heads[key], key, entries[key]))
 		}
-		v.RecordHistory(key, entries[key], versioncheck.Interval{Start: int64(start.sequence), End: v.readClock()})
+		v.RecordHistory(key, entries[key], versioncheck.Interval{Start: start.sequence, End: v.readClock()})
 	}
 	return err
 }
