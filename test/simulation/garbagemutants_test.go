@@ -17,7 +17,7 @@ var garbageMutants = []mutant{
 	{"garbage-acknowledgement-is-a-delete", simulationPackage, replace("store/writeop",
 		"e.addMutation(Mutation{Keyspace: queue, Suffix: suffix, IsDelete: true})",
 		"e.addMutation(Mutation{Keyspace: queue, Suffix: suffix, IsDelete: true})\ne.addMutation(Mutation{Keyspace: keys.Objects, IsDelete: true})")},
-	{"garbage-acknowledgement-hides-failure", simulationPackage, replace("cache", "reply = c.failure\n", "")},
+	{"garbage-acknowledgement-hides-failure", "internal/cache", replace("cache", "reply = c.failure\n", "")},
 	{"garbage-survives-snapshot", statePackage, replace("store/apply:ingest", "getStoredSpans(span)", "getStoredSpans(span)[:1]")},
 	{"garbage-survives-replica", statePackage, replace("store/apply:deleteKeys", "range GetSpans(d)", "range GetSpans(d)[:1]")},
 	{"garbage-is-not-verified", statePackage, replace("store/apply", "range GetSpans(s.state.Range)", "range GetSpans(s.state.Range)[:1]")},

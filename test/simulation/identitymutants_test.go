@@ -1,5 +1,7 @@
 package simulation
 
+import "slices"
+
 const (
 	transportPackage = "internal/net/transport"
 	memberPackage    = "internal/control/member"
@@ -10,7 +12,9 @@ func init() { mutants = append(mutants, identityMutants...) }
 // identityMutants remove the rules that keep clusters apart, and those that lead a process back to its own.
 var identityMutants = []mutant{
 	{"connection-to-any-cluster", simulationPackage, replace("base/event", "expected.ClusterID != actual.ClusterID:", "false:")},
-	{"only-first-loop-of-cache-is-bound", simulationPackage, replace("cache", "w.loop.SetIdentity(event.Identity{ClusterID: clusterID})", "")},
+	{"only-first-loop-of-cache-is-bound", simulationPackage, slices.Concat(
+		replace("cache", "w.loop.SetIdentity(event.Identity{ClusterID: clusterID})", ""),
+		replace("cache", "w.loop.SetIdentity(identity)", ""))},
 	{"cluster-id-flag-is-ignored", simulationPackage, replace("control/member", "if l.config.ClusterID != 0 {", "if false {")},
 	{"connection-to-any-node", scenariosPackage, replace("base/event", "expected.NodeID != actual.NodeID:", "false:")},
 	{"cache-without-cluster-admits-requests", scenariosPackage, replace("cache", "case w.getClusterID() == 0:", "case false:")},
