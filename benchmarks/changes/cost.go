@@ -77,6 +77,7 @@ func (s *series) runRounds(ctx context.Context) (map[string][]phaseResult, error
 			return nil, fmt.Errorf("preload: %w", err)
 		}
 	}
+	s.waitUntilIdle()
 	results := map[string][]phaseResult{}
 	for range s.roundCount {
 		var count int64
@@ -93,6 +94,7 @@ func (s *series) runRounds(ctx context.Context) (map[string][]phaseResult, error
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", phase, err)
 			}
+			used.serverCPU += s.waitUntilIdle()
 			if phase == "consume" && count != labelledCount {
 				return nil, fmt.Errorf("%d labelled puts have made %d changes", labelledCount, count)
 			}

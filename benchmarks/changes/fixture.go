@@ -62,6 +62,21 @@ func (f *fixture) measureUsage(run func() error) (usage, error) {
 	return usage{time.Since(startedAt), f.cluster.GetCPUTime() - serverCPU, getOwnCPUTime() - callerCPU}, err
 }
 
+// waitUntilIdle returns the CPU of the flushes and merges that a load has left behind. It waits for up to 3 s.
+func (f *fixture) waitUntilIdle() time.Duration {
+	const interval, maxIntervalCount = 100 * time.Millisecond, 30
+	first := f.cluster.GetCPUTime()
+	last := first
+	for range maxIntervalCount {
+		time.Sleep(interval)
+		previous := last
+		if last = f.cluster.GetCPUTime(); last-previous < interval/4 {
+			break
+		}
+	}
+	return last - first
+}
+
 func getOwnCPUTime() time.Duration {
 	var own syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only for invalid arguments.
