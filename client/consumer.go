@@ -17,6 +17,8 @@ const (
 	defaultConsumerConcurrency  = 16
 	defaultPollInterval         = 100 * time.Millisecond
 	defaultCompletePassInterval = time.Minute
+	// A page spends most of its time in its listing and its acknowledgement, so each handler is supplied by several.
+	pagesPerHandler = 8
 )
 
 // ConsumerOptions configures ConsumeChanges. The zero value consumes all buckets.
@@ -25,7 +27,7 @@ type ConsumerOptions struct {
 	Bucket, Account string
 	// Span, if not nil, limits the consumer to its keys. Consumers that run at the same time must have disjoint keys.
 	Span *Span
-	// Concurrency bounds the concurrent calls of the handler, and the spans that are listed at once. The default is 16.
+	// Concurrency bounds the concurrent calls of the handler. The default is 16.
 	Concurrency int
 	// PollInterval is the pause between two questions for the spans that have changes. The default is 100 ms.
 	PollInterval time.Duration
@@ -55,7 +57,8 @@ func (c *Client) ConsumeChanges(ctx context.Context, options ConsumerOptions, ha
 	group, groupCtx := errgroup.WithContext(ctx)
 	concurrency := cmp.Or(options.Concurrency, defaultConsumerConcurrency)
 	consumer := &consumer{
-		client: c, options: options, handle: handle, stop: stop, slots: make(chan struct{}, concurrency), handlers: semaphore.NewWeighted(int64(concurrency)),
+		client: c, options: options, handle: handle, stop: stop, handlers: semaphore.NewWeighted(int64(concurrency)),
+		slots: make(chan struct{}, pagesPerHandler*concurrency), pageSlots: make(chan struct{}, pagesPerHandler*concurrency),
 	}
 	group.Go(func() error { return consumer.pollSpans(groupCtx, group) })
 	group.Go(func() error { return consumer.runCompletePasses(groupCtx) })
@@ -78,7 +81,9 @@ type consumer struct {
 	stop    context.CancelCauseFunc
 	// slots has an element for each worker. A worker locks its span before it takes a slot.
 	slots chan struct{}
-	locks spanLocks
+	// pageSlots has an element for each page from its listing to the first attempt to acknowledge it, which bounds their memory.
+	pageSlots chan struct{}
+	locks     spanLocks
 	// handlers counts the calls of handle, of which each worker can have several.
 	handlers *semaphore.Weighted
 }
@@ -175,16 +180,21 @@ func (c *consumer) consumeSpan(ctx context.Context, lock *spanLock) error {
 
 func (c *consumer) listPages(ctx context.Context, lock *spanLock, pages *pagePipeline) error {
 	for request := (ListChangesRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: new(lock.span)}); ; {
+		c.pageSlots <- struct{}{}
 		callCtx, cancel := limitCall(ctx)
 		page, err := c.client.ListChanges(callCtx, request)
-		if cancel(); err != nil {
-			return err
-		}
-		if len(page.Changes) > 0 {
-			if !pages.tryStart(page.Changes, func() error { return c.processPage(ctx, page.Changes) }) {
-				return pages.err
-			}
+		cancel()
+		isStarted := err == nil && len(page.Changes) > 0 && pages.tryStart(page.Changes, func() error {
+			defer func() { <-c.pageSlots }()
+			return c.processPage(ctx, page.Changes)
+		})
+		if isStarted {
 			c.locks.unlockBelow(lock, pages.getLowestKey())
+		} else {
+			<-c.pageSlots
+		}
+		if err := cmp.Or(err, pages.err); err != nil {
+			return err
 		}
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
 			return nil

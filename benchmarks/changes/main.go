@@ -25,7 +25,7 @@ type options struct {
 	parts, interfaces                       []string
 	metadataSizes                           []int
 	keyCount, callerCount, rangeCount, rate int
-	roundCount                              int
+	roundCount, steadyRangeCount            int
 	duration, steadyDuration                time.Duration
 	hasAscendingKeys                        bool
 }
@@ -46,6 +46,7 @@ func main() {
 	pflag.DurationVar(&o.duration, "duration", 2*time.Second, "for cost and poll: each measured interval")
 	pflag.IntVar(&o.rate, "rate", 100_000, "for steady: labelled puts per second")
 	pflag.IntVar(&o.keyCount, "keys", 2_000_000, "for steady: the keys among which each put chooses at random")
+	pflag.IntVar(&o.steadyRangeCount, "steady-ranges", 0, "for steady: divide the keys into this many ranges first (default: only splits by load)")
 	pflag.BoolVar(&o.hasAscendingKeys, "ascending", false, "for steady: write new keys in ascending order instead")
 	pflag.DurationVar(&o.steadyDuration, "steady-duration", 5*time.Minute, "for steady: the duration of the load")
 	pflag.IntVar(&o.rangeCount, "ranges", 4000, "for poll: the number of ranges")

@@ -18,7 +18,7 @@ const pollBucket = "poll"
 
 // measurePolls measures a cluster of many ranges whose queues are empty, and then single changes in random ones.
 func (f *fixture) measurePolls(ctx context.Context, output io.Writer) error {
-	if err := f.splitRanges(ctx); err != nil {
+	if err := f.splitRanges(ctx, pollBucket, f.rangeCount, f.rangeCount); err != nil {
 		return err
 	}
 	c := f.clients[0]
@@ -63,14 +63,14 @@ func (f *fixture) measurePolls(ctx context.Context, output io.Writer) error {
 
 var errSpansReported = errors.New("a span of an empty queue is reported to have changes")
 
-func (f *fixture) splitRanges(ctx context.Context) error {
+func (f *fixture) splitRanges(ctx context.Context, bucket string, rangeCount, keyCount int) error {
 	admin, err := adminclient.New(f.cluster.Endpoints()[0], f.cluster.CertificateDirectory())
 	if err != nil {
 		return err
 	}
 	var boundaries [][]byte
-	for index := range f.rangeCount + 1 {
-		boundaries = append(boundaries, keys.Encode(pollBucket, formatKey(index)))
+	for index := range rangeCount + 1 {
+		boundaries = append(boundaries, keys.Encode(bucket, formatKey(index*keyCount/rangeCount)))
 	}
 	_, err = adminclient.Scatter(ctx, admin, boundaries, []uint32{0})
 	return err

@@ -44,6 +44,12 @@ func (r *steadyRun) getScheduledTime(putNumber int) time.Time {
 
 // measureLag runs a consumer with its default options beside the load.
 func (f *fixture) measureLag(ctx context.Context, output io.Writer) error {
+	if f.steadyRangeCount > 0 {
+		if err := f.splitRanges(ctx, steadyBucket, f.steadyRangeCount, f.keyCount); err != nil {
+			return err
+		}
+		f.waitUntilIdle()
+	}
 	putCount := max(1, int(f.steadyDuration.Seconds()*float64(f.rate)))
 	r := &steadyRun{fixture: f, startedAt: time.Now(), isWritten: make([]bool, putCount), isHandled: make([]bool, putCount)}
 	consumerCtx, stopConsumer := context.WithCancel(ctx)

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
 func listAllChanges(t *testing.T, c *client.Client, request client.ListChangesRequest) (changes []client.Change) {
@@ -274,4 +276,33 @@ func TestConsumerHandlesEachKeyInOrderAcrossSplitsAndRestarts(t *testing.T) {
 	for index := range keyCount {
 		require.EqualValues(t, writeCount, handledSizes[fmt.Sprint(index)])
 	}
+}
+
+func TestConsumerWorksThroughAProxy(t *testing.T) {
+	p := startClusterWithProxy(t)
+	c, err := client.Dial(newContext(t), client.Config{Endpoints: p.cluster.Endpoints(), Proxy: p.Address, CertificateDirectory: p.cluster.CertificateDirectory()})
+	require.NoError(t, err)
+	defer c.Close()
+	makeChanges(t, c, "clips", 30, nil)
+	service := zephyrv1connect.NewMetadataServiceClient(p.newHTTPClient(certs.RoleClient), p.url, connect.WithProtoJSON())
+	spans, err := service.ListSpans(newContext(t), connect.NewRequest(&zephyrv1.ListSpansRequest{Bucket: "clips"}))
+	require.NoError(t, err)
+	page, err := service.ListChanges(newContext(t), connect.NewRequest(&zephyrv1.ListChangesRequest{Span: spans.Msg.Spans[0], MaxEntries: 1}))
+	require.NoError(t, err)
+	first := page.Msg.Changes[0]
+	_, err = service.AckChanges(newContext(t), connect.NewRequest(&zephyrv1.AckChangesRequest{
+		Entries: []*zephyrv1.ObjectRevision{{Bucket: first.Bucket, Key: first.Key, Revision: first.Revision}},
+	}))
+	require.NoError(t, err)
+
+	ctx, stop := context.WithCancel(newContext(t))
+	defer stop()
+	var handledCount atomic.Int64
+	err = c.ConsumeChanges(ctx, client.ConsumerOptions{OnCompletePass: func(time.Time) { stop() }}, func(_ context.Context, changes []client.Change) error {
+		handledCount.Add(int64(len(changes)))
+		return nil
+	})
+	require.ErrorIs(t, err, context.Canceled)
+	require.EqualValues(t, 3*30-1, handledCount.Load())
+	require.Empty(t, listAllChanges(t, c, client.ListChangesRequest{}))
 }

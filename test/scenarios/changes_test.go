@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
@@ -173,4 +175,36 @@ func TestDamagedChangesAreRebuiltOrReportedByASalvage(t *testing.T) {
 	s.RunFor(settleDelay)
 	require.NoError(t, s.WaitUntilConsistent())
 	require.Equal(t, map[string]int{"objects": 2, "changes": 1}, countRecords(s.salvageStores(damaged).Files))
+}
+
+func TestCallsOfTheChangeQueueNeedFinalization(t *testing.T) {
+	s := newScenario(t, simulation.Options{InitialVersion: clusterversion.V4})
+	requests := []*wire.Message{
+		method.ListChanges.Wrap(&zephyrv1.ListChangesRequest{}), method.AckChanges.Wrap(&zephyrv1.AckChangesRequest{}), method.ListSpans.Wrap(&zephyrv1.ListSpansRequest{}),
+		method.Delete.Wrap(&zephyrv1.DeleteRequest{Bucket: simulation.Bucket, Key: leftKey, ChangeLabel: "label"}),
+	}
+	for _, request := range requests {
+		require.Contains(t, s.waitForReply(s.startCall(s.writerCache, request, callTimeout)).GetError().GetMessage(), "zephyr upgrade finalize")
+	}
+	require.NoError(t, s.FinalizeUpgrade())
+	for _, request := range requests {
+		s.requireSuccess(s.startCall(s.writerCache, request, callTimeout))
+	}
+	s.requireSpansWithChanges()
+}
+
+func TestSpansOfLongKeysTileSeveralPages(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	expected, start := []string{}, ""
+	for index := range 150 {
+		end := fmt.Sprintf("%03d", index) + strings.Repeat("k", 1000)
+		s.splitRange(end)
+		expected, start = append(expected, start+".."+end), end
+	}
+	s.putObject(&zephyrv1.PutRequest{Key: start, ChangeLabel: "label"})
+	s.RunFor(settleDelay)
+	queries := s.observeMessages(func(packet *simloop.Packet) bool { return packet.Message.GetListSpans() != nil })
+	require.Equal(t, append(expected, start+".."), s.listSpans(&zephyrv1.ListSpansRequest{}))
+	require.Len(t, queries.packets, 2)
+	s.requireSpansWithChanges(start + "..")
 }

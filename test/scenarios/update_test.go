@@ -101,7 +101,7 @@ func TestMetadataLimitAppliesAfterTheMerge(t *testing.T) {
 func TestVersion5FieldsNeedFinalization(t *testing.T) {
 	s := newScenario(t, simulation.Options{InitialVersion: clusterversion.V4})
 	s.putObject(&zephyrv1.PutRequest{Key: leftKey})
-	requests := []*zephyrv1.PutRequest{{IfExists: true}, {IfLocation: []byte{}}, {Attributes: []byte{0}}, {ModifiedAt: &timestamppb.Timestamp{}}}
+	requests := []*zephyrv1.PutRequest{{IfExists: true}, {IfLocation: []byte{}}, {Attributes: []byte{0}}, {ChangeLabel: "label"}, {ModifiedAt: &timestamppb.Timestamp{}}}
 	for _, request := range requests {
 		require.Contains(t, s.getPutError(request).GetMessage(), "zephyr upgrade finalize")
 	}
