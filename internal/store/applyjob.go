@@ -28,6 +28,8 @@ type applyJob struct {
 	entries []jobEntry
 	// decoded is memory for a command that only the worker needs.
 	decoded wire.Command
+	// results backs the outcomes of entries.
+	results apply.ResultArena
 }
 
 // applyTask is one replica's part of a job: a run of write entries, or one admin entry.
@@ -123,6 +125,7 @@ func (j *applyJob) mayBlock() bool {
 
 func (j *applyJob) reset() {
 	j.damage = nil
+	j.results.Reset()
 	clear(j.tasks)
 	clear(j.entries)
 	j.tasks, j.entries = j.tasks[:0], j.entries[:0]
@@ -131,6 +134,7 @@ func (j *applyJob) reset() {
 // run is the part of a job that may run on a worker. It ends batch, which is empty, and is repeated if that fails.
 func (j *applyJob) run(batch *apply.Batch, log *raftlog.Log) error {
 	defer batch.Abort()
+	batch.ResultArena = &j.results
 	j.prefetchInputs()
 	for index, entries := range j.listTasks {
 		task := &j.tasks[index]

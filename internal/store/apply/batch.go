@@ -42,6 +42,9 @@ var batchBufferPool = sync.Pool{New: func() any {
 // It ends with Commit, Abort or its first error.
 type Batch struct {
 	*batchBuffers
+	// ResultArena, unless it is nil, provides the memory of Outcome.Results.
+	ResultArena *ResultArena
+
 	machine *StateMachine
 	// isNonBlocking is set by NewNonBlockingBatch.
 	isNonBlocking bool

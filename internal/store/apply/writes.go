@@ -38,15 +38,13 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 	entry.evaluation.UnixNanoseconds, entry.evaluation.LastVersion = command.UnixNanoseconds, state.LastVersion
 	entry.evaluation.RangeVersion, entry.evaluation.Records = clusterversion.GetRangeVersion(state.Range), (*batchReader)(b)
 	entry.result, entry.deletedKeys, entry.recordsDeletes, entry.deleteCount, entry.deletedKeyBytes = nil, nil, state.ImportHistory != nil, 0, 0
-	var results []wire.WriteResult
 	if returnsResults {
-		outcome.Results, results = make([]*wire.WriteResult, len(command.Writes)), make([]wire.WriteResult, len(command.Writes))
+		outcome.Results = b.ResultArena.take(len(command.Writes))
 	}
 	for index, write := range command.Writes {
 		result := &entry.unreturnedResult
 		if returnsResults {
-			result = &results[index]
-			outcome.Results[index], entry.result = result, result
+			result, entry.result = outcome.Results[index], outcome.Results[index]
 		} else {
 			*result = wire.WriteResult{}
 		}
