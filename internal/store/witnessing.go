@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
@@ -27,9 +28,21 @@ func (s *Store) announceEntry(l *leadership, action *replica.Announce) {
 		announcement.LeaderTerm = l.GetTerm()
 	}
 	if affectsReads {
+		s.holdAnnouncements()
 		s.announcer.Announce(r.GetRangeID(), l.gate, action.Index, announcement, action.Witnesses)
 	} else {
 		s.announcer.AnnouncePosition(r.GetRangeID(), l.gate, action.Index, announcement, recovery.GetWitnesses(r.GetDescriptorBefore(action.Index)))
+	}
+}
+
+// holdAnnouncements makes a busy store announce its entries after their sync. From the announcement until a replica
+// has applied the entry, every read of its keys waits there, and so does every LIST of its range.
+func (s *Store) holdAnnouncements() {
+	if !s.log.rounds.IsAligned() {
+		return
+	}
+	if release := s.announcer.Hold(batching.MaxAnnouncementDelay); release != nil {
+		s.log.runAfterSync(release)
 	}
 }
 

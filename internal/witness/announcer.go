@@ -41,11 +41,17 @@ type Announcer struct {
 	streams   []*stream
 	histories historyTable
 	isClosed  bool
+	// isHeld is set from Hold until release, which holdTimer also calls.
+	isHeld    bool
+	release   func()
+	holdTimer *event.Trigger
 }
 
 // NewAnnouncer returns an announcer without connections.
 func NewAnnouncer(loop event.Loop, config AnnouncerConfig) *Announcer {
 	a := &Announcer{loop: loop, config: config, histories: historyTable{loop: loop}}
+	a.release = a.sendHeld
+	a.holdTimer = event.NewTrigger(loop, a.release)
 	event.Every(loop, keepaliveInterval, a.maintainStreams)
 	return a
 }
@@ -64,6 +70,26 @@ func (a *Announcer) AnnouncePosition(rangeID uint64, gate *Gate, index uint64, a
 	if entry := gate.appendEntry(index, announcement, witnesses); entry != nil {
 		entry.isWaivable = true
 		a.sendEntry(rangeID, entry)
+	}
+}
+
+// Hold lets the following announcements wait until release is called, and at most for timeout. release is nil if they wait already.
+// No rule depends on when a message arrives, so this changes only latencies.
+func (a *Announcer) Hold(timeout time.Duration) (release func()) {
+	if a.isHeld {
+		return nil
+	}
+	a.isHeld = true
+	a.holdTimer.ScheduleAfter(timeout)
+	return a.release
+}
+
+func (a *Announcer) sendHeld() {
+	a.isHeld = false
+	for _, s := range a.streams {
+		if len(s.queue) > 0 {
+			s.sender.Schedule()
+		}
 	}
 }
 
@@ -101,7 +127,10 @@ func (a *Announcer) sendEntry(rangeID uint64, entry *gateEntry) {
 		if !isSameList || gate.streams[i].isClosed {
 			gate.streams[i] = a.getStream(witnesses[i])
 		}
-		gate.streams[i].enqueue(delivery{rangeID: rangeID, entry: entry, witnessBit: 1 << i})
+		s := gate.streams[i]
+		if s.queue = append(s.queue, delivery{rangeID: rangeID, entry: entry, witnessBit: 1 << i}); !a.isHeld {
+			s.sender.Schedule()
+		}
 	}
 }
 

@@ -90,11 +90,6 @@ func newStream(loop event.Loop, config *AnnouncerConfig, histories *historyTable
 	return s
 }
 
-func (s *stream) enqueue(d delivery) {
-	s.queue = append(s.queue, d)
-	s.sender.Schedule()
-}
-
 func (s *stream) requestKeepalive() {
 	if s.callCount == 0 {
 		s.needsKeepalive = true

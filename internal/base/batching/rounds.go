@@ -3,6 +3,11 @@ package batching
 import "time"
 
 const (
+	// MaxAnnouncementDelay bounds how long an aligned round's announcements wait for the leader's own sync.
+	MaxAnnouncementDelay = 4 * time.Millisecond
+	// MinEagerBytes of newly committed entries are worth a message to the followers, and a job there.
+	MinEagerBytes = 1 << 10
+
 	// roundSpread is how long the entries of an aligned round take to arrive from all stores.
 	roundSpread = time.Millisecond
 	// writeLead is how long before an aligned round a cache sends its writes, so that the store has read them.
@@ -56,7 +61,7 @@ func (r *Rounds) StartRound(now time.Duration, wallTime time.Time) {
 // GetNextStart returns the earliest time of the next round.
 func (r *Rounds) GetNextStart() time.Duration {
 	start := r.lastStart + r.pacer.interval
-	if r.isAligned() {
+	if r.IsAligned() {
 		start = r.lastStart - r.lastPhase + proposalRounds.MaxInterval
 	}
 	if r.hasArrivalDuringLastRound {
@@ -67,13 +72,14 @@ func (r *Rounds) GetNextStart() time.Duration {
 
 // GetSyncDelay returns how long the log should wait for the entries of other stores.
 func (r *Rounds) GetSyncDelay(wallTime time.Time) time.Duration {
-	if !r.isAligned() {
+	if !r.IsAligned() {
 		return 0
 	}
 	return max(roundSpread-getRoundPhase(wallTime), 0)
 }
 
-func (r *Rounds) isAligned() bool { return r.pacer.interval >= proposalRounds.MaxInterval*3/4 }
+// IsAligned reports whether the store is busy enough to start its rounds by the wall clock.
+func (r *Rounds) IsAligned() bool { return r.pacer.interval >= proposalRounds.MaxInterval*3/4 }
 
 // GetWriteDelay returns how long a busy cache holds a write at wallTime, which would otherwise wait for the same
 // aligned round at the store. With a wrong clock or a long path, it waits for up to one round more.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -150,11 +151,11 @@ func (l *Leader) HandleWitnessed(index uint64) Actions {
 	return r.getActions()
 }
 
-// broadcastUrgentCommit tells the followers at once of a commit that may change the descriptor. For
-// writes, the next append or heartbeat carries the commit index soon enough, and saves half the messages.
+// broadcastUrgentCommit tells the followers at once of a commit that may change the descriptor, or for which
+// reads are likely to wait. For a few writes, the next append or heartbeat carries the commit index soon enough, and saves half the messages.
 func (l *Leader) broadcastUrgentCommit() {
 	r := l.replica
-	if r.log.Commit > l.seenCommit && (l.phase == phaseElected || l.adminEntry != nil) {
+	if r.log.Commit > l.seenCommit && (l.phase == phaseElected || l.adminEntry != nil || r.log.CountCommittedBytes(l.seenCommit) >= batching.MinEagerBytes) {
 		r.raft.BroadcastCommit()
 	}
 	l.seenCommit = r.log.Commit
