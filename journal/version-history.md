@@ -54,14 +54,5 @@ The Go client's core copies Put and Delete field by field, and at first dropped 
 
 ## Cost
 
-`BenchmarkLongHistory` in `internal/store/apply` times one replica on one key, in microseconds per call, with the encoding of the request. Each row is one run on two
-CPUs of a busy machine.
-
-| Metadata, bytes | Versions | Put | GetVersion | Listed version | Removal of the latest | Removal of an old one | One promotion past all those removed |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 64 | 1,000 | 5.4 | 7.6 | 0.4 | 5.5 | 6.3 | 139 |
-| 64 | 1,000,000 | 4.0 | 19 | 0.8 | 9.2 | 6.1 | 25,000 |
-| 8,000 | 1,000 | 33 | 69 | 40 | 40 | 23 | 507 |
-| 8,000 | 100,000 | 91 | 65 | 29 | 35 | 24 | 43,000 |
-
-The last column passes the tombstones of half of the history, and holds up its range for that long. It cannot be bounded, because replicas have different tombstones.
+[The figures](../docs/performance.md#version-history) of `BenchmarkLongHistory` show that a small put costs no more with a million versions than with a thousand. A promotion past
+500,000 tombstones held up its range for 25 ms. That seek cannot be bounded, because replicas have different tombstones and must get the same result.
