@@ -18,6 +18,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [A full disk](full-disk.md)
 - [Nodes that are degraded and not dead](degraded-nodes.md)
 - [Rebuilding a system range under a new epoch](system-range-rebuild.md)
+- [A fenced witness counts as an acknowledgement](fenced-witnesses.md)
 - [Maintenance: who decides that a machine may stop](maintenance.md)
 - [One health monitor, and leaders with slow disks](health-monitor.md)
 - [Hedges and failure detection](failover.md)
@@ -267,7 +268,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A move kept handing its range to a store without witnesses](bugs/move-chooses-blocked-successor.md)
 - [Ranges waited for evidence that they did not need](bugs/needless-evidence.md)
 - [A needless wait, and two wrong lines of `status`](bugs/needless-waits-in-status.md)
-- [A cell that has just joined is not found (open)](bugs/new-cell-is-not-found.md)
+- [A cell that has just joined is not found](bugs/new-cell-is-not-found.md)
 - [One failing link stopped ranges for the clients of a cache](bugs/one-link-cuts-cache-off.md)
 - [A very old range counted as recovered, and its recovery repeated versions](bugs/old-range-counts-as-recovered.md)
 - [A witness at the address of a dead cache called valid writes invalid](bugs/other-role-at-cache-address.md)

@@ -106,7 +106,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.announcer = witness.NewAnnouncer(s.loop, witness.AnnouncerConfig{
 		OnAdvance: s.handleGateAdvance,
 		OnInit:    s.handleWitnessInit,
-		IsRevoked: s.peers.IsWitnessRevoked,
+		IsRevoked: s.peers.IsWitnessRevoked, IsFenced: s.peers.IsWitnessFenced,
 
 		OnSessionChange: s.discardAcknowledgements, OnBaselinesMissing: s.scheduleBaselines,
 	})

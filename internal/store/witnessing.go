@@ -6,6 +6,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
@@ -46,10 +47,16 @@ func (s *Store) holdAnnouncements() {
 	}
 }
 
-// waiveWitnesses opens the gate for the entries that every voter has and no read depends on, and
-// reports whether there were any. l may be nil.
+// waiveWitnesses opens the gate for the entries that no read and no proof depends on, and reports whether there were any.
+// A proof cannot deny one that every voter has, or from version 5 on one whose witnesses are all revoked. l may be nil.
 func (l *leadership) waiveWitnesses() bool {
-	return l != nil && l.gate.IsWaivable() && l.gate.Waive(l.GetUnanimousIndex())
+	if l == nil || !l.gate.IsWaivable() {
+		return false
+	}
+	if l.gate.HasOnlyRevokedWitnesses() && clusterversion.GetRangeVersion(l.replica.GetDescriptor()) >= clusterversion.V5 {
+		return l.gate.Waive(l.gate.GetWitnessedIndex() + 1)
+	}
+	return l.gate.Waive(l.GetUnanimousIndex())
 }
 
 // listUnwitnessedVoters returns the silent voters that keep an entry of r without a witness quorum from committing.
@@ -107,6 +114,9 @@ func (s *Store) sendBaseline(l *leadership, d *wire.Descriptor) {
 func (s *Store) handleRosterChange() {
 	s.announcer.RecheckRevocations()
 	for _, r := range s.replicas.list() {
+		if r.leader != nil && r.leader.gate.RecheckFences(s.peers.IsWitnessFenced) {
+			s.handleGateAdvance(r.GetRangeID(), r.leader.gate)
+		}
 		r.execute(r.HandleRosterChange())
 	}
 }

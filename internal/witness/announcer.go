@@ -24,6 +24,8 @@ type AnnouncerConfig struct {
 	OnInit func(tag *wire.TagInit, reply func(position routing.Position, gate *Gate))
 	// IsRevoked reports whether the revocation of a witness has been published.
 	IsRevoked func(witnessID uint32) bool
+	// IsFenced implies IsRevoked, and means that no cache can use the witness even with stopped clocks.
+	IsFenced func(witnessID uint32) bool
 	// OnSessionChange reports that a witness may have told a restarted store that it knows of no later
 	// entry. Leaders must discard their followers' acknowledgements of uncommitted entries, which that
 	// store may have forgotten. It precedes the calls of OnAdvance that depend on the new session.

@@ -59,6 +59,7 @@ func newFixture(t *testing.T) *fixture {
 		},
 		OnSessionChange: func() {}, OnBaselinesMissing: func(*wire.Member) {},
 		IsRevoked: func(id uint32) bool { return f.isRevoked[id] },
+		IsFenced:  func(uint32) bool { return false },
 	})
 	f.announcer.Retain(f.members)
 	f.cache = rpc.NewPool(f.StartProcess("cache"))

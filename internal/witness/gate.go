@@ -30,8 +30,8 @@ type gateEntry struct {
 	gate         *Gate
 	announcement *wire.Announcement
 	witnesses    []*wire.Member
-	// Each has one bit for each of witnesses.
-	acknowledged, revoked uint8
+	// Each has one bit for each of witnesses. Those of fenced are also in revoked.
+	acknowledged, revoked, fenced uint8
 	// isWaivable means that no read depends on the announcement. See [Gate.Waive].
 	isWaivable, isWaived bool
 	// needsQuorum is false for the recovery witnesses of a system range.
@@ -64,7 +64,12 @@ func (g *Gate) IsBlocked() bool { return len(g.entries) > 0 }
 // IsWaivable reports whether no read depends on the announcement of the first entry without a quorum:
 // it came from [Announcer.AnnouncePosition], or all its witnesses are revoked.
 func (g *Gate) IsWaivable() bool {
-	return g.IsBlocked() && (g.entries[0].isWaivable || bits.OnesCount8(g.entries[0].revoked) == routing.WitnessCount)
+	return g.IsBlocked() && g.entries[0].isWaivable || g.HasOnlyRevokedWitnesses()
+}
+
+// HasOnlyRevokedWitnesses reports whether all witnesses of the first entry without a quorum are revoked.
+func (g *Gate) HasOnlyRevokedWitnesses() bool {
+	return g.IsBlocked() && bits.OnesCount8(g.entries[0].revoked) == routing.WitnessCount
 }
 
 // Waive lets such entries up to index pass without a witness quorum, and reports whether the
@@ -134,13 +139,33 @@ func (e *gateEntry) isPending() bool {
 		return false
 	}
 	// One recovery witness is enough, because it takes a commit of the system range to revoke the others.
-	return e.acknowledged == 0 || e.needsQuorum && !IsQuorum(bits.OnesCount8(e.acknowledged), bits.OnesCount8(e.revoked&^e.acknowledged))
+	counted := e.acknowledged | e.fenced
+	return e.acknowledged == 0 || e.needsQuorum && !IsQuorum(bits.OnesCount8(counted), bits.OnesCount8(e.revoked&^counted))
+}
+
+// markFenced lets the fenced witnesses count as acknowledgements. Every barrier then has both of the others.
+func (e *gateEntry) markFenced(isFenced func(witnessID uint32) bool) {
+	for i, witness := range e.witnesses {
+		if e.revoked&(1<<i) != 0 && isFenced(witness.Id) {
+			e.fenced |= 1 << i
+		}
+	}
+}
+
+// RecheckFences is called when AnnouncerConfig.IsFenced may have changed. It reports whether the witnessed index rose.
+func (g *Gate) RecheckFences(isFenced func(witnessID uint32) bool) (hasAdvanced bool) {
+	for _, entry := range g.entries {
+		if entry != nil {
+			entry.markFenced(isFenced)
+		}
+	}
+	return g.advance()
 }
 
 // IsQuorum reports whether an entry may commit if acknowledgedCount of its witnesses have it and
 // revokedCount of the others are revoked.
 //
-// A revoked witness does not count as an acknowledgement: it is only no longer waited for. So two
+// A revoked witness that is not fenced does not count as an acknowledgement: it is only no longer waited for. So two
 // witnesses can both miss a committed entry only if both are revoked, and one that answers after
 // its revocation, because its clocks and a cache's were stopped, causes no stale read.
 func IsQuorum(acknowledgedCount, revokedCount int) bool {

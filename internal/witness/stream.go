@@ -129,6 +129,7 @@ func (s *stream) flush() {
 	case s.isRevoked:
 		for _, d := range queue {
 			d.entry.revoked |= d.witnessBit
+			d.entry.markFenced(s.config.IsFenced)
 		}
 		s.advanceGates(queue)
 	case !s.peer.CheckResponsiveness():

@@ -13,7 +13,7 @@ The cost is four bytes per peer and heartbeat. `TestBrokenLinkOfAFailingLeaderDi
 ## Two stores in turn: a wait that stays
 
 C is down for 5 s. Then B goes down and C returns. A and C wait for B, or for `zephyr remove`, which `status` names.
-`TestKnownBugReturnedAbsentVoterFormsNoMajority` shows it.
+`TestReturnedAbsentVoterFormsNoMajority` shows it.
 
 If B's witness is down with it, one of two waits is needed. Suppose that machines A and C may commit:
 

@@ -18,4 +18,4 @@
 
 The store therefore gives up availability, and never applies a write twice.
 
-**Test.** `dedup.TestKnownBugExcessOfFutureWritesRefusesNewOnesAtTheirDates`.
+**Test.** `dedup.TestExcessOfFutureWritesRefusesNewOnesAtTheirDates`.

@@ -1,4 +1,4 @@
-# A cell that has just joined is not found (open)
+# A cell that has just joined is not found
 
 **Found by** a reproduction script of another bug, in one of five runs.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The admin API takes the list of cells from its own cell's copy of the directory, which the root updates twice a second.
 
-**Not fixed.** No fix was tried. Asking the root would not be enough, because the controller that moves the range uses the same copy.
+**Fix.** Asking the root is not enough, because the controller that moves the range uses the same copy. So a request for a cell that only the root knows waits until the copy has it.
 
-**Cost.** The command changes nothing, and must be repeated.
+**Cost.** The refusal of an unknown cell takes one more call.
 
-**Test.** `TestKnownBugCellOmitsAnotherThatHasJustJoined` shows the outdated copy.
+**Test.** `TestRequestWaitsForACellThatOnlyTheRootKnows`.

@@ -13,10 +13,14 @@ that its log is complete, and it elects a leader with the third store. Witnesses
 a second kind of acknowledgement in the commit gate, and was not built. `zephyr remove` of the store ends the wait. If the store returns with one of its links
 cut, the wait continues, and in two of four such runs `status` did not show it.
 
+**Later fix.** The proof changed instead of the gate. In a user range it now needs one witness whose lease the controller has renewed since the boot, which costs
+nothing, because such a replica needs the controller anyway. Three revoked witnesses then prove nothing, so from version 5 on their range commits with a majority:
+`TestRangeWithRevokedWitnessesNeedsOnlyAMajority`. Without the new condition, `TestRevokedWitnessesProveNothingToAnOldDisk` loses a write.
+
 **Cause of the missing status line.** With three revoked witnesses, every follower counted as reaching a quorum of them. So the two stores kept passing the
 leadership to each other, and each new leader had yet to notice the wait.
 
 **Fix of the status line.** Such a leader keeps its range while no store reaches one of the voters. It still hands over if only its own link to that voter is broken. `status` then
 named the store in 40 of 40 samples, and a read succeeded during the wait. The fix has no cost.
 
-**Tests.** `TestKnownBugRangeWithRevokedWitnessesWaitsForADeadVoter` and `TestLeaderWithRevokedWitnessesKeepsNamingTheDeadVoter`.
+**Tests.** `TestRangeOfVersion4WithRevokedWitnessesWaitsForADeadVoter` and `TestLeaderWithRevokedWitnessesKeepsNamingTheDeadVoter`.

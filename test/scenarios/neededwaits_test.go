@@ -44,8 +44,8 @@ func TestReturnedAbsentVoterLosesNoWrite(t *testing.T) {
 	}
 }
 
-// Two voters remove the range's revoked witnesses while the third is absent. Those witnesses then prove a log
-// complete that lacks later writes, so a skip on their proof must not let the absent voter count.
+// Two voters remove the range's revoked witnesses while the third is absent. Those witnesses then prove nothing,
+// and a skip on the proof of others must not let the absent voter count.
 func TestProofBesideAnAbsentVoterLosesNoWrite(t *testing.T) {
 	for _, losesWrite := range []bool{false, true} {
 		t.Run(fmt.Sprint("disk loses a write=", losesWrite), func(t *testing.T) {
@@ -71,9 +71,15 @@ func TestProofBesideAnAbsentVoterLosesNoWrite(t *testing.T) {
 				s.SetIsolated(witness, false)
 			}
 			for _, store := range []*node{restored, absent} {
-				s.pollUntil(store.Name+" has skipped the silent voter", func() bool {
+				hasSkipped := func() bool {
 					return slices.ContainsFunc(s.queryEvidence(store, rangeID), (*wire.ReplicaEvidence).GetIsAdmitted)
-				})
+				}
+				if losesWrite {
+					s.RunFor(2 * maxSkipDuration)
+					require.False(t, hasSkipped())
+				} else {
+					s.pollUntil(store.Name+" has skipped the silent voter", hasSkipped)
+				}
 			}
 			s.RunFor(2 * maxSkipDuration) // An election would discard the write.
 			current.Start()

@@ -109,7 +109,7 @@ func TestCellWithoutWitnessesSurvivesTheLossOfAStore(t *testing.T) {
 }
 
 // A majority and all witnesses run. This test must fail once the range serves: see journal/bugs/absent-voter.md.
-func TestKnownBugReturnedAbsentVoterFormsNoMajority(t *testing.T) {
+func TestReturnedAbsentVoterFormsNoMajority(t *testing.T) {
 	newScenario(t, simulation.Options{}).requireWaitBesideReturnedVoter()
 }
 

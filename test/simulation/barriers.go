@@ -14,7 +14,7 @@ import (
 
 // barrierMonitor checks the invariant behind the read rule, from messages alone: once any store has
 // shown a newer version of a key, no two witnesses report bounds that an older version would pass.
-// Two revoked witnesses may, except to checks that caches sent after the revocation.
+// Two revoked witnesses may, and so may a fenced one beside any other, except to checks that caches sent after the revocation.
 //
 // A history shows a broken barrier only if a cache holds that very version, asks those two
 // witnesses, and is read just then. The monitor needs none of the three.
@@ -244,5 +244,6 @@ func (m *barrierMonitor) recordMissedWrite(view *keyView, added missedWrite, bou
 func (m *barrierMonitor) canFormBarrier(a, b missedWrite) bool {
 	revocations, now := m.cluster.revocations, m.cluster.Now()
 	areRevoked := revocations.isRevoked(a.witnessID, now) && revocations.isRevoked(b.witnessID, now)
-	return a.witnessID != b.witnessID && (!areRevoked || a.isLate && b.isLate)
+	isOneFenced := revocations.isFenced(a.witnessID) || revocations.isFenced(b.witnessID)
+	return a.witnessID != b.witnessID && (!areRevoked && !isOneFenced || a.isLate && b.isLate)
 }

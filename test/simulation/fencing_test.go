@@ -80,6 +80,7 @@ func TestScriptExitOfOneLeaseHolderEndsTheWait(t *testing.T) {
 				s.Heal()
 				s.separate(slices.Delete(group, index, index+1)...)
 				require.Less(t, s.measureWrite(), leaseWait)
+				s.RunFor(time.Second) // A fenced first witness lets the write pass before the second revocation.
 				require.Equal(t, 2, s.countRevoked())
 				s.StartAll()
 			})

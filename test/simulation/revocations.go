@@ -58,3 +58,9 @@ func (m *revocationMonitor) isRevoked(witnessID uint32, at time.Duration) bool {
 	}
 	return false
 }
+
+// isFenced reports whether the newest roster that a store has been sent fences a witness.
+func (m *revocationMonitor) isFenced(witnessID uint32) bool {
+	known := m.publications[routing.GetIssuingCell(witnessID)]
+	return len(known) > 0 && routing.IsFenced(known[len(known)-1].roster, witnessID)
+}

@@ -35,6 +35,11 @@ func IsRevoked(roster *wire.Roster, witnessID uint32) bool {
 		!slices.Contains(roster.GetWitnessIds(), witnessID)
 }
 
+// IsFenced reports whether roster proves that witnessID is revoked, and that no cache can use it even with stopped clocks.
+func IsFenced(roster *wire.Roster, witnessID uint32) bool {
+	return IsRevoked(roster, witnessID) && roster.Unfenced != nil && !slices.Contains(roster.Unfenced.Ids, witnessID)
+}
+
 // GetTag returns the tag of d.
 func GetTag(d *wire.Descriptor) Tag { return Tag{RangeID: d.RangeId, WitnessEpoch: d.WitnessEpoch} }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -152,22 +151,4 @@ func TestRootRefusesInvalidCells(t *testing.T) {
 		modify(report)
 		require.Contains(t, f.call(&wire.Control{Body: &wire.Control_CellReport{CellReport: report}}).GetError().GetMessage(), expected)
 	}
-}
-
-// See journal/bugs/new-cell-is-not-found.md.
-func TestKnownBugCellOmitsAnotherThatHasJustJoined(t *testing.T) {
-	t.Parallel()
-	f := &fixture{Cluster: simulation.NewCluster(1, simulation.Options{CellCount: 2}), t: t}
-	t.Cleanup(f.Close)
-	f.Filter = func(packet *simloop.Packet) bool { // Cell 2 joins between two reports of cell 1.
-		report := packet.Message.GetControl().GetCellReport()
-		return report == nil || (report.Cell.Id == 2) == (f.Now() > 5*time.Second)
-	}
-	require.NoError(t, f.Bootstrap())
-	f.caller = member.NewCaller(f.StartProcess("test"), func(uint32) []string { return []string{f.GetNodes(1, simulation.RoleStore)[0].Address} })
-	listCells := func(cell uint32) []uint32 {
-		return f.requireCall(&wire.Control{Cell: cell, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}).GetListCells().GetCells()
-	}
-	require.Equal(t, []uint32{1, 2}, listCells(0))
-	require.Equal(t, []uint32{1}, listCells(1))
 }

@@ -15,7 +15,8 @@ import (
 
 // A lease does not run out on a machine whose clocks have stopped. So if a witness is revoked while it
 // and a cache are silent, it may still answer that cache: it is unfenced. A stale read needs the answers
-// of two revoked witnesses, so each registration may have one unfenced witness, and never a second.
+// of two revoked witnesses, so each registration may have one unfenced witness, and never a second. Every other
+// revoked witness is fenced, and counts as an acknowledgement in the commit gate.
 //
 // The second revocation waits until one of the three nodes confirms, or is known to have exited: its
 // address refuses connections or has another process, or an operator has removed it. That evidence
@@ -76,8 +77,19 @@ func (g *registry) recordFencedWitness(witnessID uint32) {
 		if cache.UnfencedWitness != nil && cache.UnfencedWitness.Id == witnessID {
 			cache.UnfencedWitness = nil
 			g.members.save()
+			g.members.cell.storage.runAfterCommits(g.members.notifyStores)
 		}
 	}
+}
+
+func (g *registry) listUnfencedWitnesses() *wire.UnfencedWitnesses {
+	unfenced := &wire.UnfencedWitnesses{}
+	for _, cache := range g.registrations {
+		if id := cache.UnfencedWitness.GetId(); id != 0 && !slices.Contains(unfenced.Ids, id) {
+			unfenced.Ids = append(unfenced.Ids, id)
+		}
+	}
+	return unfenced
 }
 
 func (m *membership) awaitsEvidence(n *node) bool {

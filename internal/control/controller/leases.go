@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 )
@@ -138,13 +139,15 @@ func (m *membership) finishReleasedRevocation(witnessID uint32) {
 func (m *membership) finishRevocation(n *node, reason string) {
 	m.cell.events.add("revoke", 0, "witness %s with ID %d is revoked: %s", n.getName(), n.Id, reason)
 	m.remove(n)
-	m.cell.storage.runAfterCommits(func() {
-		for _, other := range m.nodes {
-			if other.isStore() {
-				sendRosterChange(other.conn)
-			}
+	m.cell.storage.runAfterCommits(m.notifyStores)
+}
+
+func (m *membership) notifyStores() {
+	for _, n := range m.nodes {
+		if n.isStore() {
+			sendRosterChange(n.conn)
 		}
-	})
+	}
 }
 
 // sendRosterChange does nothing if conn is nil. The node's next heartbeat has the same effect.
@@ -159,6 +162,9 @@ func sendRosterChange(conn event.Conn) {
 func (m *membership) getStoreRoster() *wire.Roster {
 	roster := m.getRoster(func(*node) bool { return true })
 	roster.FencedStoreIds = m.record.RecoveryFence.GetStoreIds()
+	if m.cell.getClusterVersion() >= clusterversion.V5 && !m.record.MayHaveUnregisteredCaches {
+		roster.Unfenced = m.registry.listUnfencedWitnesses()
+	}
 	return roster
 }
 

@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -162,6 +163,8 @@ func TestManualSplitStaysPinnedAfterAMigration(t *testing.T) {
 
 func TestStatusCountsARangeThatWaitsForAVoterAsUnavailable(t *testing.T) {
 	t.Parallel()
+	// From version 5 on, a range needs only a majority once its witnesses are revoked.
+	versions := map[string]clusterversion.Version{"with all witnesses": clusterversion.V4}
 	for name, killVoter := range map[string]func(f *fixture, voter, other *simulation.Node){
 		"with all witnesses": func(f *fixture, voter, _ *simulation.Node) {
 			for _, node := range append(f.listWitnesses("key"), voter) {
@@ -177,7 +180,7 @@ func TestStatusCountsARangeThatWaitsForAVoterAsUnavailable(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true, WitnessCount: 6})
+			f := newFixture(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true, WitnessCount: 6, InitialVersion: versions[name]})
 			stores := f.GetNodes(1, simulation.RoleStore)
 			f.blockPlannedMoves()
 			f.moveRange("key", stores[3:]...)

@@ -47,6 +47,26 @@ func (s *service) listCells(ctx context.Context, query *wire.ListCells, timeout 
 	return first.response.GetListCells(), nil
 }
 
+// listCellsWith is listCells for a request that names cell, unless that is 0. If only the root knows the cell yet, it
+// waits until the directory of the cache's own cell does too.
+func (s *service) listCellsWith(ctx context.Context, query *wire.ListCells, cell uint32) (*wire.ListCellsResponse, error) {
+	for {
+		directory, err := s.listCells(ctx, query, electionTimeout)
+		if err != nil || cell == 0 || findCell(directory, cell) != nil {
+			return directory, err
+		}
+		response, err := s.callController(ctx, &wire.Control{Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}, probeTimeout)
+		if err != nil || findCell(response.GetListCells(), cell) == nil {
+			return directory, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cell %d has joined, and cell %d has not learned of it yet", cell, s.self.Cell))
+		case <-time.After(splitRetryDelay):
+		}
+	}
+}
+
 // discoverCells is listCells for any outage. Without a controller it lists the cells that the
 // stores know, and no cell for key.
 func (s *service) discoverCells(ctx context.Context, key []byte) *wire.ListCellsResponse {

@@ -61,7 +61,7 @@ func (s *service) drainNode(ctx context.Context, drain *zephyrv1.DrainRequest) (
 }
 
 func (s *service) drainCell(ctx context.Context, drain *zephyrv1.DrainRequest) (*zephyrv1.DrainResponse, error) {
-	directory, err := s.listCells(ctx, &wire.ListCells{}, electionTimeout)
+	directory, err := s.listCellsWith(ctx, &wire.ListCells{}, drain.Cell)
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func (s *service) Split(
 	control := &wire.Control_Split{Split: split}
 	var leftAt time.Time // when the cell that the directory names first denied having the key
 	for {
-		directory, err := s.listCells(ctx, &wire.ListCells{Key: key, BriefForCell: &split.Cell}, electionTimeout)
+		directory, err := s.listCellsWith(ctx, &wire.ListCells{Key: key, BriefForCell: &split.Cell}, split.Cell)
 		if err != nil {
 			return nil, err
 		}
@@ -112,7 +112,7 @@ func (s *service) Recover(
 func (s *service) callRangeCell(
 	ctx context.Context, cell uint32, control *wire.Control, timeout time.Duration,
 ) (response *wire.ControlResponse, err error) {
-	directory, err := s.listCells(ctx, &wire.ListCells{}, electionTimeout)
+	directory, err := s.listCellsWith(ctx, &wire.ListCells{}, cell)
 	if err != nil {
 		return nil, err
 	}

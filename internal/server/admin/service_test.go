@@ -13,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -24,6 +25,13 @@ import (
 func startService(t *testing.T, prepare func(*simulation.Cluster), afterRegistration ...func(*simulation.Cluster)) zephyrv1connect.AdminServiceHandler {
 	cluster := simulation.NewCluster(1, simulation.Options{CellCount: 2, WitnessCount: 4, CacheCount: 1})
 	t.Cleanup(cluster.Close)
+	return startServiceOf(t, cluster, prepare, afterRegistration...)
+}
+
+// startServiceOf is startService for a cluster that has yet to be bootstrapped.
+func startServiceOf(
+	t *testing.T, cluster *simulation.Cluster, prepare func(*simulation.Cluster), afterRegistration ...func(*simulation.Cluster),
+) zephyrv1connect.AdminServiceHandler {
 	require.NoError(t, cluster.Bootstrap())
 	process := cluster.StartProcess("admin")
 	self, joinAddresses := &wire.Node{Role: simulation.RoleCache, Cell: 1, Name: "cache-2a", Address: process.Address()}, []string{"store-1a"}
@@ -131,5 +139,21 @@ func TestStatusReportsACellThatIsDown(t *testing.T) {
 
 		_, err = service.ListRanges(t.Context(), connect.NewRequest(&zephyrv1.ListRangesRequest{}))
 		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	})
+}
+
+func TestRequestWaitsForACellThatOnlyTheRootKnows(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := simulation.NewCluster(1, simulation.Options{CellCount: 2})
+		t.Cleanup(cluster.Close)
+		var resumesAt time.Duration
+		cluster.Filter = func(packet *simloop.Packet) bool { // Cell 2 joins between two reports of cell 1.
+			report := packet.Message.GetControl().GetCellReport()
+			return report == nil || (report.Cell.Id == 2) == (cluster.Now() > 5*time.Second) || resumesAt > 0 && cluster.Now() > resumesAt
+		}
+		service := startServiceOf(t, cluster, func(*simulation.Cluster) {}, func(*simulation.Cluster) { resumesAt = cluster.Now() + time.Second })
+		_, err := service.Split(t.Context(), connect.NewRequest(&zephyrv1.SplitRequest{Bucket: "clips", Cell: 2}))
+		require.NoError(t, err)
 	})
 }

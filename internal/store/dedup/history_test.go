@@ -113,7 +113,7 @@ func TestExcessOfFutureWritesRefusesOnlyTheirOwnDates(t *testing.T) {
 }
 
 // The history keeps only the dates of the writes beyond MaxHistoryWrites, and refuses new writes with those dates.
-func TestKnownBugExcessOfFutureWritesRefusesNewOnesAtTheirDates(t *testing.T) {
+func TestExcessOfFutureWritesRefusesNewOnesAtTheirDates(t *testing.T) {
 	const offset = 8 * time.Hour
 	c := newLoadedTable(t)
 	c.clockOffset = offset

@@ -24,6 +24,11 @@ func (t *rosterTable) IsWitnessRevoked(witnessID uint32) bool {
 	return witnessID != 0 && routing.IsRevoked(t.rosters[routing.GetIssuingCell(witnessID)], witnessID)
 }
 
+// IsWitnessFenced is routing.IsFenced for the newest roster of the witness's cell.
+func (t *rosterTable) IsWitnessFenced(witnessID uint32) bool {
+	return witnessID != 0 && routing.IsFenced(t.rosters[routing.GetIssuingCell(witnessID)], witnessID)
+}
+
 // keepRoster keeps roster, which may be nil, if it is the newest of its cell.
 func (t *rosterTable) keepRoster(roster *wire.Roster) {
 	if known := t.rosters[roster.GetCell()]; roster != nil && (known == nil || roster.Version > known.Version) {

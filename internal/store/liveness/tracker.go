@@ -215,11 +215,15 @@ func (t *Tracker) NeedsEveryTick() bool {
 func (t *Tracker) ReachesWitnessQuorum(storeID uint32, witnesses []*wire.Member) bool {
 	reachableCount, revokedCount := 0, 0
 	for _, member := range witnesses {
-		if t.IsWitnessRevoked(member.Id) {
-			revokedCount++
-		} else if t.findPeer(storeID).reportsWitness(member.Id) {
+		switch isRevoked := t.IsWitnessRevoked(member.Id); {
+		case t.IsWitnessFenced(member.Id) || !isRevoked && t.findPeer(storeID).reportsWitness(member.Id):
 			reachableCount++
+		case isRevoked:
+			revokedCount++
 		}
+	}
+	if !slices.ContainsFunc(witnesses, func(member *wire.Member) bool { return t.findPeer(storeID).reportsWitness(member.Id) }) {
+		return !slices.ContainsFunc(witnesses, func(member *wire.Member) bool { return !t.IsWitnessRevoked(member.Id) })
 	}
 	return witness.IsQuorum(reachableCount, revokedCount)
 }

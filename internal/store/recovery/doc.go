@@ -50,8 +50,8 @@
 // An entry commits only after witnesses have acknowledged its position, or after every voter has it, so
 // that no minority of disks can lose it. It takes two of a range's three witnesses, but only one in a
 // system range or after revocations. So the proof takes three witnesses that know of no entry beyond
-// the reachable logs. In a user range two are enough, if the controller has renewed their leases since
-// the boot. Four details make their word complete:
+// the reachable logs. In a user range the controller must have renewed the lease of one since the boot,
+// because an entry needs no witness once all are revoked. Two are enough if it has renewed both. Four details make their word complete:
 //
 //   - A witness that restarts forgets its positions. It counts again once the range's leader has sent
 //     it a baseline: the end of the log, confirmed by a ReadIndex round.

@@ -81,8 +81,8 @@ func checkProof(d *wire.Descriptor, answers map[string]witnessAnswer, reachable 
 		}
 	}
 	switch {
-	// An entry may have reached only one witness, in a system range or after revocations.
-	case proofCount >= routing.WitnessQuorum || proofCount+unconfirmedCount == routing.WitnessCount:
+	// An entry may have reached only one witness, in a system range or after revocations, and none if all three are revoked.
+	case proofCount >= routing.WitnessQuorum || proofCount+unconfirmedCount == routing.WitnessCount && (proofCount > 0 || len(d.Witnesses) == 0):
 		return ""
 	case len(witnesses) == 0:
 		return fmt.Sprintf("range %d has no witnesses, so an old disk could go unnoticed", d.RangeId)

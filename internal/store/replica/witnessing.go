@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -95,7 +96,8 @@ func (r *Replica) hasOnlyRevokedWitnesses() bool {
 
 // needsDeadVoter reports whether an entry needs every voter under any leader, and no store reaches one of them.
 func (r *Replica) needsDeadVoter() bool {
-	return r.hasOnlyRevokedWitnesses() && slices.ContainsFunc(r.ListCountedVoters(), func(voter *wire.Replica) bool { return r.env.Peers.HasExceededAbsenceTimeout(voter.Store.Id) })
+	return r.hasOnlyRevokedWitnesses() && clusterversion.GetRangeVersion(r.GetDescriptor()) < clusterversion.V5 &&
+		slices.ContainsFunc(r.ListCountedVoters(), func(voter *wire.Replica) bool { return r.env.Peers.HasExceededAbsenceTimeout(voter.Store.Id) })
 }
 
 func (l *Leader) canChangeWitnesses() bool {

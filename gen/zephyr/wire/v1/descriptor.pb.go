@@ -849,8 +849,11 @@ type Roster struct {
 	WitnessIds []uint32 `protobuf:"varint,4,rep,packed,name=witness_ids,json=witnessIds,proto3" json:"witness_ids,omitempty"`
 	// The stores of the cell's RecoveryFence.
 	FencedStoreIds []uint32 `protobuf:"varint,10,rep,packed,name=fenced_store_ids,json=fencedStoreIds,proto3" json:"fenced_store_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a store, from version 5 on. If it is set, every other revoked witness is fenced: no cache can form a barrier
+	// with its answer, whatever the clocks do.
+	Unfenced      *UnfencedWitnesses `protobuf:"bytes,11,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -914,6 +917,58 @@ func (x *Roster) GetWitnessIds() []uint32 {
 func (x *Roster) GetFencedStoreIds() []uint32 {
 	if x != nil {
 		return x.FencedStoreIds
+	}
+	return nil
+}
+
+func (x *Roster) GetUnfenced() *UnfencedWitnesses {
+	if x != nil {
+		return x.Unfenced
+	}
+	return nil
+}
+
+// UnfencedWitnesses are the revoked witnesses that would still answer a cache if the clocks of both had stopped.
+type UnfencedWitnesses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfencedWitnesses) Reset() {
+	*x = UnfencedWitnesses{}
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfencedWitnesses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfencedWitnesses) ProtoMessage() {}
+
+func (x *UnfencedWitnesses) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfencedWitnesses.ProtoReflect.Descriptor instead.
+func (*UnfencedWitnesses) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UnfencedWitnesses) GetIds() []uint32 {
+	if x != nil {
+		return x.Ids
 	}
 	return nil
 }
@@ -982,7 +1037,7 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12*\n" +
 	"\x05cells\x18\x03 \x03(\v2\x14.zephyr.wire.v1.CellR\x05cells\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\xa7\x01\n" +
+	"isComplete\"\xe6\x01\n" +
 	"\x06Roster\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
@@ -990,7 +1045,10 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\vwitness_ids\x18\x04 \x03(\rR\n" +
 	"witnessIds\x12(\n" +
 	"\x10fenced_store_ids\x18\n" +
-	" \x03(\rR\x0efencedStoreIds*\x93\x01\n" +
+	" \x03(\rR\x0efencedStoreIds\x12=\n" +
+	"\bunfenced\x18\v \x01(\v2!.zephyr.wire.v1.UnfencedWitnessesR\bunfenced\"%\n" +
+	"\x11UnfencedWitnesses\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\rR\x03ids*\x93\x01\n" +
 	"\vReplicaRole\x12\x1c\n" +
 	"\x18REPLICA_ROLE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x01\x12\x18\n" +
@@ -1015,20 +1073,21 @@ func file_zephyr_wire_v1_descriptor_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_descriptor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_zephyr_wire_v1_descriptor_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_zephyr_wire_v1_descriptor_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_zephyr_wire_v1_descriptor_proto_goTypes = []any{
-	(ReplicaRole)(0),      // 0: zephyr.wire.v1.ReplicaRole
-	(CellState)(0),        // 1: zephyr.wire.v1.CellState
-	(*Member)(nil),        // 2: zephyr.wire.v1.Member
-	(*Replica)(nil),       // 3: zephyr.wire.v1.Replica
-	(*Descriptor)(nil),    // 4: zephyr.wire.v1.Descriptor
-	(*Tag)(nil),           // 5: zephyr.wire.v1.Tag
-	(*MergeIntent)(nil),   // 6: zephyr.wire.v1.MergeIntent
-	(*Route)(nil),         // 7: zephyr.wire.v1.Route
-	(*Span)(nil),          // 8: zephyr.wire.v1.Span
-	(*Cell)(nil),          // 9: zephyr.wire.v1.Cell
-	(*RoutingUpdate)(nil), // 10: zephyr.wire.v1.RoutingUpdate
-	(*Roster)(nil),        // 11: zephyr.wire.v1.Roster
+	(ReplicaRole)(0),          // 0: zephyr.wire.v1.ReplicaRole
+	(CellState)(0),            // 1: zephyr.wire.v1.CellState
+	(*Member)(nil),            // 2: zephyr.wire.v1.Member
+	(*Replica)(nil),           // 3: zephyr.wire.v1.Replica
+	(*Descriptor)(nil),        // 4: zephyr.wire.v1.Descriptor
+	(*Tag)(nil),               // 5: zephyr.wire.v1.Tag
+	(*MergeIntent)(nil),       // 6: zephyr.wire.v1.MergeIntent
+	(*Route)(nil),             // 7: zephyr.wire.v1.Route
+	(*Span)(nil),              // 8: zephyr.wire.v1.Span
+	(*Cell)(nil),              // 9: zephyr.wire.v1.Cell
+	(*RoutingUpdate)(nil),     // 10: zephyr.wire.v1.RoutingUpdate
+	(*Roster)(nil),            // 11: zephyr.wire.v1.Roster
+	(*UnfencedWitnesses)(nil), // 12: zephyr.wire.v1.UnfencedWitnesses
 }
 var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Replica.store:type_name -> zephyr.wire.v1.Member
@@ -1043,11 +1102,12 @@ var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	7,  // 9: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
 	8,  // 10: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
 	9,  // 11: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 12: zephyr.wire.v1.Roster.unfenced:type_name -> zephyr.wire.v1.UnfencedWitnesses
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_descriptor_proto_init() }
@@ -1061,7 +1121,7 @@ func file_zephyr_wire_v1_descriptor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_descriptor_proto_rawDesc), len(file_zephyr_wire_v1_descriptor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -187,5 +187,21 @@ func (m *Roster) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetUnfenced().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *UnfencedWitnesses) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
