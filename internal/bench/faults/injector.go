@@ -21,6 +21,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/workload"
 )
 
+// slowSyncDelay is what the action slow_disk adds to each fsync.
+const slowSyncDelay = 500 * time.Millisecond
+
 // Cluster is the part of localcluster.Cluster that faults need.
 type Cluster interface {
 	Nodes() []localcluster.Node
@@ -29,6 +32,7 @@ type Cluster interface {
 	Pause(name string) error
 	Resume(name string) error
 	SlowDown(ctx context.Context, name string, duration time.Duration) error
+	SetSyncDelay(ctx context.Context, name string, delay time.Duration) error
 	Isolate(name string) error
 	Heal(name string) error
 	Wipe(name string) error
@@ -102,6 +106,11 @@ func (i *Injector) runFault(ctx context.Context, event *report.FaultEvent, origi
 	if event.Nodes, err = i.resolveTarget(ctx, &event.Fault, random); err != nil {
 		return err
 	}
+	for _, node := range i.Cluster.Nodes() {
+		if event.Action == workload.ActionIsolate && slices.Contains(event.Nodes, node.Host) {
+			event.Nodes = append(event.Nodes, node.Name) // A cache is cut off with the store whose process it shares.
+		}
+	}
 	event.InjectedAt = workload.Seconds(time.Since(origin).Round(time.Millisecond).Seconds())
 	end := i.Workload.Duration
 	if event.For != nil {
@@ -115,7 +124,7 @@ func (i *Injector) runFault(ctx context.Context, event *report.FaultEvent, origi
 			if event.Action == workload.ActionSlow {
 				return i.Cluster.SlowDown(ctx, name, time.Until(origin.Add(end.ToDuration())))
 			}
-			if err := i.beginAction(event.Action, name); err != nil {
+			if err := i.beginAction(ctx, event.Action, name); err != nil {
 				return err
 			}
 			if err := driver.SleepUntil(ctx, origin.Add(end.ToDuration())); err != nil {
@@ -131,7 +140,7 @@ func (i *Injector) runFault(ctx context.Context, event *report.FaultEvent, origi
 	return nil
 }
 
-func (i *Injector) beginAction(action, name string) error {
+func (i *Injector) beginAction(ctx context.Context, action, name string) error {
 	state := i.nodes[name]
 	state.Lock()
 	defer state.Unlock()
@@ -144,6 +153,8 @@ func (i *Injector) beginAction(action, name string) error {
 	case workload.ActionIsolate:
 		state.isolationCount++
 		return i.Cluster.Isolate(name)
+	case workload.ActionSlowDisk:
+		return i.Cluster.SetSyncDelay(ctx, name, slowSyncDelay)
 	}
 	state.killCount++
 	switch action {
@@ -171,6 +182,8 @@ func (i *Injector) endAction(ctx context.Context, action, name string) error {
 			return nil
 		}
 		return i.Cluster.Heal(name)
+	case workload.ActionSlowDisk:
+		return i.Cluster.SetSyncDelay(ctx, name, 0)
 	}
 	if state.killCount--; state.killCount > 0 {
 		return nil

@@ -50,6 +50,10 @@ func (c *recordingCluster) Restart(_ context.Context, name string) error {
 	return c.record("restart", name)
 }
 
+func (c *recordingCluster) SetSyncDelay(_ context.Context, name string, delay time.Duration) error {
+	return c.record("delay syncs by "+delay.String(), name)
+}
+
 func (c *recordingCluster) SlowDown(_ context.Context, name string, duration time.Duration) error {
 	return c.record("slow for "+duration.String(), name)
 }

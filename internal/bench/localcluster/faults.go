@@ -98,6 +98,15 @@ func (c *Cluster) SlowDown(ctx context.Context, name string, duration time.Durat
 	return err
 }
 
+// SetSyncDelay adds delay to each fsync of the named store or witness, until it restarts.
+func (c *Cluster) SetSyncDelay(ctx context.Context, name string, delay time.Duration) error {
+	m, err := c.copyMember(name)
+	if err != nil {
+		return err
+	}
+	return c.sendRequest(ctx, http.MethodPut, m.Node, adminclient.SyncDelayPath+"?delay="+delay.String(), nil)
+}
+
 // Isolate drops all native traffic to and from the named node.
 func (c *Cluster) Isolate(name string) error {
 	return c.changePartition(name, func(partition *transport.Partition) {

@@ -46,7 +46,7 @@ type Options struct {
 	CacheEntries int64
 	// DisableLoadSplits leaves only splits by size and by command.
 	DisableLoadSplits bool
-	// EnableFaults allows Isolate, Partition and Heal.
+	// EnableFaults allows Isolate, Partition, Heal and SetSyncDelay.
 	EnableFaults bool
 	// ExtraArguments are appended to the command of each node, by role. The flags of a cache in a store's
 	// process get the prefix "cache-".

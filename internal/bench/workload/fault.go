@@ -12,6 +12,7 @@ const (
 	ActionPause    = "pause"
 	ActionIsolate  = "isolate"
 	ActionSlow     = "slow"
+	ActionSlowDisk = "slow_disk"
 	ActionWipe     = "wipe"
 	ActionRollback = "rollback"
 )

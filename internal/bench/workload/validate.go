@@ -147,7 +147,7 @@ func (w *Workload) validateFault(v validator, f *Fault) {
 	if f.For != nil {
 		requireRange(v, "for_s", *f.For, 0, maxSeconds)
 	}
-	requireOneOf(v, "action", f.Action, ActionKill, ActionPause, ActionIsolate, ActionSlow, ActionWipe, ActionRollback)
+	requireOneOf(v, "action", f.Action, ActionKill, ActionPause, ActionIsolate, ActionSlow, ActionSlowDisk, ActionWipe, ActionRollback)
 	switch selector, argument := f.ParseTarget(); selector {
 	case SelectorAny, SelectorAll:
 		requireOneOf(v, "target", argument, "store", "cache", "witness")

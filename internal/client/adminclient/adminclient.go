@@ -17,6 +17,8 @@ const (
 	ReadinessPath = "/readyz"
 	// PartitionPath accepts a PUT of a transport.Partition in JSON, if fault injection is on.
 	PartitionPath = "/faults/partition"
+	// SyncDelayPath accepts a PUT with the query parameter delay, if fault injection is on.
+	SyncDelayPath = "/faults/sync-delay"
 )
 
 // AddressHeader is the response header in which a node states its advertised native address.

@@ -97,6 +97,7 @@ func (n *node) registerRoutes() {
 	n.adminRoutes.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	if n.faults != nil {
 		n.adminRoutes.HandleFunc("PUT "+adminclient.PartitionPath, n.handlePartition)
+		n.adminRoutes.HandleFunc("PUT "+adminclient.SyncDelayPath, n.handleSyncDelay)
 	}
 }
 

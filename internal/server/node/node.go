@@ -48,6 +48,8 @@ type environment struct {
 	// storeMetrics belongs to the open store, if there is one. A store that rejoins starts anew.
 	storeMetrics atomic.Pointer[prometheus.Registry]
 	loops        []*transport.Loop
+	// syncDelay is the injected delay of each fsync, in nanoseconds.
+	syncDelay atomic.Int64
 	// routes is served to every authenticated peer, and adminRoutes to the admin role.
 	routes, adminRoutes *http.ServeMux
 	// apiBackend is set by a service that answers MetadataService.

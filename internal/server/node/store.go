@@ -67,7 +67,7 @@ func openStoreService(env *environment) (service, error) {
 }
 
 func (e *environment) getDataFS() vfs.FS {
-	return blockio.BadSectorFS{FS: vfs.Default, Directory: e.config.DataDirectory, Logger: e.logger}
+	return blockio.BadSectorFS{FS: e.wrapWithSyncDelay(vfs.Default), Directory: e.config.DataDirectory, Logger: e.logger}
 }
 
 func (e *environment) openIdentity() (*member.IdentityFile, error) {
