@@ -16,9 +16,9 @@ var controlMutants = []mutant{
 	{"recovery-keeps-tags", cellControllerPackage, replace("witness:adoptFence", "s.tags.forgetAll()", "")},
 	{"recovery-drops-the-log", cellControllerPackage, replace("store", "r.execute(r.ForceCommit())", "")},
 	{"old-range-has-skipped-versions", "internal/store", replace("store", "request.RestoreVersion+maxGapCount*recoveryVersionGap", "0")},
-	{"merge-of-an-old-range-is-forgotten", cellControllerPackage, replace("control/controller", "if generation > m.record.MaxMergedGeneration {", "if generation > max(m.record.MaxMergedGeneration, routing.RecoveryGenerationGap) {")},
+	{"merge-of-an-old-range-is-forgotten", cellControllerPackage, replace("control/controller", "if generation > s.cell.members.record.MaxMergedGeneration {", "if generation > max(s.cell.members.record.MaxMergedGeneration, routing.RecoveryGenerationGap) {")},
 	{"migration-is-known-only-to-the-root", cellControllerPackage, replace("control/controller", "l.lookUpMissingRoute(rangeID, span)", "")},
 	{"any-node-takes-an-address", cellControllerPackage, replace("control/controller", "if !isValid {", "if false {")},
-	{"damaged-stores-rebuild-together", cellControllerPackage, replace("control/controller", `m.retire(n, "its data is damaged")`, "")},
+	{"damaged-stores-rebuild-together", cellControllerPackage, replace("control/controller", `c.members.retire(n, "its data is damaged")`, "")},
 	{"empty-directories-receive-majorities", cellControllerPackage, replace("control/placement", "return len(listed) <= len(r.Stores)/2", "return len(listed) < 0")},
 }

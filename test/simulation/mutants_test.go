@@ -81,7 +81,7 @@ var mutants = []mutant{
 			m.nodes = append(m.nodes, newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: heartbeat.Node}, c.uptime))
 			slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
 			m.save()
-			m.renewLease(r, m.find(id))
+			c.revoker.renewLease(r, m.find(id))
 		case n == nil || n.IsRevoking:`)},
 	{"single-voter", simulationPackage, replace("store/replica", "len(stores) >= MinVoterCount && ", "")},
 	{"split-keeps-epoch", simulationPackage, replace("store/replica", "left.WitnessEpoch++", "")},
@@ -147,7 +147,7 @@ var mutants = []mutant{
 	{"data-directory-is-not-locked", "internal/control/member", replace("control/member", "f.fs.Lock(f.fs.PathJoin(f.directory, LockFileName))", "io.NopCloser(nil), error(nil)")},
 	{"empty-directory-keeps-id", "internal/control/controller", replace("control/controller", "n.Incarnation == heartbeat.Incarnation && !n.IsRevoking }); index >= 0 {",
 		"n.Node.Address == heartbeat.Node.Address && !n.IsRevoking }); index >= 0 {\nm.nodes[index].Incarnation = heartbeat.Incarnation")},
-	{"intent-to-revoke-is-not-committed", "internal/control/controller", replace("control/controller", "\tm.save()\n\tm.awaitRevocation(n)", "\tm.awaitRevocation(n)")},
+	{"intent-to-revoke-is-not-committed", "internal/control/controller", replace("control/controller", "\tv.members.save()\n\tv.awaitRevocation(n)", "\tv.awaitRevocation(n)")},
 	{"no-drift-margin", "internal/control/controller", replace("control/controller", "After(addDriftMargin(lease),", "After(lease,")},
 	{"lease-during-revocation", "internal/control/controller", replace("control/controller", "case n == nil || n.IsRevoking:", "case n == nil:")},
 	{"failed-write-fills-entry", "internal/cache", replace("cache", "\tcase wire.Code_CODE_FAILED_PRECONDITION, wire.Code_CODE_NOT_FOUND:\n",
@@ -167,8 +167,8 @@ var mutants = []mutant{
 	{"lease-tested-before-table", "internal/witness", slices.Concat(
 		replace("witness", "\thasLease := s.hasLease()\n", ""),
 		replace("witness", "\tcount, keyCount := 0, 0\n", "count, keyCount, hasLease := 0, 0, s.hasLease()\n"))},
-	{"new-controller-skips-revocation-wait", "internal/control/controller", replace("control/controller:newMembership", "m.awaitRevocation(n)",
-		"c.loop.After(0, func() { m.remove(n) })")},
+	{"new-controller-skips-revocation-wait", "internal/control/controller", replace("control/controller:start", "v.awaitRevocation(n)",
+		"v.cell.loop.After(0, func() { v.members.remove(n) })")},
 	{"id-is-reused", "internal/control/controller", replace("control/controller", "\tm.record.LastIssuedId++",
 		"m.record.LastIssuedId = m.nodes[len(m.nodes)-1].Id + 1")},
 	{"retired-voter-is-not-readmitted", "internal/control/controller", replace("control/controller", "n == nil && m.mustReadmit(heartbeat)", "false")},

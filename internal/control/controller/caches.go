@@ -87,7 +87,7 @@ func (s *cacheSet) removeDeadCaches() {
 		if isDead {
 			s.cell.events.add("retire", 0, "cache %s is silent", getNodeName(cache.node))
 			if cache.report.GetIsServing() && !s.isDraining(cache) {
-				s.cell.members.recordCrash(cache.node)
+				s.cell.departures.recordCrash(cache.node)
 			}
 		}
 		return isDead
@@ -99,7 +99,7 @@ func (s *cacheSet) isServing(cache *cacheNode) bool {
 }
 
 func (s *cacheSet) isDraining(cache *cacheNode) bool {
-	return s.cell.members.findDrainOrder(cache.node.Address).GetIsDraining()
+	return s.cell.drains.findDrainOrder(cache.node.Address).GetIsDraining()
 }
 
 // getServingAddresses returns the caches for clients. Those that drain, are in maintenance or are cut off count only if there is no other.

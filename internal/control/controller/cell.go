@@ -27,6 +27,11 @@ type cellController struct {
 	events      *eventLog
 	directory   *directory
 	members     *membership
+	liveness    *livenessTracker
+	revoker     *revoker
+	drains      *drainOrders
+	departures  *departureLog
+	holders     *holderAssigner
 	caches      *cacheSet
 	feed        *feed
 	ranges      *rangeTable
@@ -61,7 +66,12 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.operator = &operator{cell: c, finishingMerges: map[uint64]bool{}}
 	c.cleaner = &cleaner{cell: c, isQueued: map[uint64]bool{}}
 	c.members = newMembership(c, state.membership)
-	c.members.awaitUnregisteredCaches()
+	c.liveness = &livenessTracker{cell: c, members: c.members}
+	c.departures = &departureLog{cell: c, members: c.members}
+	c.holders = &holderAssigner{cell: c, members: c.members}
+	c.drains = newDrainOrders(c.members)
+	c.revoker = &revoker{cell: c, members: c.members, excludedUntil: map[string]time.Duration{}}
+	c.revoker.start(state.membership == nil)
 	c.caches = newCacheSet(c)
 	c.uplink = newUplink(c)
 	c.verifier = newVerifier(c)
@@ -80,7 +90,8 @@ func newCellController(env *environment, state *persistentState) *cellController
 func (c *cellController) tick() {
 	c.uptime += tickInterval
 	c.maintenance.tick()
-	c.members.tick()
+	c.revoker.tick()
+	c.liveness.tick()
 	c.caches.tick()
 	c.checkReports()
 	if c.hasAllReports {
@@ -97,7 +108,7 @@ func (c *cellController) tick() {
 
 // checkReports starts what has been waiting for the stores' reports, if they are complete.
 func (c *cellController) checkReports() {
-	if !c.hasAllReports && c.members.haveAllStoresReported() {
+	if !c.hasAllReports && c.liveness.haveAllStoresReported() {
 		c.hasAllReports = true
 		c.scheduler.requestPlan()
 	}
@@ -123,7 +134,7 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 	case *wire.Control_AddRecovery:
 		c.recoveries.handleAdd(r, body.AddRecovery)
 	case *wire.Control_RaiseRestoreVersion:
-		c.members.raiseRestoreVersion(body.RaiseRestoreVersion)
+		c.restores.raiseRestoreVersion(body.RaiseRestoreVersion)
 		c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
 	case *wire.Control_LookupSpans:
 		c.directory.handleLookupSpans(r, body.LookupSpans)
@@ -218,7 +229,7 @@ func (c *cellController) replyToHeartbeat(r request, response *wire.HeartbeatRes
 }
 
 func (c *cellController) handleClose(conn event.Conn) {
-	c.members.handleClose(conn)
+	c.liveness.handleClose(conn)
 	c.feed.unsubscribe(conn)
 }
 

@@ -42,10 +42,10 @@ func (n *node) recordHealth(report *wire.HealthReport, now time.Duration) {
 	}
 }
 
-func (m *membership) pruneBrokenLinks(store *node) {
+func (t *livenessTracker) pruneBrokenLinks(store *node) {
 	store.brokenLinks = slices.DeleteFunc(store.brokenLinks, func(link brokenLink) bool {
-		other := m.find(link.storeID)
-		return other == nil || !other.isWorking() || !store.isWorking() || m.cell.uptime-link.reportedAt >= brokenLinkRetention
+		other := t.members.find(link.storeID)
+		return other == nil || !other.isWorking() || !store.isWorking() || t.cell.uptime-link.reportedAt >= brokenLinkRetention
 	})
 }
 
@@ -91,7 +91,7 @@ func (c *cellController) newConnectivityMatrix(stores []*node, caches []*cacheNo
 			ID: n.Id, IsWorking: n.isWorking(), IsLive: n.state == placement.Live, IsCutOff: n.cacheExclusion.IsActive(),
 			IsSystemVoter: routing.FindReplicaOnStore(c.term.Range.GetDescriptor(), n.Id) != nil, IsDegraded: len(n.health.GetFaults()) > 0,
 		}
-		row.HasFollower = (row.IsCutOff || !row.IsWorking) && c.members.hasWorkingFollower(n.Id)
+		row.HasFollower = (row.IsCutOff || !row.IsWorking) && c.liveness.hasWorkingFollower(n.Id)
 		for _, link := range n.brokenLinks {
 			if link.reportedAt-link.startedAt >= cutOffDelay {
 				row.DownStoreIDs = append(row.DownStoreIDs, link.storeID)
@@ -112,9 +112,9 @@ func (c *cellController) updateConnectivity() {
 	stores := slices.DeleteFunc(slices.Clone(c.members.nodes), func(n *node) bool { return !n.isStore() })
 	serving := slices.DeleteFunc(slices.Clone(c.caches.caches), func(cache *cacheNode) bool { return !c.caches.isServing(cache) })
 	c.caches.pruneSearches()
-	c.caches.probedStores = c.members.listUnobservedStores()
+	c.caches.probedStores = c.liveness.listUnobservedStores()
 	for _, store := range stores {
-		c.members.pruneBrokenLinks(store)
+		c.liveness.pruneBrokenLinks(store)
 	}
 	verdict := health.DeriveVerdict(c.newConnectivityMatrix(stores, serving))
 
@@ -156,10 +156,10 @@ func (c *cellController) applyStoreVerdict(store *node, verdict health.StoreVerd
 
 // listUnobservedStores returns the stores that do not work, and belong to a user range without a working majority.
 // They may serve it among themselves, so only a cache can tell whether they are running.
-func (m *membership) listUnobservedStores() (stores []*wire.Member) {
-	for _, n := range m.nodes {
-		if n.isStore() && !n.isWorking() && slices.ContainsFunc(m.cell.ranges.summaries, func(summary *placement.Range) bool {
-			return !summary.IsSystem && slices.Contains(summary.Stores, n.Id) && placement.AssessRange(summary, len(summary.Stores), m.isWorking).IsUnavailable
+func (t *livenessTracker) listUnobservedStores() (stores []*wire.Member) {
+	for _, n := range t.members.nodes {
+		if n.isStore() && !n.isWorking() && slices.ContainsFunc(t.cell.ranges.summaries, func(summary *placement.Range) bool {
+			return !summary.IsSystem && slices.Contains(summary.Stores, n.Id) && placement.AssessRange(summary, len(summary.Stores), t.members.isWorking).IsUnavailable
 		}) {
 			stores = append(stores, n.getMember())
 		}
@@ -168,10 +168,10 @@ func (m *membership) listUnobservedStores() (stores []*wire.Member) {
 }
 
 // hasWorkingFollower reports whether a replica of a user range follows the store with leaderStoreID.
-func (m *membership) hasWorkingFollower(leaderStoreID uint32) bool {
-	return slices.ContainsFunc(m.cell.ranges.summaries, func(summary *placement.Range) bool {
+func (t *livenessTracker) hasWorkingFollower(leaderStoreID uint32) bool {
+	return slices.ContainsFunc(t.cell.ranges.summaries, func(summary *placement.Range) bool {
 		return summary.Leader == leaderStoreID && !summary.IsSystem && slices.ContainsFunc(summary.Stores, func(id uint32) bool {
-			n := m.find(id)
+			n := t.members.find(id)
 			return n != nil && n.hasCurrentReport() && n.replicas[summary.ID].leaderStoreID == leaderStoreID && !n.replicas[summary.ID].isStopped
 		})
 	})

@@ -95,7 +95,7 @@ func (v *coverage) isConfirmed() bool {
 	c := v.cell
 	isConfirmed := v.isComplete() && c.uplink.isDirectoryCurrent
 	c.ranges.routes.Ascend(nil, func(route *wire.Route) bool {
-		isConfirmed = isConfirmed && (c.members.isHeldByQuorum(route.Range) || !v.isExpected(route))
+		isConfirmed = isConfirmed && (c.ranges.isHeldByQuorum(route.Range) || !v.isExpected(route))
 		return isConfirmed
 	})
 	return isConfirmed

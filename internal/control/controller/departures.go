@@ -17,26 +17,34 @@ type crash struct {
 	leftAt time.Duration // controller uptime
 }
 
+// departureLog remembers the nodes that have left the cell, for the status and for placement.
+type departureLog struct {
+	cell    *cellController
+	members *membership
+	// crashes is soft state, oldest first.
+	crashes []crash
+}
+
 // recordDeparture changes the record, which the caller must save.
-func (m *membership) recordDeparture(n *node) {
-	departed := append(slices.DeleteFunc(m.record.DepartedMembers, func(old *wire.MemberRecord) bool { return isSameNode(old.Node, n.Node) }), n.MemberRecord)
-	m.record.DepartedMembers = departed[max(0, len(departed)-maxDepartureCount):]
+func (l *departureLog) recordDeparture(n *node) {
+	departed := append(slices.DeleteFunc(l.members.record.DepartedMembers, func(old *wire.MemberRecord) bool { return isSameNode(old.Node, n.Node) }), n.MemberRecord)
+	l.members.record.DepartedMembers = departed[max(0, len(departed)-maxDepartureCount):]
 	if !n.isStore() && !n.IsDraining && !n.isRemovedByOperator {
-		m.recordCrash(n.Node)
+		l.recordCrash(n.Node)
 	}
 }
 
-func (m *membership) recordCrash(n *wire.Node) {
-	m.forgetCrash(n)
-	m.crashes = append(m.crashes[max(0, len(m.crashes)+1-maxDepartureCount):], crash{n, m.cell.uptime})
+func (l *departureLog) recordCrash(n *wire.Node) {
+	l.forgetCrash(n)
+	l.crashes = append(l.crashes[max(0, len(l.crashes)+1-maxDepartureCount):], crash{n, l.cell.uptime})
 }
 
-func (m *membership) isRecent(crashed crash) bool {
-	return m.cell.uptime-crashed.leftAt < retireTimeoutFactor*m.cell.config.DeadTimeout
+func (l *departureLog) isRecent(crashed crash) bool {
+	return l.cell.uptime-crashed.leftAt < retireTimeoutFactor*l.cell.config.DeadTimeout
 }
 
-func (m *membership) forgetCrash(n *wire.Node) {
-	m.crashes = slices.DeleteFunc(m.crashes, func(old crash) bool { return isSameNode(old.node, n) })
+func (l *departureLog) forgetCrash(n *wire.Node) {
+	l.crashes = slices.DeleteFunc(l.crashes, func(old crash) bool { return isSameNode(old.node, n) })
 }
 
 // isSameNode reports whether one of a and b counts as the successor of the other.
@@ -45,7 +53,7 @@ func isSameNode(a, b *wire.Node) bool {
 }
 
 // listDepartedNodes returns CellStatus.departed_nodes. present holds the cell's current nodes.
-func (m *membership) listDepartedNodes(present []*zephyrv1.NodeStatus) (departed []*zephyrv1.NodeStatus) {
+func (l *departureLog) listDepartedNodes(present []*zephyrv1.NodeStatus) (departed []*zephyrv1.NodeStatus) {
 	addNode := func(n *wire.Node, state string) {
 		isListed := func(other *zephyrv1.NodeStatus) bool {
 			return isSameNode(n, &wire.Node{Name: other.Name, Address: other.Address})
@@ -55,17 +63,39 @@ func (m *membership) listDepartedNodes(present []*zephyrv1.NodeStatus) (departed
 			status.State, departed = state, append(departed, status)
 		}
 	}
-	for _, crashed := range m.crashes {
-		if m.isRecent(crashed) {
+	for _, crashed := range l.crashes {
+		if l.isRecent(crashed) {
 			addNode(crashed.node, placement.Dead.String())
 		}
 	}
-	for _, record := range m.record.DepartedMembers {
-		if record.IsDraining && !m.isNeeded(record.Id) && !m.cell.isAddressNeeded(record.Node.Address) {
+	for _, record := range l.members.record.DepartedMembers {
+		if record.IsDraining && !l.cell.ranges.isNeeded(record.Id) && !l.cell.isAddressNeeded(record.Node.Address) {
 			addNode(record.Node, "drained")
 		} else {
 			addNode(record.Node, "removed")
 		}
 	}
 	return departed
+}
+
+// summarizeWithDeparted extends summarize by the nodes that are expected back under another ID: a store that
+// rebuilds its data, and a witness that is not drained and whose zone still has a store.
+func (l *departureLog) summarizeWithDeparted() (stores, witnesses []placement.Node) {
+	stores, witnesses = l.members.summarize()
+	describe := func(n *wire.Node) placement.Node {
+		return placement.Node{Machine: n.Machine, Zone: n.Zone, IsDeparted: true}
+	}
+	for _, crashed := range l.crashes {
+		if crashed.node.Role == wire.NodeRole_NODE_ROLE_STORE && l.isRecent(crashed) {
+			stores = append(stores, describe(crashed.node))
+		}
+	}
+	for _, record := range l.members.record.DepartedMembers {
+		hasSuccessor := slices.ContainsFunc(l.members.nodes, func(n *node) bool { return isSameNode(n.Node, record.Node) })
+		hasStoreInZone := slices.ContainsFunc(stores, func(store placement.Node) bool { return store.Zone == record.Node.Zone })
+		if record.Node.Role == wire.NodeRole_NODE_ROLE_WITNESS && !record.IsDraining && !hasSuccessor && hasStoreInZone {
+			witnesses = append(witnesses, describe(record.Node))
+		}
+	}
+	return stores, witnesses
 }

@@ -42,7 +42,7 @@ func handleDrain(c *cellController, r request, drain *zephyrv1.DrainRequest) {
 	// A summary from before the mark may have led to a plan that gives the target more.
 	c.scheduler.runAfterAssessment(func() {
 		response := target.getProgress()
-		response.IsDraining, response.OrderCount = target.isDraining(), c.members.findDrainOrder(target.getAddress()).GetCount()
+		response.IsDraining, response.OrderCount = target.isDraining(), c.drains.findDrainOrder(target.getAddress()).GetCount()
 		response.IsFinished = response.IsFinished && response.IsDraining
 		c.storage.runAfterCommits(func() { r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Drain{Drain: response}}) })
 	})
@@ -73,7 +73,7 @@ func findDrainTarget(c *cellController, drain *zephyrv1.DrainRequest) drainTarge
 func applyDrainOrder(c *cellController, target drainTarget, drain *zephyrv1.DrainRequest) error {
 	isDraining := !drain.Cancel
 	isChange := target.isDraining() != isDraining
-	if drain.IfOrderCount != nil && *drain.IfOrderCount != c.members.findDrainOrder(target.getAddress()).GetCount() {
+	if drain.IfOrderCount != nil && *drain.IfOrderCount != c.drains.findDrainOrder(target.getAddress()).GetCount() {
 		if isChange {
 			return fmt.Errorf("a later order for %s has superseded this one", target.getName())
 		}
@@ -84,7 +84,7 @@ func applyDrainOrder(c *cellController, target drainTarget, drain *zephyrv1.Drai
 			return err
 		}
 	}
-	c.members.recordDrainOrder(target.getAddress(), isDraining)
+	c.drains.recordDrainOrder(target.getAddress(), isDraining)
 	target.setDraining(isDraining)
 	c.members.save()
 	c.caches.publishCell()
@@ -97,30 +97,48 @@ func applyDrainOrder(c *cellController, target drainTarget, drain *zephyrv1.Drai
 	return nil
 }
 
+// drainOrders keeps the operators' orders in the membership record, by address.
+type drainOrders struct{ members *membership }
+
+// newDrainOrders converts the marks of disk format 1, which has no orders.
+func newDrainOrders(m *membership) *drainOrders {
+	o := &drainOrders{members: m}
+	for _, n := range m.nodes {
+		if n.IsDraining && o.findDrainOrder(n.Node.Address) == nil {
+			o.recordDrainOrder(n.Node.Address, true)
+		}
+	}
+	for _, address := range m.record.DrainingCacheAddresses {
+		o.recordDrainOrder(address, true)
+	}
+	m.record.DrainingCacheAddresses = nil
+	return o
+}
+
 // findDrainOrder returns the last order for address, or nil.
-func (m *membership) findDrainOrder(address string) *wire.DrainOrder {
-	if index := slices.IndexFunc(m.record.DrainOrders, func(order *wire.DrainOrder) bool { return order.Address == address }); index >= 0 {
-		return m.record.DrainOrders[index]
+func (o *drainOrders) findDrainOrder(address string) *wire.DrainOrder {
+	if index := slices.IndexFunc(o.members.record.DrainOrders, func(order *wire.DrainOrder) bool { return order.Address == address }); index >= 0 {
+		return o.members.record.DrainOrders[index]
 	}
 	return nil
 }
 
 // recordDrainOrder changes the record, which the caller must save.
-func (m *membership) recordDrainOrder(address string, isDraining bool) {
-	order := m.findDrainOrder(address)
+func (o *drainOrders) recordDrainOrder(address string, isDraining bool) {
+	order := o.findDrainOrder(address)
 	if order == nil {
 		order = &wire.DrainOrder{Address: address}
-		m.record.DrainOrders = append(m.record.DrainOrders, order)
+		o.members.record.DrainOrders = append(o.members.record.DrainOrders, order)
 	}
 	order.Count, order.IsDraining, order.RemovedNodeId = order.Count+1, isDraining, 0
 }
 
 // resumeDrain takes an address out of service again if heartbeat is from the node that was drained
 // and removed there.
-func (m *membership) resumeDrain(heartbeat *wire.Heartbeat) {
-	if m.findDrainOrder(heartbeat.Node.Address).GetRemovedNodeId() == heartbeat.NodeId {
-		m.recordDrainOrder(heartbeat.Node.Address, true)
-		m.save()
+func (o *drainOrders) resumeDrain(heartbeat *wire.Heartbeat) {
+	if o.findDrainOrder(heartbeat.Node.Address).GetRemovedNodeId() == heartbeat.NodeId {
+		o.recordDrainOrder(heartbeat.Node.Address, true)
+		o.members.save()
 	}
 }
 
@@ -138,7 +156,7 @@ func (t memberTarget) checkChange(isDraining bool) error {
 		return nil
 	}
 	c, n := t.cell, t.node
-	stores, nodes := c.members.summarizeWithDeparted()
+	stores, nodes := c.departures.summarizeWithDeparted()
 	requiredCount, otherCount := routing.WitnessCount, 0
 	if n.isStore() {
 		nodes, requiredCount = stores, c.getReplicaCount()
@@ -172,9 +190,9 @@ func (t memberTarget) setDraining(isDraining bool) {
 		t.node.IsDraining, t.node.isDrained, t.node.refusesLearners = isDraining, false, false
 	}
 	if isDraining {
-		t.cell.members.forgetCrash(t.node.Node)
+		t.cell.departures.forgetCrash(t.node.Node)
 	}
-	t.cell.members.updateState(t.node)
+	t.cell.liveness.updateState(t.node)
 }
 
 func (t memberTarget) getProgress() *zephyrv1.DrainResponse {
@@ -206,7 +224,7 @@ func (t memberTarget) findObstacle() string {
 		}
 		return ""
 	case !n.isWorking():
-		if n.state != placement.Dead || c.members.isNeeded(n.Id) {
+		if n.state != placement.Dead || c.ranges.isNeeded(n.Id) {
 			return fmt.Sprintf("%s is down or starting, and may hold replicas that their ranges need", n.getName())
 		}
 	case !n.refusesLearners || !n.hasCurrentReport():
@@ -214,7 +232,7 @@ func (t memberTarget) findObstacle() string {
 	case len(n.replicas) > 0:
 		return fmt.Sprintf("%s still has %d replicas", n.getName(), len(n.replicas))
 	}
-	if c.ranges.isStoreNamed(n.Id) || c.members.isStoreInAppliedConfiguration(n.Id) {
+	if c.ranges.isStoreNamed(n.Id) || c.ranges.isStoreInAppliedConfiguration(n.Id) {
 		return fmt.Sprintf("a range has yet to finish its move off %s", n.getName())
 	}
 	if c.isAddressNeeded(n.Node.Address) {
@@ -263,18 +281,18 @@ func (t cacheTarget) getProgress() *zephyrv1.DrainResponse {
 // handleRetireNode ends the ID of a node that an operator has declared lost.
 func handleRetireNode(c *cellController, r request, id uint32) {
 	if n := c.members.find(id); n != nil {
-		if !n.IsRevoking && c.members.isSendingHeartbeats(n) {
+		if !n.IsRevoking && c.liveness.isSendingHeartbeats(n) {
 			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `%s sends heartbeats; use "zephyr drain" to take it out of service`, n.getName())
 			return
 		}
 		if n.IsDraining {
-			c.members.recordDrainOrder(n.Node.Address, false) // A replacement may take the address.
-			c.members.findDrainOrder(n.Node.Address).RemovedNodeId = n.Id
+			c.drains.recordDrainOrder(n.Node.Address, false) // A replacement may take the address.
+			c.drains.findDrainOrder(n.Node.Address).RemovedNodeId = n.Id
 		}
 		n.isRemovedByOperator = true
 		c.members.retire(n, "an operator has removed it")
 		if !n.isStore() {
-			c.members.declareExited(n)
+			c.revoker.declareExited(n)
 		}
 	}
 	c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })

@@ -32,12 +32,12 @@ func (n *node) mayAnswer(cache *registration) bool {
 	return !n.HasExited && (!cache.IsExpiring || n.confirmedListVersion < cache.expiryVersion)
 }
 
-func (m *membership) mayQuorumAnswer(cache *registration) bool {
+func (v *revoker) mayQuorumAnswer(cache *registration) bool {
 	witnessCount := 0
 	if cache.UnfencedWitness != nil {
 		witnessCount++
 	}
-	for _, n := range m.nodes {
+	for _, n := range v.members.nodes {
 		if !n.isStore() && n.mayAnswer(cache) {
 			witnessCount++
 		}
@@ -77,7 +77,7 @@ func (g *registry) recordFencedWitness(witnessID uint32) {
 		if cache.UnfencedWitness != nil && cache.UnfencedWitness.Id == witnessID {
 			cache.UnfencedWitness = nil
 			g.members.save()
-			g.members.cell.storage.runAfterCommits(g.members.notifyStores)
+			g.members.cell.storage.runAfterCommits(g.members.cell.revoker.notifyStores)
 		}
 	}
 }
@@ -92,46 +92,46 @@ func (g *registry) listUnfencedWitnesses() *wire.UnfencedWitnesses {
 	return unfenced
 }
 
-func (m *membership) awaitsEvidence(n *node) bool {
-	return n.IsRevoking && n.haveLeasesRunOut && m.find(n.Id) == n
+func (v *revoker) awaitsEvidence(n *node) bool {
+	return n.IsRevoking && n.haveLeasesRunOut && v.members.find(n.Id) == n
 }
 
 // finishExpiredRevocation revokes n after its leases, or looks for the evidence that is missing for that.
-func (m *membership) finishExpiredRevocation(n *node) {
-	if !m.awaitsEvidence(n) {
+func (v *revoker) finishExpiredRevocation(n *node) {
+	if !v.awaitsEvidence(n) {
 		return
 	}
-	if blocker := m.registry.findBlocker(n); blocker != nil {
-		m.probeLeaseHolders(n, blocker)
+	if blocker := v.members.registry.findBlocker(n); blocker != nil {
+		v.probeLeaseHolders(n, blocker)
 		return
 	}
-	for _, cache := range m.registry.listUsers(n) {
+	for _, cache := range v.members.registry.listUsers(n) {
 		cache.UnfencedWitness, cache.fenceVersion = n.getMember(), n.intentVersion
 	}
-	m.finishRevocation(n, "the leases have run out")
+	v.finishRevocation(n, "the leases have run out")
 }
 
-func (m *membership) retryBlockedRevocations() {
-	for _, n := range slices.Clone(m.nodes) {
-		m.finishExpiredRevocation(n)
+func (v *revoker) retryBlockedRevocations() {
+	for _, n := range slices.Clone(v.members.nodes) {
+		v.finishExpiredRevocation(n)
 	}
 }
 
 // probeLeaseHolders finds out whether n, cache or the cache's unfenced witness has exited.
-func (m *membership) probeLeaseHolders(n *node, cache *registration) {
-	peers, unfenced, intentVersion := m.cell.stores.peers, cache.UnfencedWitness, n.intentVersion
+func (v *revoker) probeLeaseHolders(n *node, cache *registration) {
+	peers, unfenced, intentVersion := v.cell.stores.peers, cache.UnfencedWitness, n.intentVersion
 	probeAddress := func(peer *rpc.Peer, recordExit func()) {
 		probeExit(peer, func(hasExited bool) {
-			if hasExited && m.awaitsEvidence(n) && n.intentVersion == intentVersion {
+			if hasExited && v.awaitsEvidence(n) && n.intentVersion == intentVersion {
 				recordExit()
 			}
 		})
 	}
 	probeAddress(peers.GetMember(n.getMember()), func() { n.HasExited = true })
-	probeAddress(peers.GetMember(unfenced), func() { m.registry.recordFencedWitness(unfenced.Id) })
+	probeAddress(peers.GetMember(unfenced), func() { v.members.registry.recordFencedWitness(unfenced.Id) })
 	probeAddress(peers.Get(cache.Address), func() { cache.hasExited = true })
 	// A later process at the address shows itself by a registration, which it may not need by itself.
-	m.registry.requestRegistration(cache)
+	v.members.registry.requestRegistration(cache)
 }
 
 // probeExit tells done whether the address of peer refuses connections or has another node.
@@ -143,26 +143,26 @@ func probeExit(peer *rpc.Peer, done func(hasExited bool)) {
 }
 
 // declareExited takes an operator's word that the revoking witness n is gone.
-func (m *membership) declareExited(n *node) {
+func (v *revoker) declareExited(n *node) {
 	n.HasExited = true
-	m.save()
-	m.finishExpiredRevocation(n)
+	v.members.save()
+	v.finishExpiredRevocation(n)
 }
 
 // mayBlockWrites reports whether a range may have witness and a second one that does not work.
-func (m *membership) mayBlockWrites(witness *node) bool {
+func (v *revoker) mayBlockWrites(witness *node) bool {
 	isSecondFailure := func(id uint32) bool {
-		other := m.find(id)
+		other := v.members.find(id)
 		return other != witness && (other == nil || !other.isWorking())
 	}
-	return !m.cell.coverage.isComplete() || slices.ContainsFunc(m.cell.ranges.summaries, func(summary *placement.Range) bool {
+	return !v.cell.coverage.isComplete() || slices.ContainsFunc(v.cell.ranges.summaries, func(summary *placement.Range) bool {
 		return slices.Contains(summary.Witnesses, witness.Id) && slices.ContainsFunc(summary.Witnesses, isSecondFailure)
 	})
 }
 
-func (m *membership) describeBlockedRevocations() (descriptions []string) {
-	for _, n := range m.nodes {
-		if cache := m.registry.findBlocker(n); cache != nil && m.awaitsEvidence(n) && m.mayBlockWrites(n) {
+func (v *revoker) describeBlockedRevocations() (descriptions []string) {
+	for _, n := range v.members.nodes {
+		if cache := v.members.registry.findBlocker(n); cache != nil && v.awaitsEvidence(n) && v.mayBlockWrites(n) {
 			descriptions = append(descriptions, fmt.Sprintf(
 				`Writes to ranges with the witnesses %[1]s and %[2]s wait, because both are silent and may still answer the silent cache %[3]s. `+
 					`Start or reconnect one of the three. If %[1]s is switched off for good, run "zephyr remove %[4]s".`,

@@ -33,9 +33,9 @@ func describeFaults(report *wire.HealthReport) string {
 }
 
 // describeHealth returns the part of CellStatus.StoreFaults that comes from the monitor of n.
-func (m *membership) describeHealth(n *node) (descriptions []string) {
+func (t *livenessTracker) describeHealth(n *node) (descriptions []string) {
 	switch {
-	case !m.isSendingHeartbeats(n):
+	case !t.isSendingHeartbeats(n):
 	case n.diskFault.isActive:
 		descriptions = append(descriptions, fmt.Sprintf("The disk of %s is stalled, so the store takes no part in its ranges.", n.getName()))
 	case len(n.health.GetFaults()) > 0:
@@ -43,7 +43,7 @@ func (m *membership) describeHealth(n *node) (descriptions []string) {
 			"%s hands off its ranges until this has not recurred for a while: %s.", n.getName(), describeFaults(n.health)))
 	}
 	for _, id := range n.verdict.UnreachableStoreIDs {
-		if other := m.find(id); other != nil && id > n.Id {
+		if other := t.members.find(id); other != nil && id > n.Id {
 			descriptions = append(descriptions, fmt.Sprintf(
 				"The link between %s and %s is down, so neither can lead a range for the other. Check the network.", n.getName(), other.getName()))
 		}

@@ -30,6 +30,40 @@ import (
 // sixth slower than the controller's.
 const driftMarginDivisor = 5
 
+// revoker grants the leases of witnesses, and ends their IDs by the steps above.
+type revoker struct {
+	cell    *cellController
+	members *membership
+	// excludedUntil has, by address, the uptime until which a witness receives no range.
+	excludedUntil map[string]time.Duration
+}
+
+// start continues the revocations and the registrations of earlier controllers.
+func (v *revoker) start(isFirstController bool) {
+	m := v.members
+	if !isFirstController && m.record.MaxLeaseMilliseconds == 0 && m.record.LastRegistrationId == 0 {
+		m.record.MayHaveUnregisteredCaches = true
+	}
+	isLeaseLonger := v.recordLeaseDuration()
+	m.registry = newRegistry(m)
+	if isFirstController || isLeaseLonger {
+		m.save()
+	}
+	for _, n := range m.nodes {
+		if n.IsRevoking {
+			n.isRevocationCancellable = n.HasFailedProbe
+			v.awaitRevocation(n)
+		}
+	}
+	v.awaitUnregisteredCaches()
+}
+
+func (v *revoker) tick() {
+	v.members.registry.tick()
+	v.finishConfirmedRevocations()
+	v.retryBlockedRevocations()
+}
+
 // grantLease sends response with a lease. response must show the state from after r arrived.
 func (c *cellController) grantLease(r request, response *wire.HeartbeatResponse) {
 	response.LeaseMilliseconds, response.IntervalMilliseconds = uint32(c.config.LeaseDuration.Milliseconds()), c.getIdleInterval()
@@ -40,8 +74,8 @@ func (c *cellController) grantLease(r request, response *wire.HeartbeatResponse)
 }
 
 // runAfterLeases calls callback once every lease has run out that predates the commits so far.
-func (m *membership) runAfterLeases(callback func()) {
-	c, lease := m.cell, time.Duration(m.record.MaxLeaseMilliseconds)*time.Millisecond
+func (v *revoker) runAfterLeases(callback func()) {
+	c, lease := v.cell, time.Duration(v.members.record.MaxLeaseMilliseconds)*time.Millisecond
 	c.storage.runAfterCommits(func() { c.loop.After(addDriftMargin(lease), callback) })
 }
 
@@ -49,101 +83,101 @@ func addDriftMargin(lease time.Duration) time.Duration { return lease + lease/dr
 
 // recordLeaseDuration makes the record cover the leases of this controller and, until they have run
 // out, those of earlier ones, which may have had another setting. It reports whether the record changed.
-func (m *membership) recordLeaseDuration() bool {
-	own, earlier := uint32(m.cell.config.LeaseDuration.Milliseconds()), m.record.MaxLeaseMilliseconds
-	m.record.MaxLeaseMilliseconds = max(own, earlier)
+func (v *revoker) recordLeaseDuration() bool {
+	own, earlier := uint32(v.cell.config.LeaseDuration.Milliseconds()), v.members.record.MaxLeaseMilliseconds
+	v.members.record.MaxLeaseMilliseconds = max(own, earlier)
 	if own < earlier {
-		m.runAfterLeases(func() {
-			m.record.MaxLeaseMilliseconds = own
-			m.save()
+		v.runAfterLeases(func() {
+			v.members.record.MaxLeaseMilliseconds = own
+			v.members.save()
 		})
 	}
 	return own > earlier
 }
 
 // awaitUnregisteredCaches permits revocations by confirmation once the leases of disk format 1 have run out.
-func (m *membership) awaitUnregisteredCaches() {
-	if m.record.MayHaveUnregisteredCaches {
-		m.runAfterLeases(func() {
-			m.record.MayHaveUnregisteredCaches = false
-			m.save()
+func (v *revoker) awaitUnregisteredCaches() {
+	if v.members.record.MayHaveUnregisteredCaches {
+		v.runAfterLeases(func() {
+			v.members.record.MayHaveUnregisteredCaches = false
+			v.members.save()
 		})
 	}
 }
 
-func (m *membership) renewLease(r request, n *node) {
-	n.recordHeartbeat(r.conn, m.cell.uptime)
-	m.updateState(n)
-	m.cell.grantLease(r, &wire.HeartbeatResponse{NodeId: n.Id, Registrations: m.registry.getList(), RecoveryFence: m.getMissingFence(n)})
+func (v *revoker) renewLease(r request, n *node) {
+	n.recordHeartbeat(r.conn, v.cell.uptime)
+	v.cell.liveness.updateState(n)
+	v.cell.grantLease(r, &wire.HeartbeatResponse{NodeId: n.Id, Registrations: v.members.registry.getList(), RecoveryFence: v.cell.recoveries.getMissingFence(n)})
 }
 
-func (m *membership) startRevocation(n *node, reason string) {
-	m.cell.events.add("revoke", 0, "witness %s with ID %d gets no further lease: %s", n.getName(), n.Id, reason)
+func (v *revoker) startRevocation(n *node, reason string) {
+	v.cell.events.add("revoke", 0, "witness %s with ID %d gets no further lease: %s", n.getName(), n.Id, reason)
 	n.IsRevoking = true
-	m.updateState(n)
-	m.save()
-	m.awaitRevocation(n)
-	m.cell.storage.runAfterCommits(func() {
-		m.notifyCaches()
-		m.finishConfirmedRevocations()
+	v.cell.liveness.updateState(n)
+	v.members.save()
+	v.awaitRevocation(n)
+	v.cell.storage.runAfterCommits(func() {
+		v.notifyCaches()
+		v.finishConfirmedRevocations()
 	})
 }
 
 // awaitRevocation requires that the current version of the membership has the intent to revoke n.
-func (m *membership) awaitRevocation(n *node) {
-	n.intentVersion = m.record.Version
+func (v *revoker) awaitRevocation(n *node) {
+	n.intentVersion = v.members.record.Version
 	n.haveLeasesRunOut = false
 	awaitedVersion := n.intentVersion
-	m.runAfterLeases(func() {
+	v.runAfterLeases(func() {
 		if n.intentVersion == awaitedVersion {
 			n.haveLeasesRunOut = true
-			m.finishExpiredRevocation(n)
+			v.finishExpiredRevocation(n)
 		}
 	})
 }
 
-func (m *membership) cancelRevocation(n *node) {
-	m.cell.events.add("join", 0, "witness %s keeps ID %d: it answers again", n.getName(), n.Id)
+func (v *revoker) cancelRevocation(n *node) {
+	v.cell.events.add("join", 0, "witness %s keeps ID %d: it answers again", n.getName(), n.Id)
 	n.IsRevoking, n.isRevocationCancellable, n.HasFailedProbe, n.HasExited = false, false, false, false
-	m.save()
-	m.cell.storage.runAfterCommits(m.notifyCaches)
+	v.members.save()
+	v.cell.storage.runAfterCommits(v.notifyCaches)
 }
 
-func (m *membership) notifyCaches() {
-	for _, cache := range m.registry.registrations {
+func (v *revoker) notifyCaches() {
+	for _, cache := range v.members.registry.registrations {
 		sendRosterChange(cache.conn)
 		if cache.PortBinding != nil {
-			m.registry.requestRegistration(cache) // A successor's registration would end this one.
+			v.members.registry.requestRegistration(cache) // A successor's registration would end this one.
 		}
 	}
 }
 
-func (m *membership) finishConfirmedRevocations() {
-	if m.record.MayHaveUnregisteredCaches {
+func (v *revoker) finishConfirmedRevocations() {
+	if v.members.record.MayHaveUnregisteredCaches {
 		return
 	}
-	for _, n := range slices.Clone(m.nodes) {
-		if n.IsRevoking && m.registry.haveAllConfirmed(n) {
-			m.finishRevocation(n, "no cache asks it")
+	for _, n := range slices.Clone(v.members.nodes) {
+		if n.IsRevoking && v.members.registry.haveAllConfirmed(n) {
+			v.finishRevocation(n, "no cache asks it")
 		}
 	}
 }
 
-func (m *membership) finishReleasedRevocation(witnessID uint32) {
-	m.registry.recordFencedWitness(witnessID)
-	if n := m.find(witnessID); n != nil && n.IsRevoking {
-		m.finishRevocation(n, "it has given up the ID")
+func (v *revoker) finishReleasedRevocation(witnessID uint32) {
+	v.members.registry.recordFencedWitness(witnessID)
+	if n := v.members.find(witnessID); n != nil && n.IsRevoking {
+		v.finishRevocation(n, "it has given up the ID")
 	}
 }
 
-func (m *membership) finishRevocation(n *node, reason string) {
-	m.cell.events.add("revoke", 0, "witness %s with ID %d is revoked: %s", n.getName(), n.Id, reason)
-	m.remove(n)
-	m.cell.storage.runAfterCommits(m.notifyStores)
+func (v *revoker) finishRevocation(n *node, reason string) {
+	v.cell.events.add("revoke", 0, "witness %s with ID %d is revoked: %s", n.getName(), n.Id, reason)
+	v.members.remove(n)
+	v.cell.storage.runAfterCommits(v.notifyStores)
 }
 
-func (m *membership) notifyStores() {
-	for _, n := range m.nodes {
+func (v *revoker) notifyStores() {
+	for _, n := range v.members.nodes {
 		if n.isStore() {
 			sendRosterChange(n.conn)
 		}
@@ -159,24 +193,24 @@ func sendRosterChange(conn event.Conn) {
 }
 
 // getStoreRoster returns the roster that omits the revoked witnesses.
-func (m *membership) getStoreRoster() *wire.Roster {
-	roster := m.getRoster(func(*node) bool { return true })
-	roster.FencedStoreIds = m.record.RecoveryFence.GetStoreIds()
-	if m.cell.getClusterVersion() >= clusterversion.V5 && !m.record.MayHaveUnregisteredCaches {
-		roster.Unfenced = m.registry.listUnfencedWitnesses()
+func (v *revoker) getStoreRoster() *wire.Roster {
+	roster := v.getRoster(func(*node) bool { return true })
+	roster.FencedStoreIds = v.members.record.RecoveryFence.GetStoreIds()
+	if v.cell.getClusterVersion() >= clusterversion.V5 && !v.members.record.MayHaveUnregisteredCaches {
+		roster.Unfenced = v.members.registry.listUnfencedWitnesses()
 	}
 	return roster
 }
 
 // getCacheRoster returns the roster that also omits the witnesses that are about to be revoked.
-func (m *membership) getCacheRoster() *wire.Roster {
-	return m.getRoster(func(witness *node) bool { return !witness.IsRevoking })
+func (v *revoker) getCacheRoster() *wire.Roster {
+	return v.getRoster(func(witness *node) bool { return !witness.IsRevoking })
 }
 
 // getRoster returns a roster of the current membership. It may be sent once that is committed.
-func (m *membership) getRoster(isListed func(witness *node) bool) *wire.Roster {
-	roster := &wire.Roster{Cell: m.cell.term.Cell, Version: m.record.Version, LastIssuedId: m.record.LastIssuedId}
-	for _, n := range m.nodes {
+func (v *revoker) getRoster(isListed func(witness *node) bool) *wire.Roster {
+	roster := &wire.Roster{Cell: v.cell.term.Cell, Version: v.members.record.Version, LastIssuedId: v.members.record.LastIssuedId}
+	for _, n := range v.members.nodes {
 		if !n.isStore() && isListed(n) {
 			roster.WitnessIds = append(roster.WitnessIds, n.Id)
 		}

@@ -136,15 +136,21 @@ func (n *node) getDowntime(now time.Duration) time.Duration {
 	return max(now-n.lastSeenAt, n.probe.GetDowntime(now), n.diskFault.getDuration(now))
 }
 
-func (m *membership) computeState(n *node) placement.State {
-	now, config := m.cell.uptime, &m.cell.config
+// livenessTracker derives the state of each member from its heartbeats and pings, and ends the IDs of those that stay silent.
+type livenessTracker struct {
+	cell    *cellController
+	members *membership
+}
+
+func (t *livenessTracker) computeState(n *node) placement.State {
+	now, config := t.cell.uptime, &t.cell.config
 	downtime := n.getDowntime(now)
 	switch {
 	case n.IsRevoking || downtime >= config.DeadTimeout:
 		return placement.Dead
 	case n.conn == nil || n.isUnverified || downtime >= config.SuspectTimeout:
 		return placement.Suspect
-	case !n.isStore() && now < m.excludedUntil[n.Node.Address]:
+	case !n.isStore() && now < t.cell.revoker.excludedUntil[n.Node.Address]:
 		return placement.Suspect
 	case n.isStore() && (!n.hasReportedAll || n.isStopping || n.isRecovering || now < n.catchUpEndsAt):
 		return placement.Suspect
@@ -154,49 +160,46 @@ func (m *membership) computeState(n *node) placement.State {
 	return placement.Live
 }
 
-func (m *membership) updateState(n *node) {
-	state := m.computeState(n)
+func (t *livenessTracker) updateState(n *node) {
+	state := t.computeState(n)
 	if state == n.state {
 		return
 	}
 	role := member.FormatRole(n.Node.Role)
 	switch {
 	case state == placement.Dead && !n.IsRevoking:
-		m.cell.events.add("dead", 0, "%s %s has been %s for %s", role, n.getName(), cmp.Or(n.describeFault(), "silent"), m.cell.config.DeadTimeout)
+		t.cell.events.add("dead", 0, "%s %s has been %s for %s", role, n.getName(), cmp.Or(n.describeFault(), "silent"), t.cell.config.DeadTimeout)
 	case state == placement.Suspect && n.isWorking():
-		m.cell.events.add("suspect", 0, "%s %s is %s", role, n.getName(), cmp.Or(n.describeFault(), "stopping or unreachable"))
+		t.cell.events.add("suspect", 0, "%s %s is %s", role, n.getName(), cmp.Or(n.describeFault(), "stopping or unreachable"))
 	}
 	n.state = state
-	m.cell.scheduler.requestPlan()
+	t.cell.scheduler.requestPlan()
 }
 
-func (m *membership) tick() {
-	c := m.cell
-	m.registry.tick()
-	m.finishConfirmedRevocations()
-	m.retryBlockedRevocations()
-	for _, n := range slices.Clone(m.nodes) {
-		m.updateRepairDelay(n)
+func (t *livenessTracker) tick() {
+	c := t.cell
+	for _, n := range slices.Clone(t.members.nodes) {
+		t.updateRepairDelay(n)
 		switch silence := c.uptime - n.lastSeenAt; {
 		case c.uptime < n.repairHeldUntil:
 		case !n.isStore() && silence >= c.config.DeadTimeout/2:
-			m.retire(n, "it is silent")
-		case silence >= c.config.DeadTimeout && (n.IsDraining || m.isReplaced(n) || silence >= retireTimeoutFactor*c.config.DeadTimeout) &&
-			c.uptime%retireCheckInterval == 0 && !m.isNeeded(n.Id):
-			m.retire(n, "it is silent and has no ranges")
+			t.members.retire(n, "it is silent")
+		case silence >= c.config.DeadTimeout && (n.IsDraining || t.isReplaced(n) || silence >= retireTimeoutFactor*c.config.DeadTimeout) &&
+			c.uptime%retireCheckInterval == 0 && !c.ranges.isNeeded(n.Id):
+			t.members.retire(n, "it is silent and has no ranges")
 			continue
 		}
-		m.updateState(n)
-		m.updateFullness(n)
+		t.updateState(n)
+		t.updateFullness(n)
 	}
 }
 
-func (m *membership) updateFullness(n *node) {
-	if isFull := n.spaceFault.getDuration(m.cell.uptime) >= fullDiskDelay; isFull != n.isFull {
+func (t *livenessTracker) updateFullness(n *node) {
+	if isFull := n.spaceFault.getDuration(t.cell.uptime) >= fullDiskDelay; isFull != n.isFull {
 		if n.isFull = isFull; isFull {
-			m.cell.events.add("suspect", 0, "the disk of store %s is full, so its replicas move to stores with space", n.getName())
+			t.cell.events.add("suspect", 0, "the disk of store %s is full, so its replicas move to stores with space", n.getName())
 		}
-		m.cell.scheduler.requestPlan()
+		t.cell.scheduler.requestPlan()
 	}
 }
 
@@ -206,32 +209,19 @@ func (m *membership) isWorking(id uint32) bool {
 	return n != nil && n.isWorking()
 }
 
-func (m *membership) isSendingHeartbeats(n *node) bool {
-	return n.conn != nil && m.cell.uptime-n.lastSeenAt < m.cell.config.SuspectTimeout
+func (t *livenessTracker) isSendingHeartbeats(n *node) bool {
+	return n.conn != nil && t.cell.uptime-n.lastSeenAt < t.cell.config.SuspectTimeout
 }
 
 // isReplaced reports whether a working store has taken the name of store.
-func (m *membership) isReplaced(store *node) bool {
-	return slices.ContainsFunc(m.nodes, func(n *node) bool { return n.isStore() && n.isWorking() && n.getName() == store.getName() })
+func (t *livenessTracker) isReplaced(store *node) bool {
+	return slices.ContainsFunc(t.members.nodes, func(n *node) bool { return n.isStore() && n.isWorking() && n.getName() == store.getName() })
 }
 
-// isNeeded reports whether a range may have a replica on a store. A retired store gives up its data,
-// so a range whose descriptor no quorum confirms counts as needing every store.
-func (m *membership) isNeeded(storeID uint32) bool {
-	c := m.cell
-	assessment := c.scheduler.assessment
-	return assessment == nil || assessment.Nodes[storeID].RangeCount > 0 || !c.coverage.isConfirmed() || c.ranges.isStoreNamed(storeID)
-}
-
-func (m *membership) haveAllStoresReported() bool {
-	return !slices.ContainsFunc(m.nodes, func(n *node) bool {
-		return n.isStore() && !n.hasReportedAll && m.cell.uptime-n.lastSeenAt < m.cell.config.SuspectTimeout
+func (t *livenessTracker) haveAllStoresReported() bool {
+	return !slices.ContainsFunc(t.members.nodes, func(n *node) bool {
+		return n.isStore() && !n.hasReportedAll && t.cell.uptime-n.lastSeenAt < t.cell.config.SuspectTimeout
 	})
-}
-
-// isReported reports whether a working store has a replica of the range.
-func (m *membership) isReported(rangeID uint64) bool {
-	return slices.ContainsFunc(m.nodes, func(n *node) bool { return n.isWorking() && n.replicas[rangeID].descriptor != nil })
 }
 
 // summarize returns the members as placement sees them.
@@ -253,32 +243,19 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 	return stores, witnesses
 }
 
-// summarizeWithDeparted extends summarize by the nodes that are expected back under another ID: a store that
-// rebuilds its data, and a witness that is not drained and whose zone still has a store.
-func (m *membership) summarizeWithDeparted() (stores, witnesses []placement.Node) {
-	stores, witnesses = m.summarize()
-	describe := func(n *wire.Node) placement.Node {
-		return placement.Node{Machine: n.Machine, Zone: n.Zone, IsDeparted: true}
-	}
-	for _, crashed := range m.crashes {
-		if crashed.node.Role == wire.NodeRole_NODE_ROLE_STORE && m.isRecent(crashed) {
-			stores = append(stores, describe(crashed.node))
-		}
-	}
-	for _, record := range m.record.DepartedMembers {
-		hasSuccessor := slices.ContainsFunc(m.nodes, func(n *node) bool { return isSameNode(n.Node, record.Node) })
-		hasStoreInZone := slices.ContainsFunc(stores, func(store placement.Node) bool { return store.Zone == record.Node.Zone })
-		if record.Node.Role == wire.NodeRole_NODE_ROLE_WITNESS && !record.IsDraining && !hasSuccessor && hasStoreInZone {
-			witnesses = append(witnesses, describe(record.Node))
-		}
-	}
-	return stores, witnesses
-}
-
 // getName returns the name of a node that a descriptor lists. It may be retired or in another cell.
 func (m *membership) getName(listed *wire.Member) string {
 	if n := m.find(listed.Id); n != nil {
 		return n.getName()
 	}
 	return listed.Address
+}
+
+func (t *livenessTracker) handleClose(conn event.Conn) {
+	for _, n := range t.members.nodes {
+		if n.conn == conn {
+			n.conn = nil
+			t.updateState(n)
+		}
+	}
 }

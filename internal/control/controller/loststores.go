@@ -24,7 +24,7 @@ func checkLostStores(c *cellController, r request, done func()) {
 	var names []string
 	for _, store := range deadStores {
 		probeExit(c.stores.peers.GetMember(store.getMember()), func(hasExited bool) {
-			if !hasExited || !isRefusalProof || c.members.isSendingHeartbeats(store) {
+			if !hasExited || !isRefusalProof || c.liveness.isSendingHeartbeats(store) {
 				names = append(names, store.getName())
 			}
 			switch pendingCount--; {

@@ -158,7 +158,7 @@ func (s *maintenanceSet) save() {
 	}
 	c.storage.commit(newRecord(maintenanceKey, record))
 	for _, n := range c.members.nodes {
-		c.members.updateRepairDelay(n)
+		c.liveness.updateRepairDelay(n)
 	}
 	c.caches.publishCell()
 }

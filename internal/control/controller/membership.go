@@ -3,12 +3,10 @@ package controller
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
@@ -22,40 +20,16 @@ type membership struct {
 	record   *wire.MembershipRecord
 	nodes    []*node // by ID
 	registry *registry
-	// crashes is soft state, oldest first.
-	crashes []crash
-	// excludedUntil has, by address, the uptime until which a witness receives no range.
-	excludedUntil map[string]time.Duration
 }
 
+// newMembership takes a nil record for a cell's first controller.
 func newMembership(c *cellController, record *wire.MembershipRecord) *membership {
-	m := &membership{cell: c, record: record, excludedUntil: map[string]time.Duration{}}
+	m := &membership{cell: c, record: record}
 	if record == nil {
 		m.record = newFoundingRecord(c.term.Bootstrap)
 	}
 	for _, memberRecord := range m.record.Members {
 		m.nodes = append(m.nodes, newNode(memberRecord, c.uptime))
-		if address := memberRecord.Node.Address; memberRecord.IsDraining && m.findDrainOrder(address) == nil {
-			m.recordDrainOrder(address, true) // Disk format 1 has no orders.
-		}
-	}
-	for _, address := range m.record.DrainingCacheAddresses {
-		m.recordDrainOrder(address, true)
-	}
-	m.record.DrainingCacheAddresses = nil
-	if record != nil && record.MaxLeaseMilliseconds == 0 && record.LastRegistrationId == 0 {
-		record.MayHaveUnregisteredCaches = true
-	}
-	isLeaseLonger := m.recordLeaseDuration()
-	m.registry = newRegistry(m)
-	if record == nil || isLeaseLonger {
-		m.save()
-	}
-	for _, n := range m.nodes {
-		if n.IsRevoking {
-			n.isRevocationCancellable = n.HasFailedProbe
-			m.awaitRevocation(n)
-		}
 	}
 	return m
 }
@@ -96,14 +70,14 @@ func (m *membership) find(id uint32) *node {
 }
 
 func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
-	m.finishReleasedRevocation(heartbeat.ReleasedWitnessId)
+	m.cell.revoker.finishReleasedRevocation(heartbeat.ReleasedWitnessId)
 	if heartbeat.NodeId == 0 {
 		m.register(r, heartbeat)
 		return
 	}
 	c, id := m.cell, heartbeat.NodeId
 	n := m.find(id)
-	m.resumeDrain(heartbeat)
+	c.drains.resumeDrain(heartbeat)
 	switch {
 	case routing.GetIssuingCell(id) != c.term.Cell:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "node ID %d was not issued by cell %d", id, c.term.Cell)
@@ -116,7 +90,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 			m.handleHeartbeat(r, heartbeat)
 		}
 	case n != nil && n.isRevocationCancellable && n.Incarnation == heartbeat.Incarnation && n.Node.Address == heartbeat.Node.Address:
-		m.probeReturningWitness(r, n)
+		c.revoker.probeReturningWitness(r, n)
 	case n == nil || n.IsRevoking:
 		c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: id, IsRetired: true})
 	case n.Incarnation != heartbeat.Incarnation || n.Node.Role != heartbeat.Node.Role || n.Node.Address != heartbeat.Node.Address:
@@ -128,13 +102,13 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 			m.save()
 		}
 		n.startedAt = heartbeat.StartedUnixNanoseconds
-		m.probeMember(n)
+		c.liveness.probeMember(n)
 		if n.isStore() {
-			m.handleStoreHeartbeat(r, n, heartbeat.Store)
+			c.handleStoreHeartbeat(r, n, heartbeat.Store)
 		} else {
 			n.confirmedListVersion = max(n.confirmedListVersion, heartbeat.ConfirmedRosterVersion)
 			n.recoveryFenceVersion = heartbeat.RecoveryFenceVersion
-			m.renewLease(r, n)
+			c.revoker.renewLease(r, n)
 		}
 	}
 }
@@ -183,7 +157,7 @@ func (m *membership) mustReadmit(heartbeat *wire.Heartbeat) bool {
 		return false
 	}
 	id, ranges := heartbeat.NodeId, m.cell.ranges
-	return m.isNeeded(id) || slices.ContainsFunc(heartbeat.Store.GetReplicas(), func(route *wire.Route) bool {
+	return m.cell.ranges.isNeeded(id) || slices.ContainsFunc(heartbeat.Store.GetReplicas(), func(route *wire.Route) bool {
 		held := route.GetRange()
 		if held == nil {
 			return false
@@ -202,9 +176,9 @@ func (m *membership) readmit(heartbeat *wire.Heartbeat) {
 // add lists the sender of heartbeat under id.
 func (m *membership) add(id uint32, heartbeat *wire.Heartbeat) *node {
 	n := newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: heartbeat.Node}, m.cell.uptime)
-	n.IsDraining = m.findDrainOrder(n.Node.Address).GetIsDraining()
+	n.IsDraining = m.cell.drains.findDrainOrder(n.Node.Address).GetIsDraining()
 	n.isUnverified = true
-	m.forgetCrash(n.Node)
+	m.cell.departures.forgetCrash(n.Node)
 	m.nodes = append(m.nodes, n)
 	slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
 	m.save()
@@ -218,7 +192,7 @@ func (m *membership) retire(n *node, reason string) {
 		m.cell.events.add("retire", 0, "store %s with ID %d is retired: %s", n.getName(), n.Id, reason)
 		m.remove(n)
 	case !n.IsRevoking:
-		m.startRevocation(n, reason)
+		m.cell.revoker.startRevocation(n, reason)
 	default:
 		n.isRevocationCancellable, n.HasFailedProbe = false, false
 	}
@@ -226,46 +200,8 @@ func (m *membership) retire(n *node, reason string) {
 
 func (m *membership) remove(n *node) {
 	m.nodes = slices.DeleteFunc(m.nodes, func(other *node) bool { return other == n })
-	m.recordDeparture(n)
+	m.cell.departures.recordDeparture(n)
 	m.save()
-}
-
-func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.StoreReport) {
-	c := m.cell
-	if report == nil || !report.IsFirst && n.conn != r.conn {
-		r.fail(wire.Code_CODE_UNAVAILABLE, "the controller needs the first report of store %s", n.Node.Address)
-		return
-	}
-	n.recordHeartbeat(r.conn, c.uptime)
-	n.recordReport(report, c.uptime)
-	n.refusesMigrations = report.RefusesMigrations && report.IsComplete && !c.isInService()
-	c.ranges.applyReport(n, report)
-	m.updateState(n)
-	c.checkReports()
-	m.handleBlockingWitnesses(n, report)
-	c.caches.recordRedirects(n, report.RedirectedCacheAddresses)
-	c.restores.publishVersion(report.AwaitedRestoreVersion)
-	recoveryWitnesses := m.chooseRecoveryWitnesses()
-	response := &wire.HeartbeatResponse{
-		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
-		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),
-		WitnessAddresses: m.listWitnessAddresses(recoveryWitnesses), RecoveryWitnesses: recoveryWitnesses, RestoreVersion: c.restores.publishedVersion,
-	}
-	response.PositionHolders, response.RetiredHolderIds = m.getPositionHolderChange(n, report), m.listRetiredIDs(report.SilentHolderIds)
-	response.LacksRepairSpace = c.scheduler.isAssessmentComplete() && c.scheduler.assessment.Nodes[n.Id].LacksRepairSpace
-	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
-		// The retirement ends the full replication, so a second damaged store has to wait for the repair.
-		m.retire(n, "its data is damaged")
-		m.recordCrash(n.Node)
-		response.MayRebuild = true
-	}
-	if len(report.Loads)+len(report.Replicas) > 0 || report.AwaitedRestoreVersion > 0 {
-		n.lastActiveAt = c.uptime
-	}
-	if c.uptime-n.lastActiveAt > activePeriod {
-		response.IntervalMilliseconds = c.getIdleInterval()
-	}
-	c.replyToHeartbeat(r, response)
 }
 
 // listNodesSince returns the members, or nil if they are those of rosterVersion.
@@ -276,35 +212,4 @@ func (m *membership) listNodesSince(rosterVersion uint64) (nodes []*wire.Node) {
 		}
 	}
 	return nodes
-}
-
-// listWitnessAddresses starts with those of first. It returns nil instead of an incomplete set, so that the stores
-// keep their last one.
-func (m *membership) listWitnessAddresses(first []*wire.Member) (addresses []string) {
-	for _, n := range m.nodes {
-		if !n.isStore() {
-			addresses = append(addresses, n.Node.Address)
-		}
-	}
-	slices.Sort(addresses)
-	if addresses = slices.Compact(addresses); len(addresses) < routing.WitnessCount {
-		return nil
-	}
-	getRank := func(address string) int {
-		if slices.ContainsFunc(first, func(witness *wire.Member) bool { return witness.Address == address }) {
-			return 0
-		}
-		return 1
-	}
-	slices.SortStableFunc(addresses, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
-	return addresses
-}
-
-func (m *membership) handleClose(conn event.Conn) {
-	for _, n := range m.nodes {
-		if n.conn == conn {
-			n.conn = nil
-			m.updateState(n)
-		}
-	}
 }

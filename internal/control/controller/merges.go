@@ -40,17 +40,8 @@ func (o *operator) startMerge(left *rangeRecord) {
 			}
 		})
 	}
-	c.members.recordMergedGeneration(max(freeze.Generation, freeze.Left.Generation))
+	c.recoveries.recordMergedGeneration(max(freeze.Generation, freeze.Left.Generation))
 	c.storage.runAfterCommits(func() { c.stores.callLeader(request, operationTimeout, handleReply) })
-}
-
-// recordMergedGeneration notes that a range is about to inherit the generation and the versions of
-// another, which may be old or recovered. A later recovery from a replica that has missed the merge has to outrank both.
-func (m *membership) recordMergedGeneration(generation uint64) {
-	if generation > m.record.MaxMergedGeneration {
-		m.record.MaxMergedGeneration = generation
-		m.save()
-	}
 }
 
 // finishMerge sends the requests that end the freeze of a range, for up to operationTimeout, and

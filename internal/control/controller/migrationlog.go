@@ -108,7 +108,7 @@ func (l *migrationLog) handleConfirm(r request, source *wire.Span) {
 		}
 		// The table keeps a range's earlier descriptor for keys that were split off in another cell.
 		if record := c.ranges.find(d.RangeId); record != nil && record.route.Range.Generation == d.Generation {
-			isConfirmed = c.members.isHeldByQuorum(d) && !slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
+			isConfirmed = c.ranges.isHeldByQuorum(d) && !slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
 				n := c.members.find(replica.Store.Id)
 				return n != nil && n.state != placement.Dead && hasVoterInCell(n.replicas[d.RangeId].descriptor, source.Cell)
 			})
@@ -157,7 +157,7 @@ func (l *migrationLog) isInDirectory(span *wire.Span) bool {
 func (l *migrationLog) hasFailed(span *wire.Span) bool {
 	c := l.cell
 	d := c.ranges.routes.Find(span.StartKey).GetRange()
-	return d.GetGeneration() > span.Generation && d.Cell == c.term.Cell && routing.IsSettled(d) && c.members.isHeldByQuorum(d)
+	return d.GetGeneration() > span.Generation && d.Cell == c.term.Cell && routing.IsSettled(d) && c.ranges.isHeldByQuorum(d)
 }
 
 // handleDeclareCellLost takes an operator's word that cell never returns.

@@ -14,14 +14,20 @@ import (
 // maxHoldersPerZone leaves a store a majority of its position holders after the loss of another zone.
 const maxHoldersPerZone = routing.PositionHolderCount / 2
 
+// holderAssigner chooses the stores and witnesses that keep the log positions of each store. It has no state.
+type holderAssigner struct {
+	cell    *cellController
+	members *membership
+}
+
 // getPositionHolderChange returns the position holders that store should change to, or nil. Each store keeps its
 // own set, so the controller has no state for them. Package recovery describes the protocol.
-func (m *membership) getPositionHolderChange(store *node, report *wire.StoreReport) *wire.PositionHolders {
-	c := m.cell
+func (a *holderAssigner) getPositionHolderChange(store *node, report *wire.StoreReport) *wire.PositionHolders {
+	c := a.cell
 	if c.getClusterVersion() < clusterversion.V5 || !c.hasAllReports {
 		return nil
 	}
-	candidates := m.nodes
+	candidates := a.members.nodes
 	if c.getReplicaCount() > 3 { // Five replicas tolerate two old disks, and position holders only one.
 		candidates = nil
 	} else if c.scheduler.isFullyReplicated() { // The ranges tolerate another loss, and a dead holder would not.
@@ -34,7 +40,7 @@ func (m *membership) getPositionHolderChange(store *node, report *wire.StoreRepo
 	}
 	switch {
 	case len(holders.Current) > 0 && !report.IsDiskProven:
-		if m.hasReportedAllRanges(store) {
+		if a.hasReportedAllRanges(store) {
 			return holders
 		}
 	case !isUnchanged || len(holders.Current) != len(report.PositionHolderIds):
@@ -44,14 +50,14 @@ func (m *membership) getPositionHolderChange(store *node, report *wire.StoreRepo
 }
 
 // listRetiredIDs returns those of ids that the cell has issued and no longer lists.
-func (m *membership) listRetiredIDs(ids []uint32) []uint32 {
-	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return id > m.record.LastIssuedId || m.find(id) != nil })
+func (a *holderAssigner) listRetiredIDs(ids []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return id > a.members.record.LastIssuedId || a.members.find(id) != nil })
 }
 
 // hasReportedAllRanges reports whether store has a replica of every range that names it. An unnoticed rollback
 // may have deleted one, which must not come back without evidence.
-func (m *membership) hasReportedAllRanges(store *node) bool {
-	c := m.cell
+func (a *holderAssigner) hasReportedAllRanges(store *node) bool {
+	c := a.cell
 	hasAll := store.isLastReportComplete && c.scheduler.isFullyReplicated() && c.coverage.isConfirmed()
 	c.ranges.routes.Ascend(nil, func(route *wire.Route) bool {
 		d := route.Range
@@ -105,9 +111,9 @@ func (n *node) countAvailableHolders(isAvailable func(id uint32) bool) (holderCo
 }
 
 // describeHolders returns the fields of NodeStatus about the position holders of store.
-func (m *membership) describeHolders(store *node) (names []string, workingCount uint32) {
+func (a *holderAssigner) describeHolders(store *node) (names []string, workingCount uint32) {
 	for _, id := range store.holderIDs {
-		names = append(names, m.getName(&wire.Member{Id: id, Address: fmt.Sprintf("retired store %d", id)}))
+		names = append(names, a.members.getName(&wire.Member{Id: id, Address: fmt.Sprintf("retired store %d", id)}))
 	}
-	return names, uint32(store.countAvailableHolders(m.isWorking))
+	return names, uint32(store.countAvailableHolders(a.members.isWorking))
 }

@@ -23,11 +23,11 @@ func (c *cellController) runProbe(probe *health.Probe, target *wire.Member, inte
 }
 
 // probeMember pings a node that has just sent a heartbeat, if a ping is due.
-func (m *membership) probeMember(n *node) {
-	m.cell.runProbe(&n.probe, n.getMember(), memberPingInterval, func() {
+func (t *livenessTracker) probeMember(n *node) {
+	t.cell.runProbe(&n.probe, n.getMember(), memberPingInterval, func() {
 		n.isUnverified = n.isUnverified && n.probe.IsDown()
-		if m.find(n.Id) == n {
-			m.updateState(n)
+		if t.members.find(n.Id) == n {
+			t.updateState(n)
 		}
 	})
 }

@@ -64,8 +64,8 @@ func (t *rangeTable) getSummary(record *rangeRecord) *placement.Range {
 }
 
 func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
-	t.cell.members.updateLoad(store, report)
-	t.cell.members.raiseRestoreVersion(report.RestoreVersion) // The cell may have been founded after the restore.
+	t.cell.liveness.updateLoad(store, report)
+	t.cell.restores.raiseRestoreVersion(report.RestoreVersion) // The cell may have been founded after the restore.
 	for _, route := range report.Replicas {
 		d := route.GetRange()
 		if d == nil {
@@ -268,7 +268,7 @@ func getPlacement(route *wire.Route) placement.Placement {
 func (t *rangeTable) isStoreNamed(storeID uint32) (isNamed bool) {
 	t.routes.Ascend(nil, func(route *wire.Route) bool {
 		d := route.Range
-		isNamed = routing.FindReplicaOnStore(d, storeID) != nil && (t.find(d.RangeId) != nil || t.cell.members.isReported(d.RangeId))
+		isNamed = routing.FindReplicaOnStore(d, storeID) != nil && (t.find(d.RangeId) != nil || t.cell.ranges.isReported(d.RangeId))
 		return !isNamed
 	})
 	return isNamed
@@ -277,7 +277,7 @@ func (t *rangeTable) isStoreNamed(storeID uint32) (isNamed bool) {
 func (t *rangeTable) handleLookup(r request, lookup *wire.LookupRange) {
 	// The descriptor counts as the report of one of the cell's stores would, which can be just as outdated.
 	if c, d := t.cell, lookup.GetMigratingRange(); d.GetCell() == c.term.Cell && !c.recoveries.supersedesPartly(d) {
-		c.members.raiseRestoreVersion(lookup.RestoreVersion)
+		c.restores.raiseRestoreVersion(lookup.RestoreVersion)
 		t.updateRoute(&wire.Route{Range: d.CloneVT()})
 	}
 	route := t.routes.Find(lookup.GetKey())

@@ -169,7 +169,7 @@ func checkRecoverable(c *cellController, d *wire.Descriptor, destroyed []*wire.R
 // recovery of d alone would supersede the merged range, but never make its replicas obsolete.
 func mayBeAbsorbed(c *cellController, d *wire.Descriptor) bool {
 	left := c.ranges.find(d.FrozenFor.GetLeftRangeId())
-	return left != nil && left.route.Range.Generation == d.FrozenFor.LeftGeneration && c.members.isReported(left.id)
+	return left != nil && left.route.Range.Generation == d.FrozenFor.LeftGeneration && c.ranges.isReported(left.id)
 }
 
 // isFromBeforeSplit reports whether d, up to findNewerSuffix, is from before a split. The table has such a descriptor if only an
@@ -196,7 +196,7 @@ func findNewerSuffix(c *cellController, d *wire.Descriptor) *wire.Descriptor {
 	}
 	for key := boundary; routing.ContainsKey(d, key); {
 		newer := c.ranges.routes.Find(key).Range
-		if !c.members.isHeldByQuorum(newer) || c.recoveries.supersedes(newer) {
+		if !c.ranges.isHeldByQuorum(newer) || c.recoveries.supersedes(newer) {
 			return nil
 		}
 		key = newer.EndKey
@@ -297,7 +297,7 @@ func checkWitnesses(c *cellController, r request, done func()) {
 // pickRecoveryMembers returns the survivor and the live stores and witnesses with the fewest ranges. Either list
 // is nil if the cell cannot fill it within the limits on machines and zones.
 func pickRecoveryMembers(c *cellController, survivor *wire.Member) (stores, witnesses []*wire.Member) {
-	storeNodes, witnessNodes := c.members.summarizeWithDeparted()
+	storeNodes, witnessNodes := c.departures.summarizeWithDeparted()
 	rangeCounts := map[uint32]float64{}
 	for id, usage := range c.scheduler.assessment.Nodes {
 		rangeCounts[id] = float64(usage.RangeCount)

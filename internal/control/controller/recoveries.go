@@ -79,9 +79,9 @@ func (s *recoverySet) handleAdd(r request, span *wire.Span) {
 	m := s.cell.members
 	if !slices.ContainsFunc(m.record.ForeignRecoveries, span.EqualVT) {
 		m.record.ForeignRecoveries = append(m.record.ForeignRecoveries, span.CloneVT())
-		m.changeFence(func(fence *wire.RecoveryFence) { fence.RecoveryCount++ })
+		m.cell.recoveries.changeFence(func(fence *wire.RecoveryFence) { fence.RecoveryCount++ })
 	}
-	if !m.isFenceEffective(m.record.RecoveryFence.GetVersion()) {
+	if !m.cell.recoveries.isFenceEffective(m.record.RecoveryFence.GetVersion()) {
 		r.fail(wire.Code_CODE_UNAVAILABLE, "the witnesses of cell %d have yet to adopt the fence", s.cell.term.Cell)
 		return
 	}
@@ -97,7 +97,7 @@ func (s *recoverySet) start(plan *wire.RecoveryRecord) *recoveryAttempt {
 	attempt := &recoveryAttempt{RecoveryRecord: plan, cell: s.cell}
 	s.attempts = append(slices.DeleteFunc(s.attempts, func(a *recoveryAttempt) bool { return a == earlier }), attempt)
 	plan.FenceVersion = m.record.RecoveryFence.GetVersion() + 1
-	m.changeFence(func(fence *wire.RecoveryFence) {
+	m.cell.recoveries.changeFence(func(fence *wire.RecoveryFence) {
 		for _, n := range m.nodes {
 			if n.isStore() && n.state == placement.Dead {
 				fence.StoreIds = append(fence.StoreIds, n.Id)
@@ -119,15 +119,15 @@ func (s *recoverySet) start(plan *wire.RecoveryRecord) *recoveryAttempt {
 }
 
 // changeFence commits the next version of the fence together with extraRecords, and tells the witnesses.
-func (m *membership) changeFence(modify func(fence *wire.RecoveryFence), extraRecords ...systemrange.Record) {
-	fence := proto.CloneOf(cmp.Or(m.record.RecoveryFence, &wire.RecoveryFence{}))
+func (s *recoverySet) changeFence(modify func(fence *wire.RecoveryFence), extraRecords ...systemrange.Record) {
+	fence := proto.CloneOf(cmp.Or(s.cell.members.record.RecoveryFence, &wire.RecoveryFence{}))
 	modify(fence)
 	slices.Sort(fence.StoreIds)
 	slices.Sort(fence.RangeIds)
 	fence.Version, fence.StoreIds, fence.RangeIds = fence.Version+1, slices.Compact(fence.StoreIds), slices.Compact(fence.RangeIds)
-	m.record.RecoveryFence = fence
-	m.save(extraRecords...)
-	for _, n := range m.nodes {
+	s.cell.members.record.RecoveryFence = fence
+	s.cell.members.save(extraRecords...)
+	for _, n := range s.cell.members.nodes {
 		if !n.isStore() {
 			sendRosterChange(n.conn)
 		}
@@ -139,8 +139,8 @@ func (m *membership) isFenced(storeID uint32) bool {
 }
 
 // getMissingFence returns the fence if witness has an older version, or nil.
-func (m *membership) getMissingFence(witness *node) *wire.RecoveryFence {
-	if fence := m.record.RecoveryFence; witness.recoveryFenceVersion < fence.GetVersion() {
+func (s *recoverySet) getMissingFence(witness *node) *wire.RecoveryFence {
+	if fence := s.cell.members.record.RecoveryFence; witness.recoveryFenceVersion < fence.GetVersion() {
 		return fence
 	}
 	return nil
@@ -155,7 +155,7 @@ func (s *recoverySet) tick() {
 	m := s.cell.members
 	for _, id := range m.record.RecoveryFence.GetStoreIds() {
 		if n := m.find(id); n != nil && n.hasCurrentReport() && !s.hasSupersededReplica(n) {
-			m.changeFence(func(fence *wire.RecoveryFence) {
+			m.cell.recoveries.changeFence(func(fence *wire.RecoveryFence) {
 				fence.StoreIds = slices.DeleteFunc(fence.StoreIds, func(other uint32) bool { return other == id })
 			})
 		}
@@ -219,7 +219,7 @@ func (s *recoverySet) isSpareSurvivor(held *wire.Descriptor, storeID uint32, new
 		return store != nil && store.state != placement.Dead && !blocksSnapshot(store)
 	}
 	blocksMajority := routing.FindReplicaOnStore(d, storeID) != nil && blocksSnapshot(c.members.find(storeID)) && !routing.HasQuorum(d, canInstall)
-	return s.supersedes(held) && !blocksMajority && !c.members.isHeldByQuorum(d)
+	return s.supersedes(held) && !blocksMajority && !c.ranges.isHeldByQuorum(d)
 }
 
 func (s *recoverySet) describeUnfinished() (descriptions []string) {
@@ -301,8 +301,8 @@ func (a *recoveryAttempt) answerWaiters() {
 
 // isFenceEffective counts all of the cell's witnesses, because the lost replicas may have had a later set than
 // any known descriptor.
-func (m *membership) isFenceEffective(version uint64) bool {
-	unconfirmed := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool {
+func (s *recoverySet) isFenceEffective(version uint64) bool {
+	unconfirmed := slices.DeleteFunc(slices.Clone(s.cell.members.nodes), func(n *node) bool {
 		return n.isStore() || n.recoveryFenceVersion >= version
 	})
 	return len(unconfirmed) < routing.WitnessQuorum
@@ -318,7 +318,7 @@ func (a *recoveryAttempt) advance() {
 		a.answerWaiters()
 	} else if len(a.UninformedCells) > 0 {
 		a.informNextCell()
-	} else if !a.isCalling && c.members.isFenceEffective(a.FenceVersion) {
+	} else if !a.isCalling && c.recoveries.isFenceEffective(a.FenceVersion) {
 		a.isCalling = true
 		c.storage.runAfterCommits(func() {
 			c.stores.call(a.getSurvivor(), newRecoverRequest(a.Range.RangeId, a.Request), operationTimeout, a.handleSurvivorReply)
@@ -339,7 +339,7 @@ func (a *recoveryAttempt) informNextCell() {
 		}
 	}
 	if c.migrations.isCellLost(cell) { // No fence reaches its witnesses, but they get no further lease.
-		c.members.runAfterLeases(func() { finish(c.migrations.isCellLost(cell)) })
+		c.revoker.runAfterLeases(func() { finish(c.migrations.isCellLost(cell)) })
 		return
 	}
 	c.storage.runAfterCommits(func() {
@@ -347,4 +347,13 @@ func (a *recoveryAttempt) informNextCell() {
 			finish(reply.GetError() == nil)
 		})
 	})
+}
+
+// recordMergedGeneration notes that a range is about to inherit the generation and the versions of
+// another, which may be old or recovered. A later recovery from a replica that has missed the merge has to outrank both.
+func (s *recoverySet) recordMergedGeneration(generation uint64) {
+	if generation > s.cell.members.record.MaxMergedGeneration {
+		s.cell.members.record.MaxMergedGeneration = generation
+		s.cell.members.save()
+	}
 }

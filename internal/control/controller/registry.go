@@ -81,8 +81,8 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		m.save()
 	}
 	g.removePredecessors(heartbeat.Node.PortBinding)
-	m.finishConfirmedRevocations()
-	response := &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: m.getCacheRoster(), Members: m.listNodesSince(heartbeat.ConfirmedRosterVersion)}
+	c.revoker.finishConfirmedRevocations()
+	response := &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: c.revoker.getCacheRoster(), Members: m.listNodesSince(heartbeat.ConfirmedRosterVersion)}
 	if heartbeat.Cache != nil {
 		response.ProbedStores, response.LimitUsages = c.caches.probedStores, c.caches.getLimitUsages()
 	}
@@ -138,7 +138,7 @@ func (g *registry) tick() {
 func (g *registry) awaitExpiry(cache *registration) {
 	cache.expiryVersion = g.members.record.Version
 	expiringID := cache.Id
-	g.members.runAfterLeases(func() {
+	g.members.cell.revoker.runAfterLeases(func() {
 		// A cache that has returned has another ID.
 		if g.find(cache.Incarnation) == cache && cache.Id == expiringID {
 			cache.isExpired = true
@@ -149,7 +149,7 @@ func (g *registry) awaitExpiry(cache *registration) {
 
 func (g *registry) removeExpired() {
 	for _, cache := range slices.Clone(g.registrations) {
-		if cache.isExpired && (g.hasExited(cache) || !g.members.mayQuorumAnswer(cache)) {
+		if cache.isExpired && (g.hasExited(cache) || !g.members.cell.revoker.mayQuorumAnswer(cache)) {
 			g.members.cell.events.add("retire", 0, "the registration of cache %s has expired", cache.Address)
 			g.recordLoss(cache)
 			g.remove(cache)
@@ -160,7 +160,7 @@ func (g *registry) removeExpired() {
 func (g *registry) remove(cache *registration) {
 	g.registrations = slices.DeleteFunc(g.registrations, func(other *registration) bool { return other == cache })
 	g.members.save()
-	g.members.finishConfirmedRevocations()
+	g.members.cell.revoker.finishConfirmedRevocations()
 }
 
 func (g *registry) getRecords() (records []*wire.RegistrationRecord) {

@@ -12,29 +12,29 @@ const zoneTimeoutFactor = 10
 
 // updateRepairDelay sets the fields of n that hold back its repair. A maintenance does so until a dead timeout after its
 // end. So does the outage of a store's zone, for up to zoneTimeoutFactor dead timeouts, until one after the first store's return.
-func (m *membership) updateRepairDelay(n *node) {
-	now, deadTimeout := m.cell.uptime, m.cell.config.DeadTimeout
+func (t *livenessTracker) updateRepairDelay(n *node) {
+	now, deadTimeout := t.cell.uptime, t.cell.config.DeadTimeout
 	isDelayed := now < n.zoneRecoveryEndsAt
-	if n.isStore() && !n.isWorking() && m.isZoneDown(n.Node.Zone) {
+	if n.isStore() && !n.isWorking() && t.isZoneDown(n.Node.Zone) {
 		n.zoneRecoveryEndsAt = now + deadTimeout
 		isDelayed = n.getDowntime(now) < zoneTimeoutFactor*deadTimeout
 	}
-	isInMaintenance := m.cell.maintenance.covers(n.Node)
+	isInMaintenance := t.cell.maintenance.covers(n.Node)
 	if isInMaintenance && !n.IsDraining {
 		n.repairHeldUntil = now + deadTimeout
 	}
 	isDelayed = isDelayed || now < n.repairHeldUntil && !n.IsRevoking
 	if isDelayed != n.isRepairDelayed || isInMaintenance != n.isInMaintenance {
 		n.isRepairDelayed, n.isInMaintenance = isDelayed, isInMaintenance
-		m.cell.scheduler.requestPlan()
+		t.cell.scheduler.requestPlan()
 	}
 }
 
 // isZoneDown reports whether the zone has stores on several machines, none of which works, while another zone's does.
-func (m *membership) isZoneDown(zone string) bool {
+func (t *livenessTracker) isZoneDown(zone string) bool {
 	var machines []string
 	hasOtherZone := false
-	for _, n := range m.nodes {
+	for _, n := range t.members.nodes {
 		switch {
 		case !n.isStore():
 		case n.Node.Zone != zone:

@@ -49,9 +49,9 @@ func summarizeReports(summary *placement.Range, route *wire.Route, findNode func
 
 // isHeldByQuorum reports whether a quorum of d's voters work, and have applied d and nothing later.
 // Every later change of the range needs one of them.
-func (m *membership) isHeldByQuorum(d *wire.Descriptor) bool {
+func (t *rangeTable) isHeldByQuorum(d *wire.Descriptor) bool {
 	return routing.HasQuorum(d, func(replica *wire.Replica) bool {
-		store := m.find(replica.Store.GetId())
+		store := t.cell.members.find(replica.Store.GetId())
 		return store != nil && store.hasCurrentReport() && store.replicas[d.RangeId].descriptor.GetGeneration() == d.Generation &&
 			!store.replicas[d.RangeId].isStopped
 	})
@@ -98,8 +98,8 @@ func (t *rangeTable) reviewReports(rangeID uint64) {
 }
 
 // isStoreInAppliedConfiguration reports whether a running replica still counts the votes of a store.
-func (m *membership) isStoreInAppliedConfiguration(storeID uint32) bool {
-	return slices.ContainsFunc(m.nodes, func(n *node) bool {
+func (t *rangeTable) isStoreInAppliedConfiguration(storeID uint32) bool {
+	return slices.ContainsFunc(t.cell.members.nodes, func(n *node) bool {
 		if n.conn == nil || n.state == placement.Dead {
 			return false
 		}
@@ -120,4 +120,17 @@ func (t *rangeTable) areAllReplicated() bool {
 			return n != nil && n.hasCurrentReport()
 		}).IsUnderReplicated
 	})
+}
+
+// isNeeded reports whether a range may have a replica on a store. A retired store gives up its data,
+// so a range whose descriptor no quorum confirms counts as needing every store.
+func (t *rangeTable) isNeeded(storeID uint32) bool {
+	c := t.cell
+	assessment := c.scheduler.assessment
+	return assessment == nil || assessment.Nodes[storeID].RangeCount > 0 || !c.coverage.isConfirmed() || c.ranges.isStoreNamed(storeID)
+}
+
+// isReported reports whether a working store has a replica of the range.
+func (t *rangeTable) isReported(rangeID uint64) bool {
+	return slices.ContainsFunc(t.cell.members.nodes, func(n *node) bool { return n.isWorking() && n.replicas[rangeID].descriptor != nil })
 }

@@ -11,10 +11,10 @@ type restoreVersionPublisher struct {
 	isPublishing     bool
 }
 
-func (m *membership) raiseRestoreVersion(version uint64) {
-	if version > m.record.RestoreVersion {
-		m.record.RestoreVersion = version
-		m.save()
+func (p *restoreVersionPublisher) raiseRestoreVersion(version uint64) {
+	if version > p.cell.members.record.RestoreVersion {
+		p.cell.members.record.RestoreVersion = version
+		p.cell.members.save()
 	}
 }
 
@@ -42,6 +42,6 @@ func (p *restoreVersionPublisher) publishVersion(version uint64) {
 			c.uplink.caller.Call(control, offerTimeout, func(reply *wire.Message) { finishCell(reply.GetError() == nil) })
 		}
 	}
-	c.members.raiseRestoreVersion(version)
+	c.restores.raiseRestoreVersion(version)
 	c.storage.runAfterCommits(func() { finishCell(true) })
 }

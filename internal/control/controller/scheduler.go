@@ -136,7 +136,7 @@ func (s *scheduler) startPlan() {
 		LoadTargets: c.uplink.loadTargets, IsScattering: c.uptime < c.pins.scatterEndsAt,
 		PeakLoad: s.peakLoad.get(), IsOverloadLasting: s.overload.getDuration(c.uptime) >= lastingOverloadPeriod, IsDraining: !c.isInService(),
 	}
-	summary.Stores, summary.Witnesses = c.members.summarizeWithDeparted()
+	summary.Stores, summary.Witnesses = c.departures.summarizeWithDeparted()
 	offers, waiters := s.offers, s.waiters
 	for _, pending := range offers {
 		summary.Offers = append(summary.Offers, pending.offer)

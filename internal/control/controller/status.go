@@ -18,11 +18,11 @@ const rangesPerPage = 1000
 func handleGetStatus(c *cellController, r request) {
 	status := newCellStatus(c.term.Cell, c.scheduler.assessment)
 	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
-	status.IsDraining, status.DepartedNodes = !c.isInService(), c.members.listDepartedNodes(status.Nodes)
-	status.BlockedRevocations = append(c.members.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
+	status.IsDraining, status.DepartedNodes = !c.isInService(), c.departures.listDepartedNodes(status.Nodes)
+	status.BlockedRevocations = append(c.revoker.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
 	status.Maintenances = c.maintenance.describe()
 	status.OutdatedRangeCount = c.countOutdatedRanges()
-	status.StoreFaults = c.members.describeStoreFaults()
+	status.StoreFaults = c.liveness.describeStoreFaults()
 	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete()
 	c.ranges.backlogs.addToStatus(status, c.loop.WallTime())
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
@@ -31,19 +31,19 @@ func handleGetStatus(c *cellController, r request) {
 }
 
 // describeStoreFaults returns CellStatus.StoreFaults.
-func (m *membership) describeStoreFaults() (descriptions []string) {
-	for _, n := range m.nodes {
+func (t *livenessTracker) describeStoreFaults() (descriptions []string) {
+	for _, n := range t.members.nodes {
 		if n.isWorking() && n.spaceFault.isActive {
 			descriptions = append(descriptions, fmt.Sprintf(
 				"The disk of %s is full, so its ranges may refuse puts. Delete objects, grow its file system or add a store.", n.getName()))
 		}
-		if n.isWorking() && m.isFenced(n.Id) {
+		if n.isWorking() && t.members.isFenced(n.Id) {
 			descriptions = append(descriptions, fmt.Sprintf(
 				`%s serves no range as its leader, because it has a replica that "zephyr recover" has replaced. `+
 					"It keeps that until all its keys are in newer ranges with a majority.", n.getName()))
 		}
-		descriptions = append(descriptions, m.describeHealth(n)...)
-		if n.hasDivergedReplica && m.isSendingHeartbeats(n) {
+		descriptions = append(descriptions, t.describeHealth(n)...)
+		if n.hasDivergedReplica && t.isSendingHeartbeats(n) {
 			descriptions = append(descriptions, fmt.Sprintf(
 				`%s has committed writes that their range has lost, perhaps in a quarantined directory. `+
 					`Run "zephyr salvage" on that data before you delete it.`, n.getName()))
@@ -77,9 +77,9 @@ func listCriticalDomains(assessment *placement.Assessment) (domains []*zephyrv1.
 func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	for _, n := range c.members.nodes {
 		status := newMemberStatus(n, c.scheduler.assessment.Nodes[n.Id], memberTarget{c, n}.getProgress().IsFinished)
-		status.IsCatchingUp = n.isStore() && !n.isWorking() && c.members.isSendingHeartbeats(n) && !n.isStopping && n.describeFault() == ""
+		status.IsCatchingUp = n.isStore() && !n.isWorking() && c.liveness.isSendingHeartbeats(n) && !n.isStopping && n.describeFault() == ""
 		status.IsInMaintenance = n.isInMaintenance
-		status.PositionHolders, status.WorkingHolderCount = c.members.describeHolders(n)
+		status.PositionHolders, status.WorkingHolderCount = c.holders.describeHolders(n)
 		statuses = append(statuses, status)
 	}
 	// Stores come before witnesses.
@@ -129,7 +129,7 @@ func handleListRanges(c *cellController, r request, query *wire.ListRanges) {
 	if index := slices.IndexFunc(c.members.nodes, func(n *node) bool { return n.isStore() && !n.isWorking() }); index >= 0 {
 		response.DownStore = c.members.nodes[index].getName()
 	}
-	topology := placement.NewTopology(c.members.summarizeWithDeparted())
+	topology := placement.NewTopology(c.departures.summarizeWithDeparted())
 	for _, route := range routes {
 		// The table also has other cells' ranges, and for a moment what a split has left over.
 		if record := c.ranges.find(route.Range.RangeId); record != nil && record.route == route {

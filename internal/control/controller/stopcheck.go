@@ -102,7 +102,7 @@ func (k *stopCheck) describeNodes(ids []uint32) string {
 		case n == nil:
 		case n.isInMaintenance:
 			state = "in maintenance"
-		case k.cell.members.isSendingHeartbeats(n):
+		case k.cell.liveness.isSendingHeartbeats(n):
 			state = "catching up"
 		}
 		clauses = append(clauses, k.cell.members.getName(&wire.Member{Id: id, Address: fmt.Sprintf("node %d", id)})+" is "+state)

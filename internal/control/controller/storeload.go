@@ -22,8 +22,8 @@ type storeLoad struct {
 	isSaturated, isOverloadLasting bool
 }
 
-func (m *membership) updateLoad(store *node, report *wire.StoreReport) {
-	c, load := m.cell, &store.load
+func (t *livenessTracker) updateLoad(store *node, report *wire.StoreReport) {
+	c, load := t.cell, &store.load
 	wasSaturated, assessment := load.isSaturated, c.scheduler.assessment
 	load.cpuCount = int(report.CpuCount)
 	load.wait.update(time.Duration(report.WriteWaitMilliseconds)*time.Millisecond >= splitpolicy.MinSaturatedWait, c.uptime)

@@ -27,15 +27,15 @@ const (
 
 // handleBlockingWitnesses probes the witnesses for which the writes of store wait. It revokes one that keeps
 // blocking a range which has already lost another, even if it answers the controller.
-func (m *membership) handleBlockingWitnesses(store *node, report *wire.StoreReport) {
+func (v *revoker) handleBlockingWitnesses(store *node, report *wire.StoreReport) {
 	for _, id := range report.BlockingWitnessIds {
-		m.probeWitness(id)
+		v.probeWitness(id)
 	}
 	for _, id := range report.SoleBlockerIds {
-		if n := m.find(id); n != nil && !n.isStore() && !n.IsRevoking && !m.isFenced(store.Id) {
+		if n := v.members.find(id); n != nil && !n.isStore() && !n.IsRevoking && !v.members.isFenced(store.Id) {
 			// Under its next ID it would replace itself, and block the range again.
-			m.excludedUntil[n.Node.Address] = m.cell.uptime + exclusionFactor*m.cell.config.DeadTimeout
-			m.retire(n, "it blocks writes, although it answers the controller")
+			v.excludedUntil[n.Node.Address] = v.cell.uptime + exclusionFactor*v.cell.config.DeadTimeout
+			v.members.retire(n, "it blocks writes, although it answers the controller")
 		}
 	}
 }
@@ -44,16 +44,16 @@ func (m *membership) handleBlockingWitnesses(store *node, report *wire.StoreRepo
 //
 // A new ID costs the cached entries of the witness's ranges. So silence alone is tolerated for half
 // the dead timeout, and so is a witness that only the reporting store cannot reach.
-func (m *membership) probeWitness(id uint32) {
-	n := m.find(id)
+func (v *revoker) probeWitness(id uint32) {
+	n := v.members.find(id)
 	if n == nil || n.isStore() || n.IsRevoking || n.isProbing {
 		return
 	}
 	n.isProbing = true
-	peers := m.cell.stores.peers
+	peers := v.cell.stores.peers
 	witness, pingCount := &probeTarget{peer: peers.GetMember(n.getMember())}, 0
 	var caches []*probeTarget
-	for _, cache := range m.registry.registrations {
+	for _, cache := range v.members.registry.registrations {
 		caches = append(caches, &probeTarget{peer: peers.Get(cache.Address)})
 	}
 	sendPings := func() {
@@ -64,14 +64,14 @@ func (m *membership) probeWitness(id uint32) {
 		}
 	}
 	sendPings()
-	event.Every(m.cell.loop, probeInterval, func() bool {
+	event.Every(v.cell.loop, probeInterval, func() bool {
 		caches = slices.DeleteFunc(caches, func(cache *probeTarget) bool { return cache.hasAnswered })
 		switch {
 		case witness.hasAnswered || n.IsRevoking:
 			n.isProbing = false
 		case pingCount >= probePingCount && len(caches) == 0 || pingCount == longProbePingCount:
-			n.isProbing, n.HasFailedProbe = false, m.cell.getClusterVersion() >= clusterversion.V5
-			m.retire(n, "it blocks writes and does not answer")
+			n.isProbing, n.HasFailedProbe = false, v.cell.getClusterVersion() >= clusterversion.V5
+			v.members.retire(n, "it blocks writes and does not answer")
 			n.isRevocationCancellable = true
 		default:
 			sendPings()
@@ -83,24 +83,24 @@ func (m *membership) probeWitness(id uint32) {
 // probeReturningWitness answers the heartbeat r of a witness that has failed a probe. If it answers a
 // ping before its revocation is finished, it keeps its ID. Under a new ID it could not acknowledge
 // the entries that add it to its ranges, so their writes would stay blocked.
-func (m *membership) probeReturningWitness(r request, n *node) {
-	witness, pingCount := &probeTarget{peer: m.cell.stores.peers.GetMember(n.getMember())}, 0
+func (v *revoker) probeReturningWitness(r request, n *node) {
+	witness, pingCount := &probeTarget{peer: v.cell.stores.peers.GetMember(n.getMember())}, 0
 	witness.peer.Close() // The connection may lead to an earlier run, or be in TCP's backoff.
 	witness.sendPing()
-	event.Every(m.cell.loop, probeInterval, func() bool {
+	event.Every(v.cell.loop, probeInterval, func() bool {
 		pingCount++
 		if !witness.hasAnswered && pingCount < returnPingCount {
 			witness.sendPing()
 			return true
 		}
-		if witness.hasAnswered && n.isRevocationCancellable && m.find(n.Id) == n {
-			m.cancelRevocation(n)
+		if witness.hasAnswered && n.isRevocationCancellable && v.members.find(n.Id) == n {
+			v.cancelRevocation(n)
 		}
 		if n.IsRevoking {
 			n.isRevocationCancellable = false
-			m.cell.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: n.Id, IsRetired: true})
+			v.cell.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: n.Id, IsRetired: true})
 		} else {
-			m.renewLease(r, n)
+			v.renewLease(r, n)
 		}
 		return false
 	})
