@@ -149,7 +149,7 @@ func TestRollingUpgradeWithRollbacksFailsNoCall(t *testing.T) {
 		installBinary(machine, binaryPath)
 	}
 	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), "cluster version 4, ready for version 5")
-	require.Regexp(t, `(?m)^`+machines[0][0]+` .* 5$`, c.runClientCommand("status").requireSuccess(t))
+	require.Regexp(t, `(?m)^`+machines[0][0]+` .* 5 +-$`, c.runClientCommand("status").requireSuccess(t))
 
 	stoppedName := machines[5][0]
 	require.NoError(t, c.Terminate(stoppedName))
