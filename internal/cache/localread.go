@@ -75,6 +75,7 @@ func (l *localReader) tryStart(r *read, minPosition routing.Position) bool {
 	started := f.beginFetch(r, store, minPosition)
 	started.callCount++
 	item := l.newRead(replica, started, now)
+	item.NeedsDisk = r.hasMissedMemory && minPosition == 0
 	if minPosition != 0 {
 		l.reader.Start(item)
 		return true

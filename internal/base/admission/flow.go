@@ -26,6 +26,8 @@ type flow[T any] struct {
 	hasExpired bool
 	wasPaused  bool
 	next       *flow[T]
+	// entryStorage backs the first entries.
+	entryStorage [2]entry[T]
 }
 
 func (f *flow[T]) recordDeadline(deadline time.Duration) {

@@ -4,7 +4,8 @@ import "time"
 
 const (
 	// quantum is the cost that a flow may start in each round.
-	quantum = 4
+	quantum           = 4
+	maxSpareFlowCount = 128
 	// Once work of a standing flow has reached its deadline, the rest may wait for only 1/expiredFlowDivisor of its time.
 	// Otherwise a flood would leave a queue of the longest delay, which only spare capacity could shorten.
 	expiredFlowDivisor = 3
@@ -59,7 +60,8 @@ type Queue[T any] struct {
 	// its credit. That time does not count as a wait.
 	batchDelay time.Duration
 
-	flows map[uint64]*flow[T]
+	flows      map[uint64]*flow[T]
+	spareFlows []*flow[T]
 	// rounds has each element of flows once, in the order of service. No flow is empty. Each class has two lists:
 	// the flows that are within their first quantum, and then the others. So a quiet account need not wait for a round.
 	rounds [2 * ClassCount]flowList[T]
@@ -89,7 +91,7 @@ func (q *Queue[T]) GetCost() int { return q.cost }
 func (q *Queue[T]) Push(work Work, item T, now time.Duration) {
 	f := q.flows[work.getFlowKey()]
 	if f == nil {
-		f = &flow[T]{key: work.getFlowKey(), deficit: quantum}
+		f = q.newFlow(work.getFlowKey())
 		q.flows[f.key] = f
 		if work.Cost <= quantum {
 			q.rounds[2*work.Class].pushBack(f)
@@ -176,10 +178,29 @@ func (q *Queue[T]) serveRound(round, next *flowList[T], now time.Duration, trySt
 		}
 		q.removeHead(f)
 		if len(f.entries) == 0 {
-			delete(q.flows, round.popFront().key)
+			q.deleteFlow(round.popFront())
 		}
 	}
 	return true
+}
+
+// newFlow reuses a spare flow, because most hold one item for one iteration.
+func (q *Queue[T]) newFlow(key uint64) (f *flow[T]) {
+	if last := len(q.spareFlows) - 1; last >= 0 {
+		f, q.spareFlows = q.spareFlows[last], q.spareFlows[:last]
+	} else {
+		f = new(flow[T])
+	}
+	f.key, f.deficit, f.entries = key, quantum, f.entryStorage[:0]
+	return f
+}
+
+// deleteFlow takes an empty flow that is in no round.
+func (q *Queue[T]) deleteFlow(f *flow[T]) {
+	if delete(q.flows, f.key); len(q.spareFlows) < maxSpareFlowCount {
+		*f = flow[T]{}
+		q.spareFlows = append(q.spareFlows, f)
+	}
 }
 
 func (q *Queue[T]) removeHead(f *flow[T]) entry[T] {
@@ -282,7 +303,7 @@ func (q *Queue[T]) dropEmptyFlows() {
 			if f := round.popFront(); len(f.entries) > 0 {
 				kept.pushBack(f)
 			} else {
-				delete(q.flows, f.key)
+				q.deleteFlow(f)
 			}
 		}
 		q.rounds[index] = kept

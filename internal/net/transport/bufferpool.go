@@ -1,6 +1,10 @@
 package transport
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 const (
 	// Buffers from minPooledBytes to maxRetainedBytes are pooled. They are mostly LIST pages, which
@@ -11,20 +15,28 @@ const (
 	defaultPoolBytes = 16 << 20
 )
 
-// bufferPool keeps the largest buffers that a loop has finished with.
+// bufferPool keeps the last buffers that a loop has finished with. A rule by size would let those of one size fill it for good.
 type bufferPool struct {
-	buffers [][]byte // empty, in ascending order of capacity
+	buffers [][]byte // empty, oldest first
 	// maxBytes, unless it is 0, bounds byteCount, the sum of the capacities.
 	byteCount, maxBytes int
 }
 
-// take returns an empty buffer with at least the given capacity, or nil.
+// take returns the smallest empty buffer with at least the given capacity, or nil.
 func (p *bufferPool) take(capacity int) []byte {
-	index := p.findIndex(capacity)
-	if capacity < minPooledBytes || index == len(p.buffers) {
+	if capacity < minPooledBytes {
 		return nil
 	}
-	return p.remove(index)
+	bestIndex, bestCapacity := 0, math.MaxInt
+	for index, buffer := range p.buffers {
+		if cap(buffer) >= capacity && cap(buffer) <= bestCapacity {
+			bestIndex, bestCapacity = index, cap(buffer)
+		}
+	}
+	if bestCapacity == math.MaxInt {
+		return nil
+	}
+	return p.remove(bestIndex)
 }
 
 func (p *bufferPool) remove(index int) []byte {
@@ -35,15 +47,13 @@ func (p *bufferPool) remove(index int) []byte {
 
 // put takes ownership of buffer, up to its capacity.
 func (p *bufferPool) put(buffer []byte) {
-	if cap(buffer) < minPooledBytes || cap(buffer) > maxRetainedBytes {
+	maxBytes := cmp.Or(p.maxBytes, math.MaxInt)
+	if cap(buffer) < minPooledBytes || cap(buffer) > min(maxRetainedBytes, maxBytes) {
 		return
 	}
-	p.buffers = slices.Insert(p.buffers, p.findIndex(cap(buffer)), buffer[:0])
-	if p.byteCount += cap(buffer); len(p.buffers) > maxPooledCount {
+	p.buffers, p.byteCount = append(p.buffers, buffer[:0]), p.byteCount+cap(buffer)
+	for len(p.buffers) > maxPooledCount || p.byteCount > maxBytes {
 		p.remove(0)
-	}
-	if p.maxBytes > 0 && p.byteCount > p.maxBytes {
-		p.remove(len(p.buffers) - 1)
 	}
 }
 
@@ -57,9 +67,4 @@ func (p *bufferPool) grow(buffer []byte, count int) []byte {
 		}
 	}
 	return slices.Grow(buffer, count)
-}
-
-func (p *bufferPool) findIndex(capacity int) int {
-	index, _ := slices.BinarySearchFunc(p.buffers, capacity, func(buffer []byte, capacity int) int { return cap(buffer) - capacity })
-	return index
 }

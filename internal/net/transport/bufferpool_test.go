@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBufferPoolKeepsTheLargestAndReturnsTheSmallestFit(t *testing.T) {
+func TestBufferPoolKeepsTheNewestAndReturnsTheSmallestFit(t *testing.T) {
 	var pool bufferPool
 	pool.put(make([]byte, maxRetainedBytes+1))
-	for factor := 2 * maxPooledCount; factor >= 0; factor-- {
+	for factor := range 2*maxPooledCount + 1 {
 		pool.put(make([]byte, factor*minPooledBytes))
 	}
 	require.Nil(t, pool.take(minPooledBytes-1))
@@ -33,7 +33,7 @@ func TestRequestDoesNotRetainPooledBuffer(t *testing.T) {
 	require.NotNil(t, pooled)
 }
 
-func TestBufferPoolDropsTheLargestBeyondMaxBytes(t *testing.T) {
+func TestBufferPoolDropsTheOldestBeyondMaxBytes(t *testing.T) {
 	pool := bufferPool{maxBytes: 10 * minPooledBytes}
 	for _, factor := range []int{8, 1, 2, 11, 3} {
 		pool.put(make([]byte, factor*minPooledBytes))
@@ -43,4 +43,9 @@ func TestBufferPoolDropsTheLargestBeyondMaxBytes(t *testing.T) {
 		require.Equal(t, factor*minPooledBytes, cap(pool.take(minPooledBytes)))
 	}
 	require.Zero(t, pool.byteCount)
+
+	for _, factor := range []int{3, 3, 3, 8} {
+		pool.put(make([]byte, factor*minPooledBytes))
+	}
+	require.NotNil(t, pool.take(8*minPooledBytes), "small buffers keep no large one out")
 }

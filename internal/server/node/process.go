@@ -78,7 +78,7 @@ func (p *Process) configureHeap(memoryBytes int64) {
 	if memoryBytes >= minHugeHeapMemoryBytes {
 		goheap.UseHugePages(heapHeadroomFactor * int(getHeadroomBytes(memoryBytes)))
 	}
-	goheap.KeepHeadroom(getHeadroomBytes(memoryBytes))
+	goheap.KeepHeadroom(getMaxGarbageBytes(memoryBytes))
 	var runtimeBytes int64
 	for _, n := range p.nodes {
 		runtimeBytes += n.config.getRuntimeBytes()

@@ -34,6 +34,8 @@ type overwriteSampler struct {
 	engine *Engine
 	// nextKey is the end of the last sampled extent. The batches go round the base from there.
 	nextKey []byte
+	// records is reusable memory.
+	records page.Reader
 }
 
 // sampleBatch renews some of the samples that are older than the delta above them. It returns the mean increase of their shares.
@@ -92,7 +94,7 @@ func (s *overwriteSampler) measureShare(e *extent, delta tree) (float64, error) 
 	var shareSum float64
 	for index := range pageCount {
 		offset := start + int64((float64(index)+random.Float64())*float64(end-start)/float64(pageCount))
-		keys, recordBytes, err := readPageRecords(e, offset)
+		keys, recordBytes, err := s.readPageRecords(e, offset)
 		if err != nil {
 			return 0, s.engine.damage.convertReadError(e, err)
 		}
@@ -106,7 +108,7 @@ func (s *overwriteSampler) measureShare(e *extent, delta tree) (float64, error) 
 }
 
 // readPageRecords returns the keys and the decoded sizes of the records that e has in the page at offset.
-func readPageRecords(e *extent, offset int64) (keys [][]byte, recordBytes []int, err error) {
+func (s *overwriteSampler) readPageRecords(e *extent, offset int64) (keys [][]byte, recordBytes []int, err error) {
 	firstKey, err := e.file.FindKeyAtOffset(offset)
 	if err != nil {
 		return nil, nil, err
@@ -118,7 +120,7 @@ func readPageRecords(e *extent, offset int64) (keys [][]byte, recordBytes []int,
 	if err != nil {
 		return nil, nil, err
 	}
-	var records page.Reader
+	records := &s.records
 	if err := records.Reset(encoded); err != nil {
 		return nil, nil, err
 	}

@@ -102,7 +102,7 @@ func (f *File) FindKeyAtOffset(offset int64) ([]byte, error) {
 		return nil, err
 	}
 	var reader page.Reader
-	if reader.Reset(encoded) != nil || !reader.Next() {
+	if reader.ResetLazily(encoded) != nil || !reader.Next() {
 		return nil, f.wrapError(blocks.start, page.ErrCorrupt)
 	}
 	return bytes.Clone(reader.Key()), nil

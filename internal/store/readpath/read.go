@@ -39,6 +39,8 @@ type readState struct {
 	MinIndex uint64
 	// WaitDeadline ends the wait for a position. It starts as the deadline of Call.
 	WaitDeadline time.Duration
+	// NeedsDisk means that the caller has just missed the keys in memory.
+	NeedsDisk bool
 	// Context belongs to the caller.
 	Context any
 

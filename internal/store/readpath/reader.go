@@ -71,7 +71,7 @@ func (r *Reader) TryStart(item *Read) bool {
 	default:
 		item.Response.Position, item.rangeEnd = uint64(applied), d.EndKey
 		r.trigger.Schedule()
-		if request.Scan != nil || len(r.loopBatch.lookups)+len(request.Keys) > maxLoopReads || item.hasReplyBacklog() {
+		if request.Scan != nil || item.NeedsDisk || len(r.loopBatch.lookups)+len(request.Keys) > maxLoopReads || item.hasReplyBacklog() {
 			request.Scan = r.applyMinAge(request.Scan)
 			r.queue.admit(item)
 		} else {
