@@ -39,7 +39,8 @@ type Store struct {
 	disk    *blockio.Disk
 	cache   *blockio.Cache
 	// fileCount gives each File its own keys in the cache.
-	fileCount atomic.Uint32
+	fileCount    atomic.Uint32
+	spareWriters chan *writerMemory
 
 	mutex      sync.Mutex
 	limitBytes int64
@@ -55,6 +56,7 @@ func NewStore(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{options: options, cache: cache, disk: blockio.NewDisk(options.FS, cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles))}
+	s.spareWriters = make(chan *writerMemory, spareWriterCount)
 	s.SetCacheLimit(options.CacheBytes)
 	return s, nil
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"sync"
 
 	"github.com/zephyrline/zephyr/internal/storage/blockio"
 	"github.com/zephyrline/zephyr/internal/storage/page"
@@ -52,7 +51,24 @@ type writerMemory struct {
 	keyHashes []uint64
 }
 
-var writerMemoryPool = sync.Pool{New: func() any { return new(writerMemory) }}
+// spareWriterCount covers a flush and a merge. A sync.Pool would keep one per processor, and lose them to the garbage collector.
+const spareWriterCount = 2
+
+func (s *Store) takeWriterMemory() *writerMemory {
+	select {
+	case memory := <-s.spareWriters:
+		return memory
+	default:
+		return new(writerMemory)
+	}
+}
+
+func (s *Store) releaseWriterMemory(memory *writerMemory) {
+	select {
+	case s.spareWriters <- memory:
+	default:
+	}
+}
 
 // NewWriter creates the file of id.
 func (s *Store) NewWriter(id ID, options WriterOptions) (*Writer, error) {
@@ -63,7 +79,7 @@ func (s *Store) NewWriter(id ID, options WriterOptions) (*Writer, error) {
 	}
 	options.PageBytes = cmp.Or(options.PageBytes, MaxPageBytes)
 	w := &Writer{options: options, file: file, output: output, frame: make(frame, headerBytes, blockBytes)}
-	w.writerMemory = writerMemoryPool.Get().(*writerMemory)
+	w.writerMemory = s.takeWriterMemory()
 	w.keyHashes = w.keyHashes[:0]
 	w.packer.Reset(options.PageBytes, w.writeBuiltPage)
 	return w, nil
@@ -180,7 +196,7 @@ func (w *Writer) Finish() (*File, error) {
 			return nil, err
 		}
 	}
-	writerMemoryPool.Put(w.writerMemory)
+	w.file.store.releaseWriterMemory(w.writerMemory)
 	w.output, w.writerMemory = nil, nil
 	return w.file, nil
 }
