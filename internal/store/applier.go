@@ -114,7 +114,7 @@ func (a *applier) enqueue(r *localReplica) {
 	if slices.ContainsFunc(entries, replica.IsAdminEntry) {
 		r.apply.commitWrite = a.log.open.number
 		a.log.runAfterSync(a.unblock)
-	} else if r.leader == nil && !r.published.HasWaitingReads() && r.apply.byteCount < batching.MinEagerBytes {
+	} else if r.leader == nil && !r.published.HasWaitingReads() && !r.IsWorthApplyingAtOnce(r.apply.byteCount) {
 		a.delay(r)
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -155,7 +154,7 @@ func (l *Leader) HandleWitnessed(index uint64) Actions {
 // reads are likely to wait. For a few writes, the next append or heartbeat carries the commit index soon enough, and saves half the messages.
 func (l *Leader) broadcastUrgentCommit() {
 	r := l.replica
-	if r.log.Commit > l.seenCommit && (l.phase == phaseElected || l.adminEntry != nil || r.log.CountCommittedBytes(l.seenCommit) >= batching.MinEagerBytes) {
+	if r.log.Commit > l.seenCommit && (l.phase == phaseElected || l.adminEntry != nil || r.IsWorthApplyingAtOnce(r.log.CountCommittedBytes(l.seenCommit))) {
 		r.raft.BroadcastCommit()
 	}
 	l.seenCommit = r.log.Commit

@@ -2,6 +2,7 @@ package replica
 
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -39,6 +40,11 @@ func (l *Leader) finishReadRound() {
 // IsTrailing reports whether the replica follows a leader that will apply position much sooner.
 func (r *Replica) IsTrailing(position routing.Position) bool {
 	return r.leader == nil && r.leaderID != 0 && (r.log.GetLastPosition() < position || r.HasApplyBacklog())
+}
+
+// IsWorthApplyingAtOnce reports whether a read at a follower is likely to wait for committed entries of byteCount bytes.
+func (r *Replica) IsWorthApplyingAtOnce(byteCount int) bool {
+	return byteCount >= batching.MinEagerBytes && !routing.IsSystem(r.GetSummary())
 }
 
 // AwaitCommit reports that a read waits for the entry at index. A follower normally learns of a commit
