@@ -10,6 +10,10 @@ import (
 const (
 	// splitGracePeriod is how long a leader has to split a range that has become hot.
 	splitGracePeriod = 3 * time.Second
+	// A range that was cold for minSurgePause and now has minSurgeWriteRate gets that period too. On a slow store it is
+	// hot only by saturation, which its leader ignores during a move and after a transfer.
+	minSurgePause     = time.Second
+	minSurgeWriteRate = 1000
 	// A new leader measures rates from zero, so the previous leader's count for rateHoldPeriod.
 	rateHoldPeriod = 3 * time.Second
 	// A size leaves out the store's memtables, so replicas disagree about it. The previous
@@ -49,6 +53,8 @@ type loadEstimate struct {
 
 	isCold, isHot       bool
 	coldSince, hotSince time.Duration
+	// surgeEndsAt is splitGracePeriod after the end of the last pause, unless the range has split since.
+	surgeEndsAt time.Duration
 	// wasWarm means that the range has not always been cold.
 	wasWarm bool
 	// The rate has been near steadyRate from steadySince on.
@@ -97,7 +103,7 @@ func (e *loadEstimate) hold(now, maxMergeDelay time.Duration) bool {
 }
 
 // release drops the lower bound, because the range's keys have changed.
-func (e *loadEstimate) release() { e.held, e.reportCount = placement.Load{}, 0 }
+func (e *loadEstimate) release() { e.held, e.reportCount, e.surgeEndsAt = placement.Load{}, 0, 0 }
 
 func (e *loadEstimate) getLoad(now time.Duration) placement.Load {
 	load := e.reported
@@ -114,6 +120,9 @@ func (e *loadEstimate) getLoad(now time.Duration) placement.Load {
 func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration, coldRate float64, total *wire.CellUsage) {
 	load := e.getLoad(now)
 	if isCold := load.Reads+load.Writes <= coldRate; isCold != e.isCold {
+		if e.isCold && now-e.coldSince >= minSurgePause {
+			e.surgeEndsAt = now + splitGracePeriod
+		}
 		e.isCold, e.coldSince = isCold, now
 	}
 	if !e.isCold {
@@ -131,5 +140,5 @@ func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration, 
 	summary.IsFluctuating = e.steadyRate > 0 && now-e.steadySince < minSteadyPeriod
 	summary.Load, summary.IsCold, summary.ColdSince = load, e.isCold, e.coldSince
 	summary.IsCooling = e.reported.Reads+e.reported.Writes < coolingRatio*max(e.previousRate, load.Reads+load.Writes)
-	summary.IsAboutToSplit = e.isHot && now-e.hotSince < splitGracePeriod
+	summary.IsAboutToSplit = e.isHot && now-e.hotSince < splitGracePeriod || now < e.surgeEndsAt && load.Writes >= minSurgeWriteRate
 }

@@ -68,3 +68,19 @@ func TestLoadEstimateSmoothsNoiseAndFollowsSteps(t *testing.T) {
 	estimate.addReport(1, placement.Load{})
 	require.Zero(t, estimate.getLoad(time.Hour))
 }
+
+func TestSurgeAfterAPauseIsLeftToItsLeader(t *testing.T) {
+	isAboutToSplit := func(estimate *loadEstimate, writes float64, now time.Duration) bool {
+		var summary placement.Range
+		estimate.addReport(1, placement.Load{Writes: writes})
+		estimate.fillSummary(&summary, now, settings.MergeMaxRate.Default, nil)
+		return summary.IsAboutToSplit
+	}
+	var tail, part loadEstimate
+	require.False(t, isAboutToSplit(&tail, 0, time.Second))
+	require.True(t, isAboutToSplit(&tail, 15_000, time.Minute))
+	require.False(t, isAboutToSplit(&tail, 15_000, time.Minute+splitGracePeriod))
+
+	require.False(t, isAboutToSplit(&part, 0, time.Minute))
+	require.False(t, isAboutToSplit(&part, 15_000, time.Minute+minSurgePause/2), "the part of a split must move at once")
+}
