@@ -18,6 +18,9 @@ const (
 	maxMigrationTargets = 8
 	// A migration invalidates cached entries, so a cell in use tolerates negligibleStoreBytes more on each store.
 	negligibleStoreBytes = 128 << 20
+	// A small range ignores its cooldown if its target then has at most urgentReliefFactor of the source's utilization. The
+	// parts of a new flood are placed by the cells' earlier loads, so several may have arrived in one cell while others are idle.
+	urgentReliefFactor = 0.6
 	// A cell learns of targets for its load from minPairedUtilization on, the lowest at which it can be near its capacity.
 	minPairedUtilization = highUtilization * minSaturatedUtilization
 )
@@ -150,7 +153,8 @@ func (s *cellSource) isPermitted(r *Range, _ *bin) bool {
 func (s *cellSource) hasSpace(*bin, uint64) bool { return true }
 
 func (s *cellSource) isReady(r *Range, to *bin, reason Reason) bool {
-	return s.Now >= r.MigratableAt && r.getCopyCost() <= s.copyBudgets[to] && s.getNode(r.Leader).canCopy(r, reason)
+	isUrgent := reason == ForLoad && r.isSmall() && (to.load+s.getUsage(r).load)/to.loadCapacity <= urgentReliefFactor*s.from.getUtilization()
+	return (s.Now >= r.MigratableAt || isUrgent) && r.getCopyCost() <= s.copyBudgets[to] && s.getNode(r.Leader).canCopy(r, reason)
 }
 
 func (s *cellSource) addShift(r *Range, to *bin, reason Reason) {
