@@ -69,6 +69,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [LIST pages](list-pages.md)
 - [Overload and failover on real processes](overload.md) (its limits are superseded)
 - [Admission queues and credit](admission.md)
+- [Account limits, background requests and slow requests](account-limits.md)
 
 ## Clients and interfaces
 

@@ -15,7 +15,7 @@ writes per second, with one CPU per cell, on a host that others used too. Runs o
 | | None | 74% |
 | The receiver flushed its memtables, which took up to 2.8 s: for the deduplication records, for any changed descriptor, and for the log tail. The sender read all deduplication records of its store. | The four changes below | 80% |
 | Each chunk of 256 KiB waited about 35 ms on the saturated sender. A range split only after two intervals. | Chunks of 1 MiB for small hot ranges. A surge that saturates a store splits after one interval. | 84% |
-| A move that a split abandoned left its load reserved in the target cell for 20 s, so that cell refused the parts. Truncated key bounds selected the records of the previous prefix. | The source withdraws its offer. The index also compares descriptors. | See [the performance page](../docs/performance.md#one-tenant-floods-a-prefix). |
+| A move that a split abandoned left its load reserved in the target cell for 20 s, so that cell refused the parts. Truncated key bounds selected the records of the previous prefix. | The source withdraws its offer. The index also compares descriptors. | See [the runs](#runs). |
 
 - **The ingestion includes a copy of the received records and history,** under a key of its own, which the next batch deletes. A boot imports
   a copy that it finds. Ingesting the blobs and the history under their usual keys was rejected: an older deletion in a memtable
@@ -23,6 +23,22 @@ writes per second, with one CPU per cell, on a host that others used too. Runs o
 - **Only a descriptor in the snapshot's span forces a flush,** and only while a memtable still has it. The engine numbers its memtables for that.
 - **A transfer gets a log tail only after a second.** Raft sends the entries of a shorter one.
 - **An index in memory finds the blobs of a span.** It has one entry per descriptor and second, and 4 bytes per blob of that.
+
+## Runs
+
+Every later run had a slower machine than those above, so none shows the gain of the later changes by itself.
+
+| Build | Host | Served |
+| --- | --- | --- |
+| All of the above | Other processes delayed the generator by 1.1 s. | 75% |
+| The same | Four such clusters on 32 hyperthreads, where all four cells together served at most 101,000 per second. | 33%, 42% and 54% |
+| Plus a grace period | A load average of 130 on 32 CPUs. | 60% and 68% |
+
+The run with 33% stayed in one cell for 18 s. A slow cell never reaches the fixed rate at which a range is hot, and a leader ignores saturation during a move and after a
+transfer. The likely cause is that the controller started one at the first report, but no log confirmed that. It now leaves a range that wakes with many writes to its leader for 3 s.
+
+In the run with 60%, three of four parts went to one cell, because the others still showed the load of the previous prefix. The cooldown after a migration then kept them
+there for 10 s, beside two idle cells. A small range now ignores the cooldown if its target would have at most 60% of its source's utilization.
 
 ## What remains
 

@@ -22,6 +22,9 @@ A call with many boundaries would save those round trips, but a failure in its m
 | The same, after | 58 |
 | 8,000 ranges on 200 simulated cells, with 1,024 calls | All within 5.5 s of simulated time, and 3,400 in the best second |
 
-The simulated run used a throwaway driver with the command's algorithm, and charges nothing for CPU. It shows that the protocol
-has no serial step. At 0.3 s per call, 1,024 calls would place 370,000 ranges in two minutes, but no run had that size. Every cell
-commits every span of the directory, so that is the expected next limit.
+`TestScatterProceedsInAllCellsAtOnce` repeats the command's algorithm in the simulation, which charges nothing for CPU. [Its rates](../docs/performance.md#scattering) stay
+level as the directory grows, so the protocol has no serial step, and the 1,024 calls are the limit.
+
+The full size was not run. With 200 cells the simulation took about 45 ms per range for the first 1,500, and 100 ms for the first 15,000. A third of a profile with eight cells was the simulated
+file system, which copies a file at each sync. A fifth was the engine's merge scheduling after each installed snapshot, which real stores pay too.
+Every cell still commits every span of the directory. What that costs real machines at 370,000 spans is unmeasured.
