@@ -51,7 +51,7 @@ func testBadRequests(t *testing.T, cluster *testCluster) {
 		{"Put", fmt.Sprintf(`{"bucket":"b","key":%q}`, strings.Repeat("k", 1025)), "key has 1025 bytes; the limit is 1024"},
 		{"Put", fmt.Sprintf(`{"bucket":"b","key":"k","user_metadata":{"n":%q}}`, strings.Repeat("v", 8192)), "user_metadata"},
 		{"Put", fmt.Sprintf(`{"bucket":"b","key":"k","location":%q}`, strings.Repeat("A", 200_000)), ""},
-		{"Put", `{"bucket":"b","key":"k","if_revision":7}`, "if_revision"},
+		{"Put", `{"bucket":"b","key":"k","if_generation":7}`, "if_generation"},
 		{"Put", `{"bucket":"b","key":"k","if_version":0}`, "if_version"},
 		{"Put", `{"bucket":"b","key":"k"`, ""},
 		{"Delete", `{"bucket":"b","key":"k","if_version":0}`, "if_version"},
