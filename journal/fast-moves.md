@@ -33,6 +33,7 @@ Every later run had a slower machine than those above, so none shows the gain of
 | All of the above | Other processes delayed the generator by 1.1 s. | 75% |
 | The same | Four such clusters on 32 hyperthreads, where all four cells together served at most 101,000 per second. | 33%, 42% and 54% |
 | Plus a grace period | A load average of 130 on 32 CPUs. | 60% and 68% |
+| Plus an exception to the cooldown | The same. | 75% and 78% |
 
 The run with 33% stayed in one cell for 18 s. A slow cell never reaches the fixed rate at which a range is hot, and a leader ignores saturation during a move and after a
 transfer. The likely cause is that the controller started one at the first report, but no log confirmed that. It now leaves a range that wakes with many writes to its leader for 3 s.
@@ -41,6 +42,8 @@ In the run with 60%, three of four parts went to one cell, because the others st
 there for 10 s, beside two idle cells. A small range now ignores the cooldown if its target would have at most 60% of its source's utilization.
 
 ## What remains
+
+The target of 85% is not met, and no alternating comparison with the earlier build was run. Even the last runs placed parts unevenly, and each correction copied a range that had grown.
 
 A record has no key, and a section of random keys overlaps every part of a split. So each part carries all records of its parent, which were
 two to four times its data, to each of three receivers. Sorting each batch by key would narrow the sections, at a cost on every replica's write path. It was not built.
