@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"strings"
@@ -18,6 +19,7 @@ const (
 	// preloadedKeyCount is the number of keys of each caller that gets and lists read.
 	preloadedKeyCount = 10
 	pageKeyCount      = 100
+	batchKeyCount     = 100
 	metadataName      = "m"
 	// metadataVariantCount distinct values keep pages from compressing.
 	metadataVariantCount = 1 << 16
@@ -105,6 +107,26 @@ func (c *caller) getKey() {
 	request := &zephyrv1.GetRequest{Bucket: c.bucket, Key: formatKey(keyNumber)}
 	c.client.Get(request, requestTimeout, func(reply *wire.GetReply, failure *wire.Error) {
 		c.handleReply(failure, 0, func() error { return c.checkObject(keyNumber, reply.Value) })
+	})
+}
+
+// getBatch reads batchKeyCount consecutive keys in one call.
+func (c *caller) getBatch() {
+	requests, firstNumber := make([]*zephyrv1.GetRequest, batchKeyCount), c.index*batchKeyCount+c.okCount
+	getKeyNumber := func(index int) int { return (firstNumber + index) % (preloadedKeyCount * c.callerCount) }
+	for index := range requests {
+		requests[index] = &zephyrv1.GetRequest{Bucket: c.bucket, Key: formatKey(getKeyNumber(index))}
+	}
+	c.client.(target.BatchGetter).GetBatch(requests, requestTimeout, func(replies *[]*wire.GetReply, failure *wire.Error) {
+		c.handleReply(failure, 0, func() (err error) {
+			if len(*replies) != len(requests) {
+				return fmt.Errorf("a batch of %d gets has %d results", len(requests), len(*replies))
+			}
+			for index, reply := range *replies {
+				err = cmp.Or(err, c.checkObject(getKeyNumber(index), reply.Value))
+			}
+			return err
+		})
 	})
 }
 

@@ -34,6 +34,7 @@ func TestEveryOperationIsMeasuredOnEveryInterface(t *testing.T) {
 			}
 		}
 	}
+	require.Regexp(t, `(?ms)^grpc +8192 +batch .*^json +8192 +batch `, output.String())
 }
 
 func TestEveryFloodIsMeasured(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"syscall"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/net/transport"
@@ -37,25 +37,30 @@ func (s *series) measureOperations(ctx context.Context, output io.Writer) error 
 	phases := []struct {
 		name string
 		send func(*caller)
-	}{{"get", (*caller).getKey}, {"list", (*caller).listKeys}, {"put", (*caller).putKey}, {"delete", (*caller).deleteKey}}
+	}{{"get", (*caller).getKey}, {"batch", (*caller).getBatch}, {"list", (*caller).listKeys}, {"put", (*caller).putKey}, {"delete", (*caller).deleteKey}}
 	if s.isGetOnly {
-		phases = phases[:1]
+		phases = phases[:2]
 	}
 	for _, phase := range phases {
-		callers, shouldContinue := s.callers, limitDuration(s.duration)
+		callers, shouldContinue, operationsPerCall := s.callers, limitDuration(s.duration), 1
 		switch phase.name {
+		case "batch":
+			if _, hasBatch := callers[0].client.(target.BatchGetter); !hasBatch {
+				continue
+			}
+			callers, operationsPerCall = callers[:min(len(callers), s.listCallerCount)], batchKeyCount
 		case "list":
 			callers = callers[:min(len(callers), s.listCallerCount)]
 		case "delete":
 			shouldContinue = func(c *caller) bool { return c.keyCount > 0 }
 		}
-		startedAt, serverCPU, callerCPU := time.Now(), s.cluster.GetCPUTime(), getOwnCPUTime()
+		startedAt, serverCPU, callerCPU := time.Now(), s.cluster.GetCPUTime(), cpuset.GetOwnCPUTime()
 		counts, err := runPhase(ctx, callers, phase.send, shouldContinue)
 		if err != nil {
 			return fmt.Errorf("%s: %w", phase.name, err)
 		}
-		serverCPU, callerCPU = s.cluster.GetCPUTime()-serverCPU, getOwnCPUTime()-callerCPU
-		okCount, retryCount := float64(counts.okCount), float64(counts.retryCount)
+		serverCPU, callerCPU = s.cluster.GetCPUTime()-serverCPU, cpuset.GetOwnCPUTime()-callerCPU
+		okCount, retryCount := float64(counts.okCount*operationsPerCall), float64(counts.retryCount*operationsPerCall)
 		fmt.Fprintf(output, "%-9s  %5d  %-9s  %10.0f  %9.1f  %9.1f  %9.1f\n", s.interfaceName, s.metadataBytes, phase.name,
 			okCount/time.Since(startedAt).Seconds(), 1e6*serverCPU.Seconds()/okCount, 1e6*callerCPU.Seconds()/okCount,
 			100*retryCount/(okCount+retryCount))
@@ -134,10 +139,4 @@ func runPhase(ctx context.Context, callers []*caller, send func(*caller), should
 func limitDuration(duration time.Duration) (shouldContinue func(*caller) bool) {
 	deadline := time.Now().Add(duration)
 	return func(c *caller) bool { return c.loop.WallTime().Before(deadline) }
-}
-
-func getOwnCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

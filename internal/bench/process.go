@@ -4,21 +4,12 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/base/cgroup"
 	"github.com/zephyrline/zephyr/internal/base/goheap"
 )
-
-// getOwnCPUTime returns the CPU time that this process has used.
-func getOwnCPUTime() time.Duration {
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Cannot fail for this clock.
-	return time.Duration(used.Nano())
-}
 
 // readMachineCPUSeconds returns the time for which this machine's CPUs had work, and the part of it that
 // the host of a virtual machine took. Both are 0 without /proc.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/bench/driver"
 	"github.com/zephyrline/zephyr/internal/bench/faults"
 	"github.com/zephyrline/zephyr/internal/bench/report"
@@ -53,7 +54,7 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 
 	var group errgroup.Group
 	var localCPUSeconds float64
-	group.Go(measureIncrease(func() float64 { return getOwnCPUTime().Seconds() }, &m.ClientCPUSeconds))
+	group.Go(measureIncrease(func() float64 { return cpuset.GetOwnCPUTime().Seconds() }, &m.ClientCPUSeconds))
 	group.Go(measureIncrease(func() float64 { busy, _ := readMachineCPUSeconds(); return busy }, &m.BusyCPUSeconds))
 	group.Go(measureIncrease(func() float64 { _, steal := readMachineCPUSeconds(); return steal }, &m.StealCPUSeconds))
 	if b.cluster.getCPUTime != nil {

@@ -2,9 +2,11 @@ package target
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -93,7 +95,22 @@ func (t *httpTarget) newClient(loop *transport.Loop, endpointIndex uint64) Clien
 	}
 	url := adminclient.GetBaseURL(endpoint, t.certificateDirectory)
 	service := zephyrv1connect.NewMetadataServiceClient(&http.Client{Transport: connections}, url, t.encoding)
-	return blockingAdapter{loop: loop, client: httpClient{connections, service}}
+	client := httpClient{connections, service}
+	return httpAdapter{blockingAdapter{loop: loop, client: client}, client}
+}
+
+type httpAdapter struct {
+	blockingAdapter
+	http httpClient
+}
+
+// GetBatch implements BatchGetter.
+func (a httpAdapter) GetBatch(requests []*zephyrv1.GetRequest, timeout time.Duration, done func(*[]*wire.GetReply, *wire.Error)) {
+	batch := &zephyrv1.BatchRequest{}
+	for _, request := range requests {
+		batch.Operations = append(batch.Operations, &zephyrv1.BatchOperation{Request: &zephyrv1.BatchOperation_Get{Get: request.CloneVT()}})
+	}
+	startCall(a.loop, a.http.getBatch, batch, timeout, done)
 }
 
 func (t *httpTarget) dialEndpoint(ctx context.Context, network, address string) (net.Conn, error) {
@@ -128,6 +145,25 @@ func (c httpClient) Get(ctx context.Context, request *zephyrv1.GetRequest) (*wir
 		return nil, convertConnectError(err)
 	}
 	return encodeGetReply(response.Msg.Object)
+}
+
+func (c httpClient) getBatch(ctx context.Context, request *zephyrv1.BatchRequest) (*[]*wire.GetReply, *wire.Error) {
+	response, err := c.service.Batch(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, convertConnectError(err)
+	}
+	var replies []*wire.GetReply
+	for _, result := range response.Msg.Results {
+		if failure := result.GetError(); failure != nil && failure.Code != connect.CodeNotFound.String() {
+			return nil, newFailure(failure.Code, errors.New(failure.Message))
+		}
+		reply, failure := encodeGetReply(result.GetGet().GetObject())
+		if failure != nil {
+			return nil, failure
+		}
+		replies = append(replies, reply)
+	}
+	return &replies, nil
 }
 
 func (c httpClient) Put(ctx context.Context, request *zephyrv1.PutRequest) (*wire.WriteReply, *wire.Error) {

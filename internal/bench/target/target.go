@@ -54,6 +54,12 @@ type Client interface {
 	Close()
 }
 
+// BatchGetter is a Client that can read several keys in one call.
+type BatchGetter interface {
+	// GetBatch is like Client.Get for each of requests. The failure of any one fails the call.
+	GetBatch(requests []*zephyrv1.GetRequest, timeout time.Duration, done func(*[]*wire.GetReply, *wire.Error))
+}
+
 // AttemptTimer is a Client that times the single attempts of its operations.
 type AttemptTimer interface {
 	// TakeLongestAttempt returns the longest attempt that has ended since the last call.
