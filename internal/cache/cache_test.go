@@ -189,7 +189,7 @@ func TestSubmittedRequestsGoToEachLoopInRuns(t *testing.T) {
 	first.queue, second.queue = &c.submissions, &c.submissions
 	submitGets := func(count int) {
 		for range count {
-			c.Submit(newGet("key"), nil)
+			c.SubmitAll([]*wire.Message{newGet("key")}, nil)
 		}
 	}
 	submitGets(10)
@@ -203,9 +203,9 @@ func TestOnlyConcurrentSubmissionsArePaced(t *testing.T) {
 		var queue submissionQueue
 		for now := time.Millisecond; now <= time.Second; now += time.Millisecond {
 			for range batchSize {
-				queue.push(submission{})
+				queue.push(make([]*wire.Message, 100), nil)
 			}
-			require.Len(t, queue.takeAll(now), batchSize)
+			require.Len(t, queue.takeAll(now), 100*batchSize)
 		}
 		require.Equal(t, expected, queue.getDelay(time.Second))
 	}

@@ -112,7 +112,8 @@ func (h *harness) getStats() *stats { return &h.cache.workers[0].stats }
 func (h *harness) submitTo(target *Cache, request *wire.Message) *call {
 	c := &call{sentAt: h.world.Now()}
 	request.CallId = 1
-	target.Submit(request, func(reply *wire.Message) {
+	target.SubmitAll([]*wire.Message{request}, func(_ int, reply *wire.Message) {
+		reply = reply.CloneVT()
 		if c.reply != nil {
 			h.t.Errorf("a request was answered with %v and then with %v", c.reply, reply)
 		}

@@ -43,7 +43,10 @@ func (r *relay) callWorker(index int, request *wire.Message, timeout time.Durati
 	request = request.CloneVT()
 	request.TimeoutMilliseconds = uint32(max(1, timeout.Milliseconds()))
 	target := r.workers[index]
-	replier := &callbackReplier{func(reply *wire.Message) { target.relay.post(r.ownIndex, func() { done(reply) }) }}
+	replier := &callbackReplier{done: func(_ int, reply *wire.Message) {
+		kept := reply.CloneVT()
+		target.relay.post(r.ownIndex, func() { done(kept) })
+	}}
 	r.post(index, func() { target.handleRequest(replier, request) })
 }
 

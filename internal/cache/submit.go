@@ -13,10 +13,10 @@ import (
 // its messages to witnesses and stores. journal/http-interfaces.md has the measurements.
 const submitRunLength = 256
 
-// Submit handles a call of MetadataService that did not arrive on a connection. It takes ownership
-// of request, and calls done exactly once, on a loop, with a reply that done may keep.
-func (c *Cache) Submit(request *wire.Message, done func(reply *wire.Message)) {
-	isFirst, totalCount := c.submissions.push(submission{request, callbackReplier{done}})
+// SubmitAll handles the requests of one caller that did not arrive on a connection, and takes ownership of them. It calls
+// done exactly once for the index of each, on a loop, with a reply that is valid until done returns.
+func (c *Cache) SubmitAll(requests []*wire.Message, done func(index int, reply *wire.Message)) {
+	isFirst, totalCount := c.submissions.push(requests, done)
 	if !isFirst {
 		return
 	}
@@ -49,17 +49,22 @@ type submissionQueue struct {
 	mutex      sync.Mutex
 	pending    []submission
 	totalCount uint64
-	intake     batching.Intake
+	// callerCount is that of pending.
+	callerCount int
+	intake      batching.Intake
 	// takenAt never decreases, although each loop has its own Now.
 	takenAt time.Duration
 }
 
-func (q *submissionQueue) push(submitted submission) (isFirst bool, totalCount uint64) {
+func (q *submissionQueue) push(requests []*wire.Message, done func(int, *wire.Message)) (isFirst bool, totalCount uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.pending = append(q.pending, submitted)
-	q.totalCount++
-	return len(q.pending) == 1, q.totalCount
+	for index, request := range requests {
+		q.pending = append(q.pending, submission{request, callbackReplier{done, index}})
+	}
+	q.totalCount += uint64(len(requests))
+	q.callerCount++
+	return q.callerCount == 1, q.totalCount
 }
 
 // getDelay returns the time until the next batch is due.
@@ -74,16 +79,19 @@ func (q *submissionQueue) takeAll(now time.Duration) (batch []submission) {
 	defer q.mutex.Unlock()
 	batch, q.pending = q.pending, make([]submission, 0, len(q.pending))
 	q.takenAt, q.intake.Stage = max(now, q.takenAt), batching.SubmittedIntake
-	q.intake.RecordRead(q.takenAt, len(batch))
+	q.intake.RecordRead(q.takenAt, q.callerCount)
+	q.callerCount = 0
 	return batch
 }
 
-// callbackReplier copies the reply, because a worker reuses its messages.
-type callbackReplier struct{ done func(reply *wire.Message) }
+type callbackReplier struct {
+	done  func(index int, reply *wire.Message)
+	index int
+}
 
-func (r *callbackReplier) SendWithin(reply *wire.Message, _ time.Duration) { r.done(reply.CloneVT()) }
+func (r *callbackReplier) SendWithin(reply *wire.Message, _ time.Duration) { r.done(r.index, reply) }
 
-// TryReserve implements replier. The caller of Submit has reserved the memory.
+// TryReserve implements replier. The caller of SubmitAll has reserved the memory.
 func (*callbackReplier) TryReserve(int) bool { return true }
 
 func (*callbackReplier) Release(int) {}

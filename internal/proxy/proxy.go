@@ -105,6 +105,13 @@ func (p *Proxy) Submit(request *wire.Message, done func(reply *wire.Message)) {
 	p.loops[index].Post(func() { p.startCall(index, m, request, func(reply *wire.Message) { done(reply.CloneVT()) }) })
 }
 
+// SubmitAll implements httpapi.Backend.
+func (p *Proxy) SubmitAll(requests []*wire.Message, done func(index int, reply *wire.Message)) {
+	for index, request := range requests {
+		p.Submit(request, func(reply *wire.Message) { done(index, reply) })
+	}
+}
+
 // startCall must run on the loop with index. The reply is valid only until done returns.
 func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, done func(reply *wire.Message)) {
 	p.group.Members[index].Call(m, request, rpc.GetTimeout(request), func(reply *wire.Message) {

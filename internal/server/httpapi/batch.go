@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,6 +25,10 @@ const (
 	maxBatchMessageBytes  = 512
 	// batchOperationBytes is the state of an operation, here and in the backend, and a result without an object.
 	batchOperationBytes = 2 << 10
+	// typicalResultBytes is the key and the framing of a result.
+	typicalResultBytes = 96
+	// The values of a batch share allocations of up to maxValueChunkBytes.
+	maxValueChunkBytes = 32 << 10
 	// A batch keeps a tenth of its timeout, up to maxBatchMargin, for sending its results.
 	maxBatchMargin = 250 * time.Millisecond
 )
@@ -64,15 +68,14 @@ func unwrapOperation(operation *zephyrv1.BatchOperation) batchOperation {
 	}
 }
 
-func describeOperation(operation *zephyrv1.BatchOperation) keys.BatchOperation {
-	request := unwrapOperation(operation).request
-	if request == nil {
+func (o batchOperation) describe() keys.BatchOperation {
+	if o.request == nil {
 		return keys.BatchOperation{}
 	}
-	m := method.Find(request)
-	target := m.GetTarget(request)
+	m := method.Find(o.request)
+	target := m.GetTarget(o.request)
 	described := keys.BatchOperation{RequestCount: 1, Bucket: target.Bucket, Key: target.Key, IsWrite: m.Kind == method.KindWrite}
-	if deletion := request.GetDeleteVersion(); deletion != nil {
+	if deletion := o.request.GetDeleteVersion(); deletion != nil {
 		described.Version = keys.NameVersion(deletion)
 	}
 	return described
@@ -81,8 +84,11 @@ func describeOperation(operation *zephyrv1.BatchOperation) keys.BatchOperation {
 // Batch submits each operation as a call of its own. So the backend validates, admits, charges, routes and
 // retries each one by itself, and those of one range share its messages and log entries.
 func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.BatchRequest]) (*connect.Response[zephyrv1.BatchResponse], error) {
-	operations := request.Msg.Operations
-	if err := keys.ValidateBatch(operations, describeOperation); err != nil {
+	operations := make([]batchOperation, len(request.Msg.Operations))
+	for index, operation := range request.Msg.Operations {
+		operations[index] = unwrapOperation(operation)
+	}
+	if err := keys.ValidateBatch(operations, batchOperation.describe); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if refusal := clusterversion.Require(s.backend.GetClusterVersion(), clusterversion.V5, "the call batch"); refusal != nil {
@@ -97,104 +103,141 @@ func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.Ba
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
-	b := &batch{reservation: call.reservation, results: make([][]byte, len(operations)), finished: make(chan indexedResult, len(operations))}
+	b := &batch{operations: operations, outcomes: make([]batchOutcome, len(operations)), finished: make(chan struct{})}
+	requests := make([]*wire.Message, 0, len(operations))
 	for index, operation := range operations {
-		unwrapped := unwrapOperation(operation)
-		unwrapped.request.IsBackground = request.Msg.IsBackground
-		b.startOperation(s.backend, index, unwrapped, timeout)
-	}
-	b.awaitResults(ctx)
-	var fields []byte
-	for _, result := range b.results {
-		if result == nil {
-			result = encodeBatchError(&wire.Error{Code: wire.Code_CODE_DEADLINE_EXCEEDED, Message: "the operation had no result at the deadline of the batch"})
+		if operation.returnsStoredObject && !call.reservation.tryGrow(keys.MaxObjectBytes) {
+			b.outcomes[index] = batchOutcome{hasEnded: true, reply: batchMemoryRefusal}
+			continue
 		}
-		fields = appendBytesField(fields, batchResultsField, result)
+		operation.request.IsBackground, operation.request.TimeoutMilliseconds = request.Msg.IsBackground, uint32(max(1, timeout.Milliseconds()))
+		requests, b.submittedIndexes = append(requests, operation.request), append(b.submittedIndexes, index)
 	}
-	b.reservation.grow(replyCopyCount * len(fields)) // Writes may have been applied, so it is too late for a refusal.
+	if b.pendingCount = len(requests); b.pendingCount > 0 {
+		s.backend.SubmitAll(requests, b.recordReply)
+		b.awaitReplies(ctx, call.reservation)
+	}
+	fields := b.appendResults(s.takeFieldBuffer(min(b.replyBytes+len(operations)*typicalResultBytes, maxBatchResponseBytes)))
+	// Writes may have been applied, so it is too late for a refusal.
+	call.reservation.grow(replyCopyCount * len(fields))
 	return connect.NewResponse(setEncodedFields(&zephyrv1.BatchResponse{}, fields)), nil
 }
 
-// batch is the state of one call of Batch.
+var (
+	batchMemoryRefusal = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, memoryRefusalMessage)
+	errNoBatchResult   = &wire.Error{Code: wire.Code_CODE_DEADLINE_EXCEEDED, Message: "the operation had no result at the deadline of the batch"}
+	errOmittedObject   = &wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: "the objects in the response have reached 3 MiB; repeat the get"}
+	// RESOURCE_EXHAUSTED would promise that nothing changed.
+	errOmittedWriteResult = &wire.Error{
+		Code: wire.Code_CODE_UNAVAILABLE, Message: "the write was applied, but the objects in the response have reached 3 MiB; a retry with its request_id returns its result",
+	}
+)
+
+// batch is the state of one call of Batch. The backend's loops only copy the replies, and the call's goroutine encodes them.
 type batch struct {
-	reservation *reservation
-	// results has the encoded BatchResult of each operation that has ended.
-	results [][]byte
-	// finished has capacity for all operations, because the backend's loops send to it.
-	finished     chan indexedResult
+	operations []batchOperation
+	// submittedIndexes has the index in operations of each request that the backend has.
+	submittedIndexes []int
+	// finished is closed when pendingCount reaches 0.
+	finished chan struct{}
+
+	// mutex guards the fields below. Once isClosed is set, only pendingCount changes.
+	mutex        sync.Mutex
+	isClosed     bool
+	outcomes     []batchOutcome
 	pendingCount int
-	// responseBytes counts the responses that the batch keeps.
-	responseBytes atomic.Int64
+	replyBytes   int
+	// freeValues is unused memory for the values of outcomes.
+	freeValues []byte
 }
 
-type indexedResult struct {
-	index  int
-	result []byte
-	// reservedBytes is what the operation has held for its reply.
-	reservedBytes int
+// batchOutcome has the value of a successful get, or else a reply.
+type batchOutcome struct {
+	hasEnded bool
+	value    []byte
+	reply    *wire.Message
 }
 
-func (b *batch) startOperation(backend Backend, index int, operation batchOperation, timeout time.Duration) {
-	var reservedBytes int
-	if operation.returnsStoredObject {
-		reservedBytes = keys.MaxObjectBytes
+func (b *batch) recordReply(requestIndex int, reply *wire.Message) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch outcome, get := &b.outcomes[b.submittedIndexes[requestIndex]], reply.GetGetReply(); {
+	case b.isClosed:
+	case get == nil:
+		outcome.hasEnded, outcome.reply = true, reply.CloneVT()
+		b.replyBytes += reply.SizeVT()
+	default:
+		if length := len(get.Value); length > cap(b.freeValues) {
+			b.freeValues = make([]byte, 0, max(length, min(length*b.pendingCount, maxValueChunkBytes)))
+		}
+		outcome.hasEnded, outcome.value = true, append(b.freeValues, get.Value...)
+		b.freeValues, b.replyBytes = outcome.value[len(get.Value):], b.replyBytes+len(get.Value)
 	}
-	if reservedBytes > 0 && !b.reservation.tryGrow(reservedBytes) {
-		b.results[index] = encodeBatchError(&wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: memoryRefusalMessage})
-		return
+	if b.pendingCount--; b.pendingCount == 0 {
+		close(b.finished)
 	}
-	b.pendingCount++
-	operation.request.TimeoutMilliseconds = uint32(max(1, timeout.Milliseconds()))
-	backend.Submit(operation.request, func(reply *wire.Message) {
-		b.finished <- indexedResult{index, b.encodeResult(operation, reply), reservedBytes}
-	})
 }
 
-// awaitResults returns once all operations have ended, or ctx has.
-func (b *batch) awaitResults(ctx context.Context) {
-	for b.pendingCount > 0 {
-		select {
-		case ended := <-b.finished:
-			b.results[ended.index] = ended.result
-			b.reservation.grow(len(ended.result) - ended.reservedBytes)
-			b.pendingCount--
-		case <-ctx.Done():
-			if len(b.finished) > 0 {
-				continue
-			}
-			// The backend works on, so the memory stays reserved until it replies.
-			reserved := b.reservation.detach()
-			go func() {
-				for range b.pendingCount {
-					<-b.finished
-				}
-				reserved.resize(0)
-			}()
-			return
+// awaitReplies returns once all operations have ended, or ctx has. It reduces reserved to what the replies take.
+func (b *batch) awaitReplies(ctx context.Context, reserved *reservation) {
+	select {
+	case <-b.finished:
+	case <-ctx.Done():
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isClosed = true
+	unusedBytes := -b.replyBytes
+	for _, index := range b.submittedIndexes {
+		if b.outcomes[index].hasEnded && b.operations[index].returnsStoredObject {
+			unusedBytes += keys.MaxObjectBytes
 		}
 	}
+	if reserved.shrink(unusedBytes); b.pendingCount > 0 {
+		// The backend works on, so the memory stays reserved until it replies.
+		detached := reserved.detach()
+		go func() {
+			<-b.finished
+			detached.resize(0)
+		}()
+	}
 }
 
-// encodeResult returns the BatchResult for reply. It is safe for concurrent use.
-func (b *batch) encodeResult(operation batchOperation, reply *wire.Message) []byte {
-	if failure := reply.GetError(); failure != nil {
-		return encodeBatchError(failure)
+// appendResults appends the fields of the BatchResponse.
+func (b *batch) appendResults(fields []byte) []byte {
+	var response []byte
+	getReply, responseBytes := &wire.Message{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{}}}, 0
+	for index, outcome := range b.outcomes {
+		operation, failure := b.operations[index], outcome.reply.GetError()
+		if !outcome.hasEnded {
+			failure = errNoBatchResult
+		} else if failure == nil {
+			getReply.GetGetReply().Value = outcome.value
+			response, failure = appendObjectResponse(response[:0], operation.request, cmp.Or(outcome.reply, getReply))
+		}
+		switch {
+		case failure != nil:
+		case responseBytes+len(response) <= maxBatchResponseBytes:
+			responseBytes += len(response)
+		case operation.resultField == batchGetField:
+			failure = errOmittedObject
+		default:
+			failure = errOmittedWriteResult
+		}
+		if failure != nil {
+			fields = appendResult(fields, batchErrorField, encodeBatchError(failure))
+		} else {
+			fields = appendResult(fields, operation.resultField, response)
+		}
 	}
-	response, failure := encodeObjectResponse(operation.request, reply)
-	if failure != nil {
-		return encodeBatchError(failure)
-	}
-	if len(response) == 0 || b.responseBytes.Add(int64(len(response))) <= maxBatchResponseBytes {
-		return appendBytesField(nil, operation.resultField, response)
-	}
-	b.responseBytes.Add(-int64(len(response)))
-	if operation.resultField == batchGetField {
-		return encodeBatchError(&wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: "the objects in the response have reached 3 MiB; repeat the get"})
-	}
-	// RESOURCE_EXHAUSTED would promise that nothing changed.
-	return encodeBatchError(&wire.Error{
-		Code: wire.Code_CODE_UNAVAILABLE, Message: "the write was applied, but the objects in the response have reached 3 MiB; a retry with its request_id returns its result",
-	})
+	return fields
+}
+
+// appendResult appends a BatchResult that has response as the field with number.
+func appendResult(fields []byte, number protowire.Number, response []byte) []byte {
+	fields = protowire.AppendTag(fields, batchResultsField, protowire.BytesType)
+	fields = protowire.AppendVarint(fields, uint64(protowire.SizeTag(number)+protowire.SizeBytes(len(response))))
+	return appendBytesField(fields, number, response)
 }
 
 func encodeBatchError(failure *wire.Error) []byte {
@@ -203,7 +246,7 @@ func encodeBatchError(failure *wire.Error) []byte {
 	encoded, _ := (&zephyrv1.BatchError{ // It fails for no message without nested ones.
 		Code: err.Code().String(), Message: strings.ToValidUTF8(text[:min(len(text), maxBatchMessageBytes)], ""), Reason: method.GetReasonName(failure.Reason),
 	}).MarshalVT()
-	return appendBytesField(nil, batchErrorField, encoded)
+	return encoded
 }
 
 func appendBytesField(buffer []byte, number protowire.Number, data []byte) []byte {

@@ -118,11 +118,13 @@ type stallingBackend struct {
 	stalled chan func(*wire.Message)
 }
 
-func (b stallingBackend) Submit(request *wire.Message, done func(*wire.Message)) {
-	if request.GetDelete() != nil {
-		b.stalled <- done
-	} else {
-		b.backendFunc.Submit(request, done)
+func (b stallingBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message)) {
+	for index, request := range requests {
+		if request.GetDelete() != nil {
+			b.stalled <- func(reply *wire.Message) { done(index, reply) }
+		} else {
+			done(index, b.backendFunc(request))
+		}
 	}
 }
 

@@ -46,6 +46,13 @@ var (
 	batchLimits = &bodyLimits{MaxBatchBytes, 64 * keys.MaxBatchOperations, func(message []byte) int { return countProtobufFields(message, 2) }}
 )
 
+func getBodyLimits(procedure string) *bodyLimits {
+	if procedure == zephyrv1connect.MetadataServiceBatchProcedure {
+		return batchLimits
+	}
+	return defaultLimits
+}
+
 func (l *bodyLimits) newOversizeError() *connect.Error {
 	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the request is too large; the limit is %d bytes", l.maxBytes))
 }
@@ -69,10 +76,7 @@ func LimitBodies(next http.Handler) http.Handler {
 
 // readUncompressedBody deletes the request's Content-Encoding if it has removed that encoding.
 func readUncompressedBody(request *http.Request) (message []byte, err error) {
-	limits := defaultLimits
-	if request.URL.Path == zephyrv1connect.MetadataServiceBatchProcedure {
-		limits = batchLimits
-	}
+	limits := getBodyLimits(request.URL.Path)
 	if request.ContentLength > int64(limits.maxBytes) {
 		return nil, limits.newOversizeError()
 	}

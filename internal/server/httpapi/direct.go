@@ -41,6 +41,7 @@ var directMethods = map[string]directMethod{
 	zephyrv1connect.MetadataServiceDeleteVersionProcedure: newDirectMethod(service.DeleteVersion),
 	zephyrv1connect.MetadataServiceListVersionsProcedure:  newDirectMethod(service.ListVersions),
 	zephyrv1connect.MetadataServiceListProcedure:          newDirectMethod(service.List),
+	zephyrv1connect.MetadataServiceBatchProcedure:         newDirectMethod(service.Batch),
 }
 
 func newDirectMethod[Request, Response any](
@@ -77,7 +78,8 @@ var directCalls = sync.Pool{New: func() any { return new(directCall) }}
 // TryServe implements unary.Handler.
 func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, writer unary.ResponseWriter) bool {
 	method, conn := directMethods[request.Path], ctx.Value(connectionKey{}).(*connection)
-	if method == nil || h.Backend == nil || request.ContentLength > maxRequestBytes || !conn.isClient() || !h.IsHostAllowed(request.Host) {
+	if method == nil || h.Backend == nil || request.ContentLength > int64(getBodyLimits(request.Path).maxBytes) ||
+		!conn.isClient() || !h.IsHostAllowed(request.Host) {
 		return false
 	}
 	format, timeout := parseCallHeaders(request.Headers)
@@ -123,7 +125,8 @@ func (c *directCall) readMessage(conn *connection, request *unary.Request, forma
 	}
 	c.body = limitedBody{io.NopCloser(request.Body), conn, &c.reservation}
 	c.boundedBody.R = &c.body
-	if err := defaultLimits.readBoundedBody(&c.input, &c.boundedBody); err != nil {
+	limits := getBodyLimits(request.Path)
+	if err := limits.readBoundedBody(&c.input, &c.boundedBody); err != nil {
 		return nil, err
 	}
 	if encoded = c.input.Bytes(); format.isGRPC {
@@ -134,7 +137,7 @@ func (c *directCall) readMessage(conn *connection, request *unary.Request, forma
 			return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the gRPC message is compressed, but the call has no grpc-encoding"))
 		}
 	}
-	return encoded, defaultLimits.reserveElements(&c.reservation, encoded, format.isJSON)
+	return encoded, limits.reserveElements(&c.reservation, encoded, format.isJSON)
 }
 
 func (c *directCall) finish(conn *connection) {
@@ -142,7 +145,7 @@ func (c *directCall) finish(conn *connection) {
 	_, _ = conn.recordActivity()
 	if buffers := c.backendCall.pageBuffers; buffers != nil {
 		buffers.body, c.response.Body, c.backendCall.pageBuffers = c.response.Body, nil, nil
-		if cap(buffers.body) <= maxPooledPageBytes {
+		if max(cap(buffers.body), cap(buffers.decoded)) <= maxPooledPageBytes {
 			pageBufferPool.Put(buffers)
 		}
 	}

@@ -216,7 +216,9 @@ type scriptedBackend struct {
 	submit func(done func(*wire.Message))
 }
 
-func (f scriptedBackend) Submit(_ *wire.Message, done func(*wire.Message)) { f.submit(done) }
+func (f scriptedBackend) SubmitAll(_ []*wire.Message, done func(int, *wire.Message)) {
+	f.submit(func(reply *wire.Message) { done(0, reply) })
+}
 
 func TestLateReplyDoesNotAnswerTheNextCall(t *testing.T) {
 	var call backendCall
@@ -226,6 +228,6 @@ func TestLateReplyDoesNotAnswerTheNextCall(t *testing.T) {
 	require.Nil(t, call.submitAndWait(cancelled, scriptedBackend{submit: func(done func(*wire.Message)) { deliverLateReply = done }}, &wire.Message{}))
 	deliverLateReply(&wire.Message{})
 
-	expected := &wire.Message{}
-	require.Same(t, expected, call.submitAndWait(t.Context(), scriptedBackend{submit: func(done func(*wire.Message)) { go done(expected) }}, &wire.Message{}))
+	expected := &wire.Message{CallId: 2}
+	require.Equal(t, expected, call.submitAndWait(t.Context(), scriptedBackend{submit: func(done func(*wire.Message)) { go done(expected) }}, &wire.Message{}))
 }

@@ -22,8 +22,9 @@ const maxReflectionBytes = 4 << 10
 
 // Backend answers requests. *cache.Cache implements it.
 type Backend interface {
-	// Submit calls done exactly once with the reply to request, by about its timeout. done does not block.
-	Submit(request *wire.Message, done func(reply *wire.Message))
+	// SubmitAll takes ownership of requests, but not of their slice. It calls done exactly once with the index and the reply
+	// of each, by about its timeout. done does not block, and a reply is valid only until it returns.
+	SubmitAll(requests []*wire.Message, done func(index int, reply *wire.Message))
 	// Address returns the address of the native protocol.
 	Address() string
 	// GetClusterID returns 0 until the backend has found its cluster.

@@ -25,8 +25,10 @@ import (
 // backendFunc answers at once.
 type backendFunc func(request *wire.Message) *wire.Message
 
-func (f backendFunc) Submit(request *wire.Message, done func(*wire.Message)) {
-	done(f(request))
+func (f backendFunc) SubmitAll(requests []*wire.Message, done func(int, *wire.Message)) {
+	for index, request := range requests {
+		done(index, f(request))
+	}
 }
 
 func (backendFunc) Address() string { return "cache1:7500" }
@@ -174,7 +176,7 @@ func TestResponsesAreNotCompressed(t *testing.T) {
 // silentBackend never replies.
 type silentBackend struct{ backendFunc }
 
-func (silentBackend) Submit(*wire.Message, func(*wire.Message)) {}
+func (silentBackend) SubmitAll([]*wire.Message, func(int, *wire.Message)) {}
 
 // An HTTP/1.1 client that gives up closes its sending direction first, and can still read a response.
 func TestHalfClosedConnectionGetsARetryableError(t *testing.T) {

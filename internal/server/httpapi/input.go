@@ -1,9 +1,7 @@
 package httpapi
 
 import (
-	"bytes"
 	"fmt"
-	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -45,7 +43,15 @@ func (strictProtobufCodec) Unmarshal(data []byte, value any) error {
 			return err
 		}
 	}
-	if err := proto.Unmarshal(data, message); err != nil {
+	var err error
+	if batch, isBatch := value.(*zephyrv1.BatchRequest); isBatch {
+		// Reflection would be an eighth of a batch's cost. The backend checks the strings of each operation.
+		batch.Reset()
+		err = batch.UnmarshalVT(data)
+	} else {
+		err = proto.Unmarshal(data, message)
+	}
+	if err != nil {
 		return err
 	}
 	if checker, isOwn := value.(knownfields.Checker); isOwn { // The reflection service has this codec too.
@@ -75,7 +81,7 @@ func (strictJSONCodec) Unmarshal(data []byte, value any) error {
 	if !ok {
 		return fmt.Errorf("%T is not a protobuf message", value)
 	}
-	if get, isGet := message.(*zephyrv1.GetRequest); isGet && tryDecodeSimpleGet(data, get) {
+	if tryDecodeSimpleGets(data, message) {
 		return nil
 	}
 	if err := protojson.Unmarshal(data, message); err != nil {
@@ -92,30 +98,4 @@ func (strictJSONCodec) Unmarshal(data []byte, value any) error {
 // DecodeJSON decodes data into message by the rules of the JSON API.
 func DecodeJSON(data []byte, message proto.Message) error {
 	return strictJSONCodec{}.Unmarshal(data, message)
-}
-
-// tryDecodeSimpleGet decodes data if it has just a bucket and then a key, without escapes. protojson
-// would be 5% of the cost of such a call.
-func tryDecodeSimpleGet(data []byte, request *zephyrv1.GetRequest) bool {
-	isSimple := true
-	skipTokens := func(tokens ...string) {
-		for _, token := range tokens {
-			var hasToken bool
-			data, hasToken = bytes.CutPrefix(bytes.TrimLeft(data, " "), []byte(token))
-			isSimple = isSimple && hasToken
-		}
-	}
-	readField := func(separator, name string) (value []byte) {
-		skipTokens(separator, name, ":", `"`)
-		length := findEscapeIndex(data)
-		value, data = data[:length], data[length:]
-		skipTokens(`"`)
-		return value
-	}
-	bucket, key := readField("{", `"bucket"`), readField(",", `"key"`)
-	if skipTokens("}"); !isSimple || len(data) > 0 || !utf8.Valid(bucket) || !utf8.Valid(key) {
-		return false
-	}
-	request.Bucket, request.Key = string(bucket), string(key)
-	return true
 }

@@ -59,14 +59,21 @@ func TestJSONAcceptsHarmlessNullsAndEmptyStrings(t *testing.T) {
 
 func FuzzSimpleGetAgreesWithProtoJSON(f *testing.F) {
 	const simple = `{"bucket": "b", "key":" é/k " }`
-	require.True(f, tryDecodeSimpleGet([]byte(simple), &zephyrv1.GetRequest{}))
+	require.True(f, tryDecodeSimpleGets([]byte(simple), &zephyrv1.GetRequest{}))
 	for _, suffix := range []string{`"k"}`, `"k\""}`, `"k\"}`, `"k"}}`, `"k","key":"l"}`, `"k","account":"a"}`, "\"\xff\"}", "\"\n\"}", `null}`, `"k`} {
 		f.Add([]byte(`{"bucket":"b","key":` + suffix))
 	}
-	f.Add([]byte(simple))
+	const batch = `{"operations": [{"get":` + simple + "},\n" + `{"get":{"key":"k","bucket":""}}]} `
+	require.True(f, tryDecodeSimpleGets([]byte(batch), &zephyrv1.BatchRequest{}))
+	for _, seed := range []string{simple, batch, batch + "{", `{"operations":[]}`, `{"operations":[{"get":` + simple + `},]}`, `{"key":"k","key":"l"}`} {
+		f.Add([]byte(seed))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if actual, expected := new(zephyrv1.GetRequest), new(zephyrv1.GetRequest); tryDecodeSimpleGet(data, actual) {
-			require.NoError(t, protojson.Unmarshal(data, expected))
+		for _, actual := range []proto.Message{&zephyrv1.GetRequest{}, &zephyrv1.BatchRequest{}} {
+			expected := proto.Clone(actual)
+			if tryDecodeSimpleGets(data, actual) {
+				require.NoError(t, protojson.Unmarshal(data, expected))
+			}
 			require.True(t, proto.Equal(expected, actual))
 		}
 	})

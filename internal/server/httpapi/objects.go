@@ -34,7 +34,7 @@ func callOnObject[Response any](ctx context.Context, s service, request *wire.Me
 	if err != nil {
 		return nil, err
 	}
-	fields, failure := encodeObjectResponse(request, reply)
+	fields, failure := appendObjectResponse(nil, request, reply)
 	if failure != nil {
 		return nil, convertError(failure)
 	}
@@ -43,34 +43,35 @@ func callOnObject[Response any](ctx context.Context, s service, request *wire.Me
 	return connect.NewResponse(response), nil
 }
 
-// encodeObjectResponse returns the fields of the response to a call on one key, whose reply is not an error.
-func encodeObjectResponse(request, reply *wire.Message) (fields []byte, failure *wire.Error) {
+// appendObjectResponse appends the fields of the response to a call on one key, whose reply is not an error.
+func appendObjectResponse(fields []byte, request, reply *wire.Message) ([]byte, *wire.Error) {
 	switch result := reply.GetWriteReply(); {
 	case request.GetGet() != nil:
 		get, value := request.GetGet(), reply.GetGetReply().GetValue()
 		if len(value) == 0 {
 			return nil, &wire.Error{Code: wire.Code_CODE_NOT_FOUND, Message: fmt.Sprintf("key %q does not exist in bucket %q", get.Key, get.Bucket)}
 		}
-		return appendObjectField(nil, objectField, get.Key, value), nil
+		return appendObjectField(fields, objectField, get.Key, value), nil
 	case request.GetPut() != nil:
 		put := request.GetPut()
 		value := keys.AppendValue(nil, result.GetVersion(), result.GetModifiedUnixNanoseconds(), keys.AppendBody(nil, put))
-		return appendObjectField(appendObjectField(nil, objectField, put.Key, value), putPreviousField, put.Key, result.GetPrevious()), nil
+		return appendObjectField(appendObjectField(fields, objectField, put.Key, value), putPreviousField, put.Key, result.GetPrevious()), nil
 	case request.GetDelete() != nil:
 		deletion := request.GetDelete()
-		if fields = appendObjectField(nil, deletePreviousField, deletion.Key, result.GetPrevious()); result.GetVersion() == 0 {
+		if fields = appendObjectField(fields, deletePreviousField, deletion.Key, result.GetPrevious()); result.GetVersion() == 0 {
 			return fields, nil
 		}
 		marker := keys.AppendValue(nil, result.Version, result.ModifiedUnixNanoseconds, keys.AppendMarkerBody(nil, deletion))
 		return appendObjectField(fields, deleteMarkerField, deletion.Key, marker), nil
 	case request.GetDeleteVersion() != nil:
-		return appendObjectField(nil, deletePreviousField, request.GetDeleteVersion().Key, result.GetPrevious()), nil
+		return appendObjectField(fields, deletePreviousField, request.GetDeleteVersion().Key, result.GetPrevious()), nil
 	case request.GetGetVersion() != nil:
-		if fields = reply.GetListReply().GetItems(); len(fields) == 0 {
+		items := reply.GetListReply().GetItems()
+		if len(items) == 0 {
 			return nil, method.NewNoVersionError(request.GetGetVersion().Bucket, request.GetGetVersion().Key)
 		}
-		return fields, nil
+		return append(fields, items...), nil
 	default:
-		return appendObjectField(nil, objectField, request.GetUpdate().Key, result.GetPrevious()), nil
+		return appendObjectField(fields, objectField, request.GetUpdate().Key, result.GetPrevious()), nil
 	}
 }

@@ -39,7 +39,8 @@ type backendCall struct {
 	timeout time.Duration
 	// deliverReply sends to replies. Both are nil until they are needed.
 	replies      chan *wire.Message
-	deliverReply func(*wire.Message)
+	deliverReply func(int, *wire.Message)
+	requests     [1]*wire.Message
 	// pageBuffers is set once a direct call has a large page.
 	pageBuffers *pageBuffers
 }
@@ -52,20 +53,23 @@ type pageBuffers struct{ decoded, body []byte }
 const minPooledPageBytes = keys.MaxPageBytes / 2
 
 // maxPooledPageBytes keeps the pool, which no budget counts, from holding responses that JSON escapes have expanded.
-const maxPooledPageBytes = replyCopyCount * keys.MaxPageBytes
+const maxPooledPageBytes = 4 * keys.MaxPageBytes
 
 var pageBufferPool = sync.Pool{New: func() any { return new(pageBuffers) }}
 
-// decodePage returns the fields of the ListResponse that items encodes.
-func (s service) decodePage(items []byte) (_ []byte, err error) {
-	expectedBytes := min(typicalExpansion*len(items), max(len(items), keys.MaxPageBytes+keys.MaxObjectBytes))
+// takeFieldBuffer returns an empty buffer for about expectedBytes of a response's fields, which is valid until the call ends.
+func (s service) takeFieldBuffer(expectedBytes int) []byte {
 	if s.call == nil || expectedBytes < minPooledPageBytes {
-		return listing.AppendResponse(make([]byte, 0, expectedBytes), items)
+		return make([]byte, 0, expectedBytes)
 	}
 	buffers := pageBufferPool.Get().(*pageBuffers)
-	s.call.pageBuffers = buffers
-	buffers.decoded, err = listing.AppendResponse(slices.Grow(buffers.decoded[:0], expectedBytes), items)
-	return buffers.decoded, err
+	s.call.pageBuffers, buffers.decoded = buffers, slices.Grow(buffers.decoded[:0], expectedBytes)
+	return buffers.decoded
+}
+
+// decodePage returns the fields of the ListResponse that items encodes.
+func (s service) decodePage(items []byte) ([]byte, error) {
+	return listing.AppendResponse(s.takeFieldBuffer(min(typicalExpansion*len(items), max(len(items), keys.MaxPageBytes+keys.MaxObjectBytes))), items)
 }
 
 // getCall returns s.call, or else a new call with the timeout and the reservation of ctx.
@@ -87,9 +91,11 @@ func (c *backendCall) submitAndWait(ctx context.Context, backend Backend, reques
 	}
 	if c.replies == nil {
 		replies := make(chan *wire.Message, 1)
-		c.replies, c.deliverReply = replies, func(reply *wire.Message) { replies <- reply }
+		c.replies, c.deliverReply = replies, func(_ int, reply *wire.Message) { replies <- reply.CloneVT() }
 	}
-	backend.Submit(request, c.deliverReply)
+	c.requests[0] = request
+	backend.SubmitAll(c.requests[:], c.deliverReply)
+	c.requests[0] = nil
 	select {
 	case reply := <-c.replies:
 		return reply
