@@ -167,11 +167,11 @@ func (b *batch) recordReply(requestIndex int, reply *wire.Message) {
 		outcome.hasEnded, outcome.reply = true, reply.CloneVT()
 		b.replyBytes += reply.SizeVT()
 	default:
-		if length := len(get.Value); length > cap(b.freeValues) {
-			b.freeValues = make([]byte, 0, max(length, min(length*b.pendingCount, maxValueChunkBytes)))
+		if length := len(get.Value); length > len(b.freeValues) {
+			b.freeValues = make([]byte, max(length, min(length*b.pendingCount, maxValueChunkBytes)))
 		}
-		outcome.hasEnded, outcome.value = true, append(b.freeValues, get.Value...)
-		b.freeValues, b.replyBytes = outcome.value[len(get.Value):], b.replyBytes+len(get.Value)
+		outcome.hasEnded, outcome.value, b.freeValues = true, b.freeValues[:len(get.Value)], b.freeValues[len(get.Value):]
+		b.replyBytes += copy(outcome.value, get.Value)
 	}
 	if b.pendingCount--; b.pendingCount == 0 {
 		close(b.finished)
