@@ -140,6 +140,42 @@ About 110 raw requests, plus slow readers, went to builds with and without the d
 
 On both paths grpc-go ignored its retry policy, because an error came as headers and then trailers. The direct handler now sends one frame.
 
+## Batch
+
+Server µs per get in a `Batch` of 100, with all nodes on one shared CPU, in one run each:
+
+| | gRPC, 64 bytes | JSON, 64 bytes | gRPC, 8 KiB | JSON, 8 KiB |
+| --- | --- | --- | --- | --- |
+| Before | 8.2 | 13.1 | 39.9 | 50.0 |
+| After | 6.6 | 8.8 | 32.3 | 39.3 |
+
+The second run was on a slower machine: its single gets took 17 to 50% longer. The changes were timed only together. Their shares of the first profile were:
+
+| Change | µs per get before |
+| --- | --- |
+| Generated code decodes a binary batch, instead of reflection | 1.0 |
+| A small reader decodes JSON that has only buckets and keys, instead of `protojson` and a second pass for nulls | 3.7 |
+| The loop copies a value into shared memory and signals once, instead of cloning, encoding and sending each reply over a channel | 0.8 on the loop, and 0.4 in the handler |
+| The direct handler serves it | 0.5 for JSON. A batch also handed its HTTP/1.1 connection to `net/http` for good. |
+
+A batch also counted as 100 callers, so the cache paced a lone caller of batches by 1.5 ms. It now counts as one.
+
+## The own servers against net/http and grpc-go
+
+Three alternating runs with 1,024 callers, 32 clients and 4 server CPUs of a Xeon, in server µs per get of a small object. A throwaway patch selected the server. grpc-go 1.82 had 1,024 stream
+workers, a codec that passes bytes, and no budgets. All variants called the same service.
+
+| Server | gRPC alone | JSON over HTTP/1.1 alone | gRPC in a `Batch` | JSON in a `Batch` |
+| --- | --- | --- | --- | --- |
+| `h2server` and `h1server` | 36.8, 32.9, 36.9 | 38.2, 37.4, 40.4 | 4.4, 4.1, 4.1 | 5.8, 5.4, 5.7 |
+| `net/http` and Connect | 102.9, 110.2, 119.5 | 67.3, 70.6, 72.6 | 5.2, 5.6, 5.5 | 6.7, 6.0, 5.9 |
+| grpc-go | 38.6, 37.7, 38.9 | | 4.1, 4.3, 4.2 | |
+
+**Both stay.** A front end usually has one key per request and nothing to batch it with, and `net/http` would need 3 times the CPU for gRPC, and 1.8 times for JSON. In a batch the server does not matter.
+
+grpc-go is as fast as `h2server`, within 10%. But it takes whole connections, and only gRPC. JSON and Connect over HTTP/2, which curl and Go's client choose under TLS, would fall back to `net/http`, as would
+any connection of a load balancer that carries both. It also has no way to charge a stream's buffers to the node's memory budget.
+
 ## Not done
 
 - One-frame gRPC errors from Connect. Compressed calls and those of the garbage queue are still not retried by a gRPC retry policy.
