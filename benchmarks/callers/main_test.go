@@ -71,7 +71,7 @@ func TestWrongAnswersAreDetected(t *testing.T) {
 	encodePage := func(keyNumbers ...int) []byte {
 		page := &zephyrv1.ListResponse{}
 		for _, number := range keyNumbers {
-			page.Objects = append(page.Objects, &zephyrv1.Object{UserMetadata: map[string]string{metadataName: objects.getMetadataValue(number)}})
+			page.Objects = append(page.Objects, &zephyrv1.Object{Key: formatKey(number), UserMetadata: map[string]string{metadataName: objects.getMetadataValue(number)}})
 		}
 		items, err := page.MarshalVT()
 		require.NoError(t, err)

@@ -23,7 +23,7 @@ var mutants = []struct {
 		Location: "internal/store/writeop", Original: "current.ModifiedAt.AsTime().UnixNano()", Replacement: "e.UnixNanoseconds",
 	}},
 	{"a batch returns its results in the order of their arrival", []promise{promiseHistory}, mutation.Mutation{
-		Location: "internal/server/httpapi", Original: "b.results[ended.index] =", Replacement: "b.results[len(b.results)-b.pendingCount] =",
+		Location: "internal/server/httpapi", Original: "b.submittedIndexes[requestIndex]", Replacement: "b.submittedIndexes[len(b.submittedIndexes)-b.pendingCount]",
 	}},
 	{"a promotion is cached as a missing key", []promise{promiseHistory}, mutation.Mutation{
 		Location: "internal/store/writeop", Original: "(d *versionDeletion) AppendFinalValue([]byte, *wire.WriteResult) ([]byte, bool) {\n",

@@ -78,8 +78,8 @@ var directCalls = sync.Pool{New: func() any { return new(directCall) }}
 // TryServe implements unary.Handler.
 func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, writer unary.ResponseWriter) bool {
 	method, conn := directMethods[request.Path], ctx.Value(connectionKey{}).(*connection)
-	if method == nil || h.Backend == nil || request.ContentLength > int64(getBodyLimits(request.Path).maxBytes) ||
-		!conn.isClient() || !h.IsHostAllowed(request.Host) {
+	if method == nil || h.Backend == nil || !conn.isClient() || !h.IsHostAllowed(request.Host) ||
+		request.ContentLength > int64(getBodyLimits(request.Path).maxBytes) {
 		return false
 	}
 	format, timeout := parseCallHeaders(request.Headers)
