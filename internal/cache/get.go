@@ -98,7 +98,8 @@ func (g *get) handleStaleCandidate() {
 // serveCandidate implements reader.
 func (g *get) serveCandidate(barrier routing.Position) {
 	w := g.worker
-	if !g.isFallback && g.advanceTo > g.candidate.position {
+	// The barrier of an unwritten key follows the range's writes. An entry in the newer half of that distance is safe from it.
+	if !g.isFallback && g.advanceTo > g.candidate.position+(g.candidate.position-barrier) {
 		w.entries.advance(g.entryHash, g.key, g.target.tag, barrier, g.advanceTo)
 	}
 	outcome := g.classifyOutcome()
