@@ -133,6 +133,11 @@ func (f *fetcher) beginFetch(r *read, store *storeClient, minPosition routing.Po
 	started := f.newFetch(r, store, minPosition)
 	if r.scan == nil {
 		f.fills.Set(r.keyHash, started)
+	}
+	switch {
+	case f.local.reader != nil && f.local.findReplica(r.target) == nil:
+		f.worker.recordRemoteRange(r)
+	case r.scan == nil:
 		f.worker.load.fetchCount++
 	}
 	f.hedgeCredit = min(f.hedgeCredit+started.work.Cost, maxHedgeCredit)

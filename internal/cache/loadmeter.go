@@ -28,8 +28,9 @@ const (
 type loadMeter struct {
 	windowStart time.Duration
 	// These count since windowStart. A point fetch is cheap if the store in this process has the key in memory.
-	requestCount, fetchCount, cheapFetchCount int
-	cheapShare                                float64
+	// One for a range that this store lacks does not count, because a hint sends the next to another cache.
+	requestCount, fetchCount, cheapFetchCount, hintCount int
+	cheapShare                                           float64
 
 	// sampledGetCount counts the gets of sampledSender since windowStart, and getCount all.
 	sampledSender             replier

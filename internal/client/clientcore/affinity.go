@@ -26,15 +26,16 @@ type affinityOffer struct {
 	receivedAt  time.Duration
 }
 
-// affinity sends a client's gets and writes for one cell to one cache, while all its healthy caches offer that.
+// affinity sends a client's gets and writes for one cell to the first of its caches, in the client's own order, that has a
+// replica. It lasts while all healthy caches offer that.
 //
 // A reply packet costs a cache more than reading a key from the store in its process. With one cache instead of
 // three, twice as many replies share each packet, which outweighs the lost hits. Clients balance the caches' loops
 // by themselves: each moves to a less loaded one with a probability in proportion to the difference.
 // journal/colocation.md has the measurements.
 type affinity struct {
-	// address is the chosen cache, or empty.
-	address      string
+	// order has the caches that were healthy at decidedAt. It is empty without an affinity.
+	order        []*cacheConn
 	decidedAt    time.Duration
 	requestCount int
 	// requestRate is a moving average, per second.
@@ -52,10 +53,15 @@ func (r *router) applyAffinity(o *Operation) {
 	if elapsed := now - a.decidedAt; elapsed >= affinityInterval {
 		a.requestRate += (float64(a.requestCount)/elapsed.Seconds() - a.requestRate) * min(1, elapsed.Seconds()/maxOfferAge.Seconds())
 		a.decidedAt, a.requestCount = now, 0
-		a.address = r.chooseAffinity(a, listed)
+		a.order = r.chooseAffinity(a, listed)
 	}
-	o.firstAddress = a.address
-	if a.address == "" || a.requestCount >= len(listed) {
+	for _, cache := range a.order {
+		if !slices.Contains(o.remoteCaches, cache) {
+			o.firstAddress = cache.peer.Address()
+			break
+		}
+	}
+	if len(a.order) == 0 || a.requestCount >= len(listed) {
 		return
 	}
 	// The first requests of an interval probe the caches that no LIST has asked lately.
@@ -64,33 +70,37 @@ func (r *router) applyAffinity(o *Operation) {
 	}
 }
 
-// chooseAffinity returns the next value of a.address.
-func (r *router) chooseAffinity(a *affinity, listed []string) string {
+// chooseAffinity returns the next value of a.order.
+func (r *router) chooseAffinity(a *affinity, listed []string) []*cacheConn {
 	now, random := r.loop.Now(), r.loop.Rand()
-	listed = slices.DeleteFunc(slices.Clone(listed), func(address string) bool { return !r.getCache(address).health.CheckHealth(now) })
+	var healthy []*cacheConn
+	for _, address := range listed {
+		if cache := r.getCache(address); cache.health.CheckHealth(now) {
+			healthy = append(healthy, cache)
+		}
+	}
 	minRate := float64(minAffinityRate)
-	if a.address != "" {
+	if len(a.order) > 0 {
 		minRate = minRate * 3 / 4
 	}
-	lacksOffer := func(address string) bool {
-		offer := r.getCache(address).offer
-		return now-offer.receivedAt > maxOfferAge || float64(offer.requestRate) < maxShareDivisor*a.requestRate
+	lacksOffer := func(cache *cacheConn) bool {
+		return now-cache.offer.receivedAt > maxOfferAge || float64(cache.offer.requestRate) < maxShareDivisor*a.requestRate
 	}
-	if len(listed) < 2 || a.requestRate < minRate || slices.ContainsFunc(listed, lacksOffer) {
-		return ""
+	if len(healthy) < 2 || a.requestRate < minRate || slices.ContainsFunc(healthy, lacksOffer) || len(a.order) == 0 && random.IntN(joinDivisor) != 0 {
+		return nil
 	}
-	other := listed[random.IntN(len(listed))]
-	if !slices.Contains(listed, a.address) {
-		if random.IntN(joinDivisor) != 0 {
-			return ""
+	order := slices.DeleteFunc(a.order, func(cache *cacheConn) bool { return !slices.Contains(healthy, cache) })
+	for _, index := range random.Perm(len(healthy)) {
+		if !slices.Contains(order, healthy[index]) {
+			order = append(order, healthy[index])
 		}
-		return other
 	}
-	ownRate, otherRate := float64(r.getCache(a.address).offer.requestRate), float64(r.getCache(other).offer.requestRate)
-	if random.Float64()*moveDivisor*ownRate < float64(len(listed))/2*(ownRate-otherRate-a.requestRate) {
-		return other
+	otherIndex := random.IntN(len(order))
+	ownRate, otherRate := float64(order[0].offer.requestRate), float64(order[otherIndex].offer.requestRate)
+	if random.Float64()*moveDivisor*ownRate < float64(len(order))/2*(ownRate-otherRate-a.requestRate) {
+		order[0], order[otherIndex] = order[otherIndex], order[0]
 	}
-	return a.address
+	return order
 }
 
 // recordOffer takes the affinity_request_rate of a reply from cache to a request for cell.

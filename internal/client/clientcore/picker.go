@@ -16,6 +16,8 @@ type cacheOrder struct {
 	rank    int
 	// firstAddress, unless it is empty, precedes them until a cache is skipped. See affinity.
 	firstAddress string
+	// remoteCaches have no replica of the key, so the first attempt avoids them.
+	remoteCaches []*cacheConn
 	// skippedCache is the last cache at which an attempt failed or was overdue, or nil. The attempt
 	// started at skippedSentAt.
 	skippedCache  *cacheConn
@@ -28,12 +30,19 @@ func (o *cacheOrder) skipCache(cache *cacheConn, sentAt time.Duration) {
 	o.skippedCache, o.skippedSentAt = cache, sentAt
 }
 
-// pickCache returns the first that exists of: o's first cache if it is healthy, a healthy cache of the cell, a responsive one, a
-// responsive one of another cell if that is permitted, and the cache of o's rank.
+// pickCache returns the first that exists of: o's first cache if it is healthy, a healthy cache with a replica, a healthy
+// cache of the cell, a responsive one, a responsive one of another cell if that is permitted, and the cache of o's rank.
 func (r *router) pickCache(o *cacheOrder) *cacheConn {
 	listed := r.cells.GetCell(o.cell).GetCacheAddresses()
 	if o.firstAddress != "" && o.skippedCache == nil && slices.Contains(listed, o.firstAddress) {
 		if cache := r.getCache(o.firstAddress); cache.health.CheckHealth(r.loop.Now()) {
+			return cache
+		}
+	}
+	if len(o.remoteCaches) > 0 && o.skippedCache == nil {
+		if cache := r.findCache(listed, o, func(cache *cacheConn) bool {
+			return !slices.Contains(o.remoteCaches, cache) && cache.health.CheckHealth(r.loop.Now())
+		}); cache != nil {
 			return cache
 		}
 	}

@@ -29,7 +29,8 @@ type router struct {
 	home    homeCell
 	hotKeys hotKeyDetector
 	// affinities has the cells of which a cache has ever made an offer.
-	affinities map[uint32]*affinity
+	affinities  map[uint32]*affinity
+	remoteSpans remoteSpans
 	// bypassedAt holds, for the silent cells whose operations go to other cells, when one last did.
 	bypassedAt map[uint32]time.Duration
 
@@ -51,7 +52,7 @@ func newRouter(group *Group, loop event.Loop, seeds []string, home homeCell, new
 // locateKey sets the cell and the key hash of o.
 func (r *router) locateKey(o *Operation, bucket, key string) {
 	r.keyBuffer = keys.Append(r.keyBuffer[:0], bucket, key)
-	o.keyHash = keys.Hash(r.keyBuffer)
+	o.keyHash, o.remoteCaches = keys.Hash(r.keyBuffer), r.remoteSpans.findCaches(r.keyBuffer, r.loop.Now())
 	o.cell, o.message.IsIndirect = r.home.redirectCell(r.group.findCellID(r.keyBuffer))
 }
 
@@ -98,7 +99,13 @@ func (r *router) getCache(address string) *cacheConn {
 	cache := r.cachesByAddress[address]
 	if cache == nil {
 		cache = r.newCache(address)
-		cache.peer.OnMessage = func(message *wire.Message) { r.applyUpdate(message.GetRoutingUpdate()) }
+		cache.peer.OnMessage = func(message *wire.Message) {
+			if hint := message.GetRoutingUpdate().GetRemoteSpan(); hint != nil {
+				r.remoteSpans.add(hint, cache, r.loop.Now())
+			} else {
+				r.applyUpdate(message.GetRoutingUpdate())
+			}
+		}
 		r.cachesByAddress[address] = cache
 		r.caches = append(r.caches, cache)
 	}

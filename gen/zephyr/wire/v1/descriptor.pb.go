@@ -774,7 +774,9 @@ type RoutingUpdate struct {
 	Spans  []*Span  `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Cells  []*Cell  `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
 	// Set on the update that completes the routes and cells of a subscription. It has all spans or none.
-	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// To a client: the keys of a range of which the store in the sender's process has no replica.
+	RemoteSpan    *Span `protobuf:"bytes,5,opt,name=remote_span,json=remoteSpan,proto3" json:"remote_span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +837,13 @@ func (x *RoutingUpdate) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *RoutingUpdate) GetRemoteSpan() *Span {
+	if x != nil {
+		return x.RemoteSpan
+	}
+	return nil
 }
 
 // Roster tells which witness IDs of a cell are revoked.
@@ -1031,13 +1040,15 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
 	"\x14controller_addresses\x18\x03 \x03(\tR\x13controllerAddresses\x12'\n" +
 	"\x0fcache_addresses\x18\x04 \x03(\tR\x0ecacheAddresses\x12/\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\x05state\"\xb7\x01\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\x05state\"\xee\x01\n" +
 	"\rRoutingUpdate\x12-\n" +
 	"\x06routes\x18\x01 \x03(\v2\x15.zephyr.wire.v1.RouteR\x06routes\x12*\n" +
 	"\x05spans\x18\x02 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12*\n" +
 	"\x05cells\x18\x03 \x03(\v2\x14.zephyr.wire.v1.CellR\x05cells\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\xe6\x01\n" +
+	"isComplete\x125\n" +
+	"\vremote_span\x18\x05 \x01(\v2\x14.zephyr.wire.v1.SpanR\n" +
+	"remoteSpan\"\xe6\x01\n" +
 	"\x06Roster\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
@@ -1102,12 +1113,13 @@ var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	7,  // 9: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
 	8,  // 10: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
 	9,  // 11: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
-	12, // 12: zephyr.wire.v1.Roster.unfenced:type_name -> zephyr.wire.v1.UnfencedWitnesses
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 12: zephyr.wire.v1.RoutingUpdate.remote_span:type_name -> zephyr.wire.v1.Span
+	12, // 13: zephyr.wire.v1.Roster.unfenced:type_name -> zephyr.wire.v1.UnfencedWitnesses
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_descriptor_proto_init() }

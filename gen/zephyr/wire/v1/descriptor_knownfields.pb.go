@@ -174,6 +174,9 @@ func (m *RoutingUpdate) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetRemoteSpan().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 
