@@ -18,7 +18,7 @@ import (
 // resumes it at once. Otherwise the two threads swap their settings. journal/request-path.md has the measurements.
 const (
 	rescheduleInterval = 4 * time.Millisecond
-	// threadChangePenalty is the pause after a swap. A loop that wakes many goroutines would otherwise swap each time.
+	// threadChangePenalty is the pause after two swaps in a row. A loop that wakes many goroutines would otherwise swap each time.
 	threadChangePenalty = 50 * time.Millisecond
 )
 
@@ -33,6 +33,8 @@ type pinnedThread struct {
 	others *backgroundThreads
 	pin    Pin
 	id     int
+	// isNew is set until the thread has resumed the loop once.
+	isNew bool
 }
 
 // adopt makes the current thread, which is locked, that of the loop.
@@ -51,8 +53,12 @@ func (l *Loop) avoidPreemption() {
 	runtime.UnlockOSThread()
 	yieldToLocalQueue()
 	runtime.LockOSThread()
-	if unix.Gettid() != t.id {
-		l.yieldedAt += threadChangePenalty
+	wasNew := t.isNew
+	t.isNew = unix.Gettid() != t.id
+	if t.isNew {
+		if wasNew {
+			l.yieldedAt += threadChangePenalty
+		}
 		l.logThreadError(t.replace())
 		l.config.Metrics.threadChanges.Inc()
 		l.updateBackgroundAffinity() // The old thread may have started others, which have inherited its CPUs.
