@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -63,7 +64,22 @@ func NewPrefixWatches(slotCount int) *PrefixWatches {
 	return &PrefixWatches{tags: make([]atomic.Uint32, slotCount), slots: make([]watchSlot, slotCount)}
 }
 
-func isSeparator(symbol byte) bool { return symbol == '/' || symbol == 0 }
+// findSeparator returns the offset of the first slash or zero byte from offset on, or len(key).
+func findSeparator(key []byte, offset int) int {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; offset+8 <= len(key); offset += 8 {
+		zeros := binary.LittleEndian.Uint64(key[offset:])
+		slashes := zeros ^ '/'*lowBits
+		// A borrow can mark only bytes above the first match.
+		if matches := ((zeros-lowBits)&^zeros | (slashes-lowBits)&^slashes) & highBits; matches != 0 {
+			return offset + bits.TrailingZeros64(matches)/8
+		}
+	}
+	for offset < len(key) && key[offset] != '/' && key[offset] != 0 {
+		offset++
+	}
+	return offset
+}
 
 func (w *PrefixWatches) locateDirectory(directory []byte) (index int, tag uint32) {
 	hash := xxh3.Hash(directory)
@@ -75,10 +91,8 @@ func (w *PrefixWatches) locateDirectory(directory []byte) (index int, tag uint32
 // result of AppendUnchangedEnd for the previous period, which must have had the same prefix.
 func (w *PrefixWatches) RenewWatch(watch *PrefixWatch, buffer, prefix []byte) []byte {
 	depth, length := 0, 0
-	for index := 0; index < len(prefix) && depth < maxWatchDepth; index++ {
-		if isSeparator(prefix[index]) {
-			depth, length = depth+1, index+1
-		}
+	for offset := findSeparator(prefix, 0); offset < len(prefix) && depth < maxWatchDepth; offset = findSeparator(prefix, length) {
+		depth, length = depth+1, offset+1
 	}
 	if bit := uint32(1) << (depth - 1); w.depths.Load()&bit == 0 || !w.hasFirstByte[prefix[0]].Load() {
 		w.depths.Or(bit)
@@ -147,15 +161,14 @@ func (w *PrefixWatches) RecordBatch(batch Batch) {
 		if !w.hasFirstByte[key[0]].Load() {
 			continue
 		}
-		for offset, remainingDepths := 0, depths; offset < len(key) && remainingDepths != 0; offset++ {
-			if !isSeparator(key[offset]) {
-				continue
+		for end, remainingDepths := 0, depths; remainingDepths != 0; remainingDepths >>= 1 {
+			if end = findSeparator(key, end) + 1; end > len(key) {
+				break
 			}
 			if remainingDepths&1 != 0 {
-				index, tag := w.locateDirectory(key[:offset+1])
-				group = append(group, watchedWrite{key[offset+1:], index, tag})
+				index, tag := w.locateDirectory(key[:end])
+				group = append(group, watchedWrite{key[end:], index, tag})
 			}
-			remainingDepths >>= 1
 		}
 		if len(group) >= watchGroupSize {
 			w.recordWrites(group)
