@@ -213,6 +213,8 @@ var mutants = []mutant{
 	{"range-index-ignores-updates", "internal/cache", replace("base/routing", "t.version++", "")},
 	{"batched-advance-ignores-barrier", "internal/cache/entrytable", replace("cache/entrytable", "max(1, barrier)", "1")},
 	{"batched-insertion-misses-split", "internal/storage/memtable", replace("storage/memtable", "d.node.next != d.next || ", "")},
+	{"finger-ignores-the-next-key", "internal/storage/memtable", replace("storage/memtable", " || leaf.distinctionBits[index] == bit", "")},
+	{"finger-ignores-the-next-leaf", "internal/storage/memtable", replace("storage/memtable", " || index == int(leaf.count)", "")},
 	{"boot-trims-unapplied-entries", "internal/store/raftlog", replace("store/raftlog", "> t.AppliedIndexes[id] {", "> t.AppliedIndexes[id]+1 {")},
 }
 

@@ -71,10 +71,13 @@ type Table struct {
 
 // GetMemoryBytes returns the memory of a table with the given capacity.
 func GetMemoryBytes(capacity int) int {
-	return getSlotCount(capacity)*slotBytes + reservedBytes + capacity
+	return (getSlotCount(capacity)+getFingerCount(capacity))*slotBytes + reservedBytes + capacity
 }
 
 func getSlotCount(capacity int) int { return capacity/bytesPerSlot + 1 }
+
+// getFingerCount counts the fingers, which follow the slots and have their size.
+func getFingerCount(capacity int) int { return capacity/bytesPerFinger + 1 }
 
 // New returns an empty table for batches whose sizes add up to capacity, which is below 2 GiB.
 func New(capacity int) (*Table, error) {
@@ -85,14 +88,15 @@ func New(capacity int) (*Table, error) {
 	}
 	t := &Table{region: region, capacity: capacity, slots: unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&region.Bytes[0])), slotCount)}
 	t.tree.bytes = region.Bytes
+	t.tree.fingers = unsafe.Slice((*finger)(unsafe.Pointer(&region.Bytes[slotCount*slotBytes])), getFingerCount(capacity))
 	t.initialize()
 	return t, nil
 }
 
-// initialize requires empty slots.
+// initialize requires empty slots and fingers.
 func (t *Table) initialize() {
 	t.size.Store(0)
-	t.tree.usedBytes = uint32(len(t.slots) * slotBytes)
+	t.tree.usedBytes = uint32((len(t.slots) + len(t.tree.fingers)) * slotBytes)
 	t.tree.initialize()
 	t.deletedSpans.Store(new([]deletedSpan))
 	t.region.MarkUsed(int(t.tree.usedBytes))
@@ -101,6 +105,7 @@ func (t *Table) initialize() {
 // Reset empties the table. Its memory stays resident, which makes it cheaper than a new one.
 func (t *Table) Reset() {
 	clear(t.slots)
+	clear(t.tree.fingers)
 	t.initialize()
 }
 
@@ -155,7 +160,7 @@ func (t *Table) applyWrites(writes []storage.Write) {
 			t.tree.prefetchRecord(uint32(content))
 		}
 	}
-	newRecords := make([]uint32, 0, writeGroupSize)
+	insertions := make([]insertion, 0, writeGroupSize)
 	for index, hash := range hashes[:len(writes)] {
 		slot, record := t.findSlot(writes[index].Key, hash)
 		if record != 0 {
@@ -165,9 +170,9 @@ func (t *Table) applyWrites(writes []storage.Write) {
 		record = t.tree.addRecord(writes[index].Key)
 		t.tree.addVersion(record, &writes[index])
 		slot.Store(hash<<32 | uint64(record))
-		newRecords = append(newRecords, record)
+		insertions = append(insertions, t.tree.newInsertion(record, &writes[index]))
 	}
-	t.tree.insertRecords(newRecords)
+	t.tree.insertRecords(insertions)
 }
 
 func (t *Table) getHomeSlot(hash uint64) int {

@@ -165,3 +165,19 @@ func TestIteratorDoesNotPassHiddenKeysAfterItsEnd(t *testing.T) {
 	require.Nil(t, iterator.Key)
 	require.Equal(t, "b0", string(table.tree.getData(iterator.records[iterator.index])))
 }
+
+func TestNearlyAscendingKeysOfManyDirectoriesAreSorted(t *testing.T) {
+	random, table, expected := rand.New(rand.NewPCG(1, 1)), newTable(t, 8<<20), model{values: map[string][]byte{}}
+	var counts [50]int
+	for range 1000 {
+		var batch storage.Batch
+		for range 1 + random.IntN(50) {
+			directory := random.IntN(1 + random.IntN(len(counts)))
+			counts[directory]++
+			batch.Set(fmt.Appendf(nil, "k%d/%06d", directory, 2*counts[directory]+random.IntN(8)), []byte{1})
+		}
+		require.True(t, table.TryApply(batch))
+		expected.applyBatch(batch)
+	}
+	expected.requireEqual(t, table.GetView(), random)
+}

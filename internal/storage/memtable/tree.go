@@ -84,7 +84,8 @@ type tree struct {
 	arena
 	root uint32
 	// height is 0 if the root is a leaf.
-	height int
+	height  int
+	fingers []finger
 }
 
 func (t *tree) initialize() {
@@ -152,10 +153,7 @@ func (t *tree) searchNode(n *node, key []byte, similar int) (count int, bit uint
 	// key is on one side of all keys that agree with the similar one up to and including bit.
 	bit = findDistinctionBit(key, t.getData(n.records[similar]))
 	if bit == noBit || hasBit(key, bit) {
-		for count = similar + 1; count < len(distinctionBits) && distinctionBits[count] > bit; {
-			count++
-		}
-		return count, bit
+		return n.skipSubtrie(similar, bit), bit
 	}
 	for count = similar; distinctionBits[count] > bit; {
 		count--
@@ -163,35 +161,47 @@ func (t *tree) searchNode(n *node, key []byte, similar int) (count int, bit uint
 	return count, bit
 }
 
-// insertRecords adds records, whose keys are distinct and not in the tree.
+// skipSubtrie returns the first index above start whose key differs from that at start up to and including bit, or n.count.
+func (n *node) skipSubtrie(start int, bit uint32) int {
+	index := start + 1
+	for index < int(n.count) && n.distinctionBits[index] > bit {
+		index++
+	}
+	return index
+}
+
+// insertRecords adds the records of insertions, whose keys are distinct and not in the tree. It overwrites insertions.
 //
 // One insertion is a chain of two cache misses per level: the node, and the record of the similar
 // key. So the keys of a group descend together, and each step prefetches for all of them.
-func (t *tree) insertRecords(records []uint32) {
-	for group := range slices.Chunk(records, descentGroupSize) {
+func (t *tree) insertRecords(insertions []insertion) {
+	for group := range slices.Chunk(t.insertAtFingers(insertions), descentGroupSize) {
 		var buffer [descentGroupSize]descent
 		descents := buffer[:len(group)]
-		for index, record := range group {
-			descents[index] = descent{key: t.getData(record), node: t.getNode(t.root)}
+		for index := range group {
+			descents[index] = descent{key: t.getData(group[index].record), node: t.getNode(t.root), offset: t.root}
 		}
 		t.findLeaves(descents)
 		for index, d := range descents {
-			switch {
+			switch record := group[index].record; {
 			case d.node.next != d.next || d.node.count == nodeCapacity-1: // the leaf has split, or will
-				t.insertRecord(group[index])
+				t.insertRecord(record)
 			case d.node.count != d.count:
-				t.addEntry(d.node, group[index], 0)
+				t.addEntry(d.node, record, 0)
 			default:
-				t.addEntryNear(d.node, d.similar, group[index], 0)
+				t.addEntryNear(d.node, d.similar, record, 0)
 			}
+			group[index].setFinger(d.offset)
 		}
 	}
 }
 
 // descent is the search for one key.
 type descent struct {
-	key  []byte
-	node *node
+	key []byte
+	// node is at offset.
+	node   *node
+	offset uint32
 	// similar is the result of node.findSimilarKey while node had this count and next.
 	similar     int
 	count, next uint32
@@ -214,7 +224,8 @@ func (t *tree) findLeaves(descents []descent) {
 		for index := range descents {
 			d := &descents[index]
 			count, _ := t.searchNode(d.node, d.key, d.similar)
-			d.node = t.getNode(d.node.children[count-1])
+			d.offset = d.node.children[count-1]
+			d.node = t.getNode(d.offset)
 			if height == 1 {
 				prefetch.BytesForWrite(d.node, leafBytes)
 			} else {
@@ -258,21 +269,8 @@ func (t *tree) addEntry(n *node, record, child uint32) (sibling uint32) {
 func (t *tree) addEntryNear(n *node, similar int, record, child uint32) (sibling uint32) {
 	key := t.getData(record)
 	index, bit := t.searchNode(n, key, similar)
-	insertAt := func(values *[nodeCapacity]uint32, index int, value uint32) {
-		copy(values[index+1:], values[index:n.count])
-		values[index] = value
-	}
 	// bit separates key from the neighbor that it resembles. The other one keeps its distinction bit.
-	if hasBit(key, bit) {
-		insertAt(&n.distinctionBits, index, bit)
-	} else {
-		insertAt(&n.distinctionBits, index+1, bit)
-	}
-	insertAt(&n.records, index, record)
-	if child != 0 {
-		insertAt(&n.children, index, child)
-	}
-	n.count++
+	n.insertEntry(index, index+1-int(getBit(key, bit)), bit, record, child)
 	if n.count == nodeCapacity {
 		sibling = t.splitNode(n)
 	}
@@ -283,6 +281,20 @@ func (t *tree) addEntryNear(n *node, similar int, record, child uint32) (sibling
 		}
 	}
 	return sibling
+}
+
+// insertEntry puts record at index, with child unless n is a leaf, and bit at bitIndex.
+func (n *node) insertEntry(index, bitIndex int, bit, record, child uint32) {
+	insertAt := func(values *[nodeCapacity]uint32, index int, value uint32) {
+		copy(values[index+1:], values[index:n.count])
+		values[index] = value
+	}
+	insertAt(&n.distinctionBits, bitIndex, bit)
+	insertAt(&n.records, index, record)
+	if child != 0 {
+		insertAt(&n.children, index, child)
+	}
+	n.count++
 }
 
 // splitNode moves the upper half of the full n to a new node.
