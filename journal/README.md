@@ -35,6 +35,8 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [The Raft log: segments or a second Pebble instance](raft-log.md)
 - [The cost of a write in the stores](write-path.md)
 - [Applying on the loop, and a cheaper memtable search](apply-on-the-loop.md)
+- [Announcing after the sync](announce-after-sync.md)
+- [Cheaper lookups and insertions in the engine](lookups-and-insertions.md)
 - [The stores' read path](read-path.md)
 - [The cost per range](cost-per-range.md)
 - [The cost of an idle store](idle-stores.md)
@@ -63,6 +65,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [A cache in its store's process](colocation.md)
 - [Doubling the main job's rate](request-path.md)
 - [Garbage collection pacing](gc-pacing.md)
+- [The periodic spikes were garbage collections](garbage.md)
 - [The cache's request path](cache-request-path.md)
 - [The cache's entry table](cache-entry-table.md)
 - [Memory access in the caches](cache-memory-access.md)
