@@ -47,3 +47,8 @@ If the leaf's distinction bits prove that the next key belongs there, it needs n
 **A wrong first version** gained nothing, because the puts and the deletions of a directory shared a finger and moved it from one end to the other.
 
 The watches now find the separators of a key a word at a time. That was not measured apart.
+
+## Large values
+With objects of 8 KiB, 30 to 40% of the servers' CPU encoded pages. The builder tried a second record in each page, analysed both, rejected it, and analysed the first again. A page whose
+first record exceeds its target now takes no other. `BenchmarkEncodeLargeValues`, alternately, took 33, 40 and 37 µs per record before, and 10, 9 and 10 after. Two such records can no longer share a page, which
+was possible only for texts with very few different symbols.

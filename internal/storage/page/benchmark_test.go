@@ -2,15 +2,19 @@ package page_test
 
 import (
 	"bytes"
+	"crypto/rand"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage/page"
@@ -139,4 +143,18 @@ func BenchmarkFindCold(b *testing.B) {
 			}
 		}
 	})
+}
+
+func BenchmarkEncodeLargeValues(b *testing.B) {
+	records := make([]record, 1000)
+	for index := range records {
+		text := strings.Repeat(rand.Text(), 300)
+		records[index] = record{key: fmt.Appendf(nil, "key-%06d", index), value: protowire.AppendString([]byte{0x12}, text)}
+	}
+	var packer page.Packer
+	var encoded []byte
+	for b.Loop() {
+		packRecords(b, &packer, records, func(builder *page.Builder) { encoded = builder.Finish(encoded[:0]) })
+	}
+	reportTimePerRecord(b, len(records))
 }

@@ -33,11 +33,15 @@ func (b *Builder) Reset(targetBytes int) {
 }
 
 // Add copies a record into the page and returns true, or returns false if the page would then exceed
-// its target size or MaxRecords. After false, call Finish and add the record to the next page. An
+// its target size or MaxRecords, or has one record above that size. After false, call Finish and add the record to the next page. An
 // empty page accepts any record, so only a page of one record can exceed its target. The value of a
 // deletion is ignored.
 func (b *Builder) Add(key, value []byte, isDelete bool) bool {
 	if b.isFull || b.Len() == MaxRecords {
+		return false
+	}
+	// A second record rarely makes a page smaller, and a rejected one has both analysed once more.
+	if b.Len() == 1 && b.decodedBytes > b.targetBytes {
 		return false
 	}
 	decodedBytes := b.decodedBytes
