@@ -3,10 +3,13 @@ package fields
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
+
+const fixed64Bytes = 8
 
 // ErrTruncated is the error of a [Reader] that has met an incomplete or overlong field.
 var ErrTruncated = errors.New("a field exceeds its record")
@@ -27,8 +30,12 @@ func (r *Reader) ReadVarint() uint64 {
 
 // ReadFixed64 reads what protowire.AppendFixed64 has written.
 func (r *Reader) ReadFixed64() uint64 {
-	value, length := protowire.ConsumeFixed64(r.Remaining)
-	r.skipBytes(length)
+	if len(r.Remaining) < fixed64Bytes {
+		r.SetError(ErrTruncated)
+		return 0
+	}
+	value := binary.LittleEndian.Uint64(r.Remaining)
+	r.Remaining = r.Remaining[fixed64Bytes:]
 	return value
 }
 
