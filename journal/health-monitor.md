@@ -33,6 +33,8 @@ So 14 mechanisms became 11, which now cover two more kinds of fault. Caches and 
 - **A hold ends when no other node is in service.** Otherwise two stores that relapsed earlier would pin the ranges on a third whose disk is slow now.
 - **Not built: applying before the leader's own sync.** Raft already commits on two followers' syncs, but a replica applies only what it has synced. Lifting that lets the engine flush a state that is ahead of the log, which a boot takes for a snapshot. It needs a flush that waits for the log. With the hand-off, it would save one wait of 250 ms per fault.
 
+- **Caches and witnesses rate only their clock,** against the controller's. A cache's pauses look like an overload, and unlisting it would move that overload to the other caches. The probes by which a store rates its witnesses, and a cache its stores, have stayed where they were: their results are inputs of the commit gate and of routing, not of a node's rating.
+
 ## Results
 
 Real processes on three shared CPUs, with `strace` adding 500 ms to each fsync of the leader, one run each:

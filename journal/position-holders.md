@@ -91,6 +91,15 @@ of three stores has no holders.
 
 Afterwards, the position of each sync went to three witnesses instead of all. With six witnesses, that is 9 messages per lone write instead of 18.
 
+## An old disk on real processes
+
+Each of 16 events of machines, zones and power ran on six machines, in each case with one more machine's disks rolled back or wiped. In half of the
+series a third store had been stopped for 3 s before, so that the latest writes were only on the old disk and a silent one. No trial lost a write or
+read stale data. The ranges with both of those voters waited for the silent one, and the others served unless the controller had to wait too.
+
+The check can fail: a binary that ignored the holders' answers lost writes in one of six power losses. After a single kill it lost none, because
+a surviving leader also notices an old disk.
+
 ## What went wrong on the way
 
 - **Every vote waited for the holders** in the first version. Then 17 tests of the controller failed, in which the three stores
@@ -101,6 +110,8 @@ Afterwards, the position of each sync went to three witnesses instead of all. Wi
 - **Two events still took 11 s** on real processes. A witness had returned while its revocation was pending, and had given up its
   ID: once because the controller's ping used the connection to its previous run, and once because a new controller did not know
   that the revocation could be cancelled. Its ranges then waited for the lease of another witness.
+- **Caches waited 2 to 3 s for routes after a power loss** with a zone missing. The controller ran after 0.6 s, but each cache's search
+  had spent 1.5 s on a silent store. A search now leaves a store that does not answer a ping in 250 ms.
 - **A move waited 20 s for a learner** that its leader could not reach. Holders make all stores peers, and a store that any peer
   reaches does not count as down. The move now goes by the leader's own link.
 - **Holders outlived their use,** as an independent model-run test found on real processes. Two dead machines stayed holders after their

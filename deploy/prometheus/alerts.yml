@@ -113,6 +113,20 @@ groups:
         annotations:
           summary: "The p99 fsync time of store {{ $labels.instance }} is {{ $value | humanizeDuration }}."
 
+      - alert: ZephyrNodeDegraded
+        expr: zephyr_controller_faults > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes in the cell of {{ $labels.instance }} run with the fault {{ $labels.fault }}."
+
+      - alert: ZephyrPositionHoldersSilent
+        expr: zephyr_store_position_holders - zephyr_store_silent_position_holders < 4 and zephyr_store_position_holders > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.instance }} reaches only {{ $value }} of its five position holders."
+
       - alert: ZephyrCompactionBehind
         expr: zephyr_store_read_amplification > 20
         for: 15m

@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/settings"
+	"github.com/zephyrline/zephyr/internal/health"
 )
 
 const (
@@ -29,6 +30,7 @@ type membership struct {
 	node    *wire.Node
 	logger  *slog.Logger
 	link    *member.Link
+	monitor *health.Monitor
 	workers []*worker
 	// registration is with the cache's own cell, on link. registrar has those with other cells.
 	registration *registration
@@ -42,7 +44,7 @@ type membership struct {
 	isStopping        atomic.Bool
 	// isIsolated means that no store has answered for a long time.
 	isIsolated atomic.Bool
-	// isCutOff means that a store is unreachable, and that the controller lists other caches in place of this one.
+	// isCutOff means that a store is unreachable or the monitor has a fault, and that the controller lists other caches in place of this one.
 	isCutOff atomic.Bool
 	// clusterID is 0 until the link has found the cluster, and then never changes.
 	clusterID atomic.Uint64
@@ -54,7 +56,7 @@ type membership struct {
 }
 
 func newMembership(workers []*worker, config *Config) *membership {
-	m := &membership{loop: workers[0].loop, node: config.Node, logger: config.Logger, workers: workers}
+	m := &membership{loop: workers[0].loop, node: config.Node, logger: config.Logger, monitor: health.NewMonitor(), workers: workers}
 	m.routingChanged = event.NewCondition(m.loop)
 	m.registrar = &registrar{loop: m.loop, config: config, workers: workers}
 	m.registration = newRegistration(workers, member.LinkConfig{
@@ -62,6 +64,7 @@ func newMembership(workers []*worker, config *Config) *membership {
 		JoinAddresses:   config.JoinAddresses,
 		ClusterID:       config.ClusterID,
 		Logger:          config.Logger,
+		Monitor:         m.monitor,
 		FillHeartbeat:   m.fillHeartbeat,
 		OnResponse:      m.handleResponse,
 		OnClusterFound:  m.bindWorkers,

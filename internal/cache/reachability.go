@@ -20,7 +20,8 @@ func (m *membership) updateUnreachableStores() {
 	}, func() {
 		m.report.UnreachableStoreIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(idsByWorker...))))
 		listed := m.workers[0].router.cells.GetCell(m.node.Cell).GetCacheAddresses()
-		m.isCutOff.Store(len(m.report.UnreachableStoreIds) > 0 && len(listed) > 0 && !slices.Contains(listed, m.node.Address))
+		hasFault := len(m.report.UnreachableStoreIds) > 0 || m.monitor.HasReportedFault()
+		m.isCutOff.Store(hasFault && len(listed) > 0 && !slices.Contains(listed, m.node.Address))
 	})
 }
 

@@ -36,6 +36,8 @@ const (
 // time, or it has a corrupt file.
 //
 // Such a degradation is only a preference among stores that can lead, so a cell in which all stores are degraded works as if none were.
+//
+// The monitor of a cache or witness rates only the clock. Their pauses and slow links are left to the hedges of their callers.
 type Monitor struct {
 	Disk   DiskMeter
 	links  []*Link
@@ -145,6 +147,18 @@ func (m *Monitor) holdsForMajority(isDistant func(link *Link) bool) bool {
 	}
 	return 2*distantCount > storeCount
 }
+
+// RecordControllerClock replaces Tick in a cache or witness, which has no links to compare its clock with. The controller's
+// clock showed controllerTime between the local times sentAt and receivedAt.
+func (m *Monitor) RecordControllerClock(controllerTime, sentAt, receivedAt time.Time) {
+	m.causes = nil
+	if sentAt.Sub(controllerTime) > maxClockOffset || controllerTime.Sub(receivedAt) > maxClockOffset {
+		m.addCauses(wire.StoreFault_STORE_FAULT_WRONG_CLOCK)
+	}
+}
+
+// HasReportedFault reports whether [Monitor.NewReport] has a fault.
+func (m *Monitor) HasReportedFault() bool { return len(m.causes) > 0 }
 
 // RecordBacklog notes that a replica is far behind its commit index.
 func (m *Monitor) RecordBacklog() { m.backlogEndsAt = m.uptime + backlogHold }

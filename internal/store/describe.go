@@ -18,7 +18,7 @@ func (s *Store) handleDescribe(c call, query *wire.Describe) {
 		ControllerAddresses: s.link.GetControllerAddresses(),
 		Incarnation:         identity.Incarnation, Machine: s.config.Node.Machine, Zone: s.config.Node.Zone, ClusterVersion: s.config.Identity.GetClusterVersion().Encode(),
 		Settings: identity.Settings, SystemEpochs: s.controllers.epochs, EpochFence: identity.EpochFence,
-		LastIssuedId: s.peers.GetLastIssuedID(), PositionHolders: s.protection.ListHolders(), WitnessAddresses: identity.WitnessAddresses,
+		LastIssuedId: s.peers.GetLastIssuedID(), PositionHolders: s.recovery.ListHolders(), WitnessAddresses: identity.WitnessAddresses,
 	}
 	for index, r := range s.replicas.listFrom(query.GetStartKey(), describedReplicasPerPage+1) {
 		if index == describedReplicasPerPage {

@@ -17,9 +17,11 @@ import (
 // does not depend on it. A skip costs an election, which a voter that is only restarting is not worth.
 const skipDelay = 2 * time.Second
 
-func (s *Store) newEvidenceCollector() *recovery.Collector {
-	return recovery.NewCollector(s.loop, recovery.Config{
-		SkipTicks: countTicks(min(skipDelay, s.config.DeadTimeout)), GetIdentity: s.config.Identity.Get, Protector: s.protection.Protector,
+func (s *Store) newRecoveryManager() *recovery.Manager {
+	return recovery.NewManager(s.loop, recovery.Config{
+		SkipTicks: countTicks(min(skipDelay, s.config.DeadTimeout)), GetIdentity: s.config.Identity.Get,
+		Holders: s.log.file.GetPositionHolders(), SaveHolders: s.savePositionHolders, OnProtected: s.protection.deliverMessages,
+		RetainPeer: s.peers.RetainStore, ReleasePeer: s.peers.ReleaseStore,
 		GetDurablePosition: s.getDurablePosition, CountSilentTicks: s.peers.CountSilentTicks, CheckDurablePosition: s.checkDurablePosition,
 		LearnEpochs:            s.learnEpochs,
 		RecordDurablePosition:  s.peers.RecordDurablePosition,
@@ -57,7 +59,6 @@ func (s *Store) tickRecovery() {
 	}
 	s.destroyFencedReplicas()
 	s.tickBaselines()
-	s.protection.Tick()
 	s.recovery.Tick()
 	// A range that has lost its quorum must not keep the store from serving the others.
 	if !s.hasRecovered && (s.recovery.CountAttempts() == 0 || s.tickCount > countTicks(s.config.DeadTimeout)) {

@@ -12,7 +12,7 @@ func (s *Store) newReplicaEnvironment() *replica.Environment {
 	environment := &replica.Environment{
 		Clock: s.loop, Random: s.loop.Rand(), Peers: s.peers, OnReplicationStall: s.handleReplicationStall,
 		IsLost: s.recovery.IsLost, IsWitnessRevoked: s.peers.IsWitnessRevoked, GetMaxUnappliedBytes: s.applier.getMaxUnappliedBytes,
-		CanProtect:   s.protection.CanProtect,
+		CanProtect:   s.recovery.CanProtect,
 		HasHadLeader: s.replicas.hasHadLeader, FindRouteBefore: s.replicas.findRouteBefore,
 		ClusterVersion:   s.config.Identity.GetClusterVersion(),
 		AllocateRangeIDs: func(count int) uint64 { return s.rangeIDs.allocate(s.self.Id, count) },

@@ -22,8 +22,10 @@ func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report.IsStalled, report.NeedsRebuild = !s.isHealthy(), s.repairer.needsRebuild() && !s.reporter.wasReplaying
 	report.RedirectedCacheAddresses = s.controllers.redirectedCaches.Pop(s.controllers.redirectedCaches.Len())
 	report.HasDivergedReplica, report.Health = s.hasDivergedReplica, s.monitor.NewReport(s.peers.IsRetained)
-	report.PositionHolderIds, report.IsDiskProven = s.protection.ListHolderIDs(), s.protection.IsDiskProven()
-	report.SilentHolderIds, report.LaggingStoreIds = s.protection.ListSilentHolderIDs(), s.listLaggingStoreIDs()
+	report.PositionHolderIds, report.IsDiskProven = s.recovery.ListHolderIDs(), s.recovery.IsDiskProven()
+	report.SilentHolderIds, report.LaggingStoreIds = s.recovery.ListSilentHolderIDs(), s.listLaggingStoreIDs()
+	s.metrics.holders.Set(float64(len(report.PositionHolderIds)))
+	s.metrics.silentHolders.Set(float64(len(report.SilentHolderIds)))
 	heartbeat.Store = report
 }
 
@@ -74,7 +76,7 @@ func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time
 		s.adoptIdentity()
 	}
 	s.peers.LearnRoster(response.Roster)
-	s.protection.RecordRetiredHolders(response.RetiredHolderIds)
+	s.recovery.RecordRetiredHolders(response.RetiredHolderIds)
 	s.changePositionHolders(response.PositionHolders)
 	if version := response.Roster.GetVersion(); version >= s.reporter.membershipVersion { // A deposed controller may not know of a drain.
 		s.reporter.membershipVersion, s.reporter.isDraining = version, response.RefusesLearners

@@ -13,6 +13,7 @@ type metrics struct {
 	snapshots, snapshotBytes              prometheus.Counter
 	replicas, leaders, awakeReplicas      prometheus.Gauge
 	recoveringReplicas, divergedReplicas  prometheus.Gauge
+	holders, silentHolders                prometheus.Gauge
 	diskCapacityBytes, diskAvailableBytes prometheus.Gauge
 	logSyncSeconds                        prometheus.Histogram
 
@@ -43,6 +44,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		awakeReplicas:      newGauge("awake_replicas", "Replicas that are not quiescent."),
 		recoveringReplicas: newGauge("recovering_replicas", "Replicas that wait for evidence from other voters, or catch up after it."),
 		divergedReplicas:   newGauge("diverged_replicas", "Stopped replicas with committed entries that their range has lost."),
+		holders:            newGauge("position_holders", "Stores that keep this store's log position: 5 or 0."),
+		silentHolders:      newGauge("silent_position_holders", "Position holders that do not answer."),
 		diskCapacityBytes:  newGauge("disk_capacity_bytes", "Size of the data directory's file system."),
 		diskAvailableBytes: newGauge("disk_available_bytes", "Free space of the data directory's file system."),
 		logSyncSeconds: factory.NewHistogram(prometheus.HistogramOpts{

@@ -19,7 +19,7 @@ func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosit
 		IsHealthy:              s.isHealthy,
 		Monitor:                s.monitor,
 		CanAdvertisePosition:   func() bool { return s.recovery.CanAdvertisePosition() },
-		HasPositionHolders:     func() bool { return s.protection.HasHolders() },
+		HasPositionHolders:     func() bool { return s.recovery.HasHolders() },
 		CheckDurablePosition:   s.checkDurablePosition,
 		OnLivenessChange:       s.handleLivenessChange,
 		OnAbsenceTimeout:       s.handleAbsenceTimeout,
@@ -63,7 +63,7 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 func (s *Store) handleLivenessChange(storeID uint32, isLive bool) {
 	if isLive {
 		s.withdrawDeclaredLoss(storeID)
-		s.protection.HandleStoreUp(storeID)
+		s.recovery.HandleStoreUp(storeID)
 	}
 	for _, r := range s.replicas.list() {
 		r.execute(r.HandleLivenessChange(storeID, isLive))

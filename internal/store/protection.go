@@ -20,8 +20,8 @@ const maxUnprotectedMessages = 1 << 15
 
 // protectionQueue holds the messages and leaders that wait for a sync to be protected.
 type protectionQueue struct {
-	*recovery.Protector
-	log *logWriter
+	recovery *recovery.Manager
+	log      *logWriter
 	// messages is ordered by sequence.
 	messages []unprotectedMessage
 	// leaders have a protection timer running. One timer serves them all.
@@ -38,28 +38,19 @@ type unprotectedMessage struct {
 func (s *Store) newProtectionQueue() *protectionQueue {
 	q := &protectionQueue{log: s.log}
 	q.timer = event.NewTrigger(s.loop, q.handleTimer)
-	q.Protector = recovery.NewProtector(s.loop, recovery.ProtectorConfig{
-		Holders: s.log.file.GetPositionHolders(), GetIdentity: s.config.Identity.Get,
-		GetDurablePosition: s.getDurablePosition, CheckDurablePosition: s.checkDurablePosition, LearnEpochs: s.learnEpochs,
-		CanAdvertisePosition: func() bool { return s.recovery.CanAdvertisePosition() },
-		OnChecked:            func() { s.recovery.HandleVerificationStep() },
-		RetainPeer:           s.peers.RetainStore, ReleasePeer: s.peers.ReleaseStore,
-		SaveHolders: s.savePositionHolders,
-		OnProtected: q.deliverMessages,
-	})
 	return q
 }
 
 // handleSynced passes r the message of an AwaitSync action, whose writes are durable.
 func (q *protectionQueue) handleSynced(r *localReplica, message *raft.Message) replica.Actions {
-	if q.IsProtected(q.log.durablePosition.Sequence) {
+	if q.recovery.IsProtected(q.log.durablePosition.Sequence) {
 		return r.HandleSynced(message)
 	}
 	return r.HandleUnprotectedSync(message)
 }
 
 func (q *protectionQueue) addMessage(r *localReplica, message raft.Message) {
-	q.Request()
+	q.recovery.RequestProtection()
 	if len(q.messages) < maxUnprotectedMessages {
 		q.messages = append(q.messages, unprotectedMessage{waitingMessage{r, message}, q.log.durablePosition.Sequence})
 	}
@@ -67,7 +58,7 @@ func (q *protectionQueue) addMessage(r *localReplica, message raft.Message) {
 
 func (q *protectionQueue) deliverMessages() {
 	count := 0
-	for ; count < len(q.messages) && q.IsProtected(q.messages[count].sequence); count++ {
+	for ; count < len(q.messages) && q.recovery.IsProtected(q.messages[count].sequence); count++ {
 		waiting := &q.messages[count]
 		waiting.replica.execute(waiting.replica.HandleSynced(&waiting.message))
 	}
@@ -103,7 +94,7 @@ func (s *Store) changePositionHolders(holders *wire.PositionHolders) {
 	if holders == nil || s.replicaEnvironment.ClusterVersion < clusterversion.V5 {
 		return
 	}
-	s.protection.ChangeHolders(holders.Current, func() bool {
+	s.recovery.ChangeHolders(holders.Current, func() bool {
 		return !s.replicas.isReplaying() && s.reporter.changedRanges.Len() == 0 && !slices.ContainsFunc(s.replicas.list(), func(r *localReplica) bool {
 			return !r.GetVoteConstraint().IsCoveredBy(r.GetLog().GetLastPosition())
 		})

@@ -70,7 +70,6 @@ func (s *Store) halt() {
 	s.announcer.Close()
 	s.calls.Close()
 	s.recovery.Close()
-	s.protection.Close()
 	s.peers.Close()
 }
 

@@ -31,7 +31,7 @@ type Store struct {
 	baselineRangeIDs queue.Unique[uint64]
 	// calls carries requests to other stores. Raft traffic has its own connections in peers.
 	calls      *rpc.Pool
-	recovery   *recovery.Collector
+	recovery   *recovery.Manager
 	protection *protectionQueue
 
 	peers            *liveness.Tracker
@@ -131,7 +131,8 @@ func (s *Store) createComponents(data *datadir.Data) {
 
 	// Background work.
 	s.protection = s.newProtectionQueue()
-	s.recovery = s.newEvidenceCollector()
+	s.recovery = s.newRecoveryManager()
+	s.protection.recovery = s.recovery
 	s.log.handleSynced = s.protection.handleSynced
 	s.log.onDurablePosition = s.recovery.PublishDurablePosition
 	s.sender, s.receiver = s.newSnapshotSender(), s.newSnapshotReceiver()

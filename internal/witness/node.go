@@ -16,6 +16,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/health"
 )
 
 const (
@@ -76,6 +77,7 @@ func New(loop event.Loop, config Config) *Node {
 		JoinAddresses: config.JoinAddresses,
 		ClusterID:     config.ClusterID,
 		Logger:        n.logger,
+		Monitor:       health.NewMonitor(),
 		FillHeartbeat: func(heartbeat *wire.Heartbeat, _ bool) {
 			heartbeat.ReleasedWitnessId, heartbeat.ConfirmedRosterVersion = n.releasedID, n.registrations.GetVersion()
 			heartbeat.RecoveryFenceVersion = n.fence.GetVersion()

@@ -137,6 +137,34 @@ func TestLeaderAmongStoresWithoutHeartbeatClockStays(t *testing.T) {
 	require.Equal(t, before.Term, s.getRoute(leftKey).Term)
 }
 
+func TestCacheWithWrongClockIsUnreadyUnlessItIsTheLast(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Minute, time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			caches, witness := s.GetNodes(1, simulation.RoleCache), s.GetNodes(1, simulation.RoleWitness)[0]
+			s.RunFor(settleDelay)
+			caches[0].Process.JumpWallClock(offset)
+			witness.Process.JumpWallClock(offset)
+			s.waitUntil("the cache is not ready", func() bool { return !caches[0].IsReady() })
+			s.RunFor(settleDelay)
+			require.Len(t, s.listStoreFaults(), 2)
+
+			for _, cache := range caches[1:] {
+				cache.Process.JumpWallClock(offset)
+			}
+			s.RunFor(recoveryDelay)
+			require.True(t, slices.ContainsFunc(caches, (*node).IsReady))
+
+			for _, n := range append(caches, witness) {
+				n.Process.JumpWallClock(-offset)
+			}
+			s.RunFor(recoveryDelay)
+			require.Empty(t, s.listStoreFaults())
+			require.True(t, caches[0].IsReady())
+		})
+	}
+}
+
 func TestClientLeavesCacheThatIsCutOffAndReturns(t *testing.T) {
 	const keyCount = 20
 	s := newScenario(t, simulation.Options{})

@@ -291,8 +291,8 @@ func TestWitnessesFenceAWholeSystemRangeThatReturns(t *testing.T) {
 	require.Empty(t, campaigns.packets)
 }
 
-// The operator was wrong: the old controller runs on behind a partition, until the first heartbeat of the new epoch reaches it.
-func TestHeartbeatOfALaterEpochStopsARunningController(t *testing.T) {
+// newSystemWithRunningOldController rebuilds although the old controller runs on behind a partition, on stores[0].
+func newSystemWithRunningOldController(t *testing.T) *lostSystem {
 	l := newLostSystem(t, sixMachines)
 	l.transferLeadership(l.getSystemRoute(), l.stores[0])
 	l.lost = l.stores[:2]
@@ -303,10 +303,13 @@ func TestHeartbeatOfALaterEpochStopsARunningController(t *testing.T) {
 	l.RunFor(3 * time.Second)
 	l.rebuildCell(rebuild.Options{})
 	l.requireService(rightKey)
+	return l
+}
 
+func TestHeartbeatOfALaterEpochStopsARunningController(t *testing.T) {
+	l := newSystemWithRunningOldController(t)
 	grants := l.observeMessages(func(packet *simloop.Packet) bool {
-		response := packet.Message.GetControlResponse().GetHeartbeat()
-		return response != nil && response.SystemEpochs == nil && packet.To == l.readerCache.Address
+		return packet.Message.GetControlResponse().GetHeartbeat() != nil && packet.From == l.stores[0].Address && packet.To == l.readerCache.Address
 	})
 	for _, store := range l.stores {
 		l.setLinkPartition(l.readerCache, store, store != l.stores[0])
@@ -315,6 +318,19 @@ func TestHeartbeatOfALaterEpochStopsARunningController(t *testing.T) {
 	require.Empty(t, grants.packets)
 	control := &wire.Control{Cell: 1, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}
 	l.requireError(l.startCall(l.stores[0], &wire.Message{Body: &wire.Message_Control{Control: control}}, time.Second), wire.Code_CODE_NOT_LEADER)
+}
+
+// The replica is destroyed only at the next tick, which is too late for the request that brings the epoch.
+func TestOldControllerRefusesTheFirstRequestOfALaterEpoch(t *testing.T) {
+	l := newSystemWithRunningOldController(t)
+	requests := l.observeMessages(func(packet *simloop.Packet) bool { return packet.Message.GetControl().GetSystemEpochs() != nil })
+	l.waitUntil("a node sends the new epoch", requests.hasMatched)
+	listCells := func(epochs *wire.SystemEpochs) *pendingCall {
+		control := &wire.Control{Cell: 1, SystemEpochs: epochs, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}
+		return l.startCall(l.stores[0], &wire.Message{Body: &wire.Message_Control{Control: control}}, time.Second)
+	}
+	l.requireSuccess(listCells(nil))
+	require.NotNil(t, l.waitForReply(listCells(requests.packets[0].Message.GetControl().SystemEpochs)).GetError())
 }
 
 // A cache and two witnesses have leases from the old controller, and are cut off just before it is lost.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -86,9 +87,17 @@ func TestRevokedWitnessesProveNothingToAnOldDisk(t *testing.T) {
 	appends.stop()
 	chunks.stop()
 	for _, witness := range witnesses {
+		s.ResetConnections(current.Address, witness.Address) // Drops the announcement that waits in the partition.
+	}
+	// The witnesses keep their IDs and their memory only while they do not reach the controller.
+	heartbeats := s.holdMessages(func(p *simloop.Packet) bool {
+		return p.Message.GetControl().GetHeartbeat() != nil && slices.ContainsFunc(witnesses, func(n *node) bool { return n.Address == p.From })
+	})
+	for _, witness := range witnesses {
 		s.SetIsolated(witness, false)
 	}
 	s.requireNoWrite(rightKey, 2*maxSkipDuration)
+	heartbeats.stop()
 	current.Start()
 	require.Equal(t, latest, s.getValue(leftKey))
 }

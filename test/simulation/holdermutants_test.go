@@ -18,7 +18,7 @@ var holderMutants = []mutant{
 	{"checkpoint-omits-holders", "internal/store/raftlog", replace("store/raftlog", "if s.positionHolders != nil {", "if false {")},
 	{"proven-disk-needs-no-term", scenariosPackage, replace("store/recovery", "isDiskProven && !answers.hasQuorums(v.configurations)", "false")},
 	{"proven-disk-needs-witnesses", scenariosPackage, replace("store/recovery", "len(v.timedOut) > 0 && !isDiskProven", "len(v.timedOut) > 0")},
-	{"position-precedes-check-by-holders", scenariosPackage, replace("store/recovery", "c.isDiskVerified && c.config.Protector.IsChecked()", "c.isDiskVerified")},
+	{"position-precedes-check-by-holders", scenariosPackage, replace("store/recovery", "c.isDiskVerified && c.IsChecked()", "c.isDiskVerified")},
 	{"every-sync-is-protected", scenariosPackage, replace("store/recovery", "!p.isEnabled() || sequence <= p.protectedSequence", "true")},
 	{"holder-gets-position-before-check", recoveryPackage, replace("store/recovery", "h.hasResponded && p.config.CanAdvertisePosition()", "h.hasResponded")},
 	{"position-of-holder-is-not-checked", recoveryPackage, replace("store/recovery", "!p.config.CheckDurablePosition(response.DurablePosition, h.member.Address)", "false")},

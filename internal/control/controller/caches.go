@@ -32,6 +32,12 @@ type cacheNode struct {
 	lastSeenAt time.Duration // controller uptime
 	// exclusion follows the blame for a failing connection to a store.
 	exclusion health.Exclusion
+	health    *wire.HealthReport
+}
+
+// isExcluded reports whether the cache should get no clients while there is another.
+func (cache *cacheNode) isExcluded() bool {
+	return cache.exclusion.IsActive() || len(cache.health.GetFaults()) > 0
 }
 
 // newCacheSet presumes that the last published caches still serve, so that a change of controller
@@ -60,6 +66,7 @@ func (s *cacheSet) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	if heartbeat.Cache != nil { // A cache of another cell only registers.
 		cache := s.findOrAdd(heartbeat.Node.Address)
 		cache.node, cache.report, cache.lastSeenAt = heartbeat.Node, heartbeat.Cache, s.cell.uptime
+		cache.health = heartbeat.Health
 		delete(s.searches, heartbeat.Node.Address)
 		s.cell.feed.subscribe(r.conn)
 		s.publishCell()
@@ -108,7 +115,7 @@ func (s *cacheSet) getServingAddresses() []string {
 	for _, cache := range s.caches {
 		switch {
 		case !s.isServing(cache):
-		case s.isDraining(cache) || s.cell.maintenance.covers(cache.node) || cache.exclusion.IsActive():
+		case s.isDraining(cache) || s.cell.maintenance.covers(cache.node) || cache.isExcluded():
 			draining = append(draining, cache.node.Address)
 		default:
 			serving = append(serving, cache.node.Address)

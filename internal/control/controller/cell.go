@@ -222,7 +222,7 @@ func (c *cellController) getIdleInterval() (milliseconds uint32) {
 func (c *cellController) replyToHeartbeat(r request, response *wire.HeartbeatResponse) {
 	response.ClusterId, response.ControllerAddresses = c.term.Bootstrap.ClusterId, c.getAddresses()
 	response.ClusterVersion, response.Settings = c.getClusterVersion().Encode(), settings.GetIfNewer(c.settings, r.settingsRevision)
-	response.SystemEpochs = c.getEpochs()
+	response.SystemEpochs, response.UnixNanoseconds = c.getEpochs(), c.loop.WallTime().UnixNano()
 	c.storage.runAfterCommits(func() {
 		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Heartbeat{Heartbeat: response}})
 	})

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,6 +37,8 @@ func describeFaults(report *wire.HealthReport) string {
 func (t *livenessTracker) describeHealth(n *node) (descriptions []string) {
 	switch {
 	case !t.isSendingHeartbeats(n):
+	case !n.isStore() && len(n.health.GetFaults()) > 0:
+		descriptions = append(descriptions, fmt.Sprintf("Check the machine of %s: %s.", n.getName(), describeFaults(n.health)))
 	case n.diskFault.isActive:
 		descriptions = append(descriptions, fmt.Sprintf("The disk of %s is stalled, so the store takes no part in its ranges.", n.getName()))
 	case len(n.health.GetFaults()) > 0:
@@ -49,4 +52,49 @@ func (t *livenessTracker) describeHealth(n *node) (descriptions []string) {
 		}
 	}
 	return descriptions
+}
+
+// describeFaults returns the part of CellStatus.StoreFaults that comes from the monitors of the caches.
+func (s *cacheSet) describeFaults() (descriptions []string) {
+	for _, cache := range s.caches {
+		if s.isServing(cache) && len(cache.health.GetFaults()) > 0 {
+			descriptions = append(descriptions, fmt.Sprintf("%s gets no clients while there is another cache: %s.", getNodeName(cache.node), describeFaults(cache.health)))
+		}
+	}
+	return descriptions
+}
+
+func getFaultLabel(fault wire.StoreFault) string {
+	return strings.ToLower(strings.TrimPrefix(fault.String(), "STORE_FAULT_"))
+}
+
+// countFaults returns the number of running nodes for each label of the metric faults, those without any too.
+func (c *cellController) countFaults() map[string]int {
+	counts := map[string]int{}
+	countNode := func(label string, hasFault bool) {
+		count := counts[label]
+		if hasFault {
+			count++
+		}
+		counts[label] = count
+	}
+	countReport := func(report *wire.HealthReport) {
+		for fault := range faultDescriptions {
+			countNode(getFaultLabel(fault), slices.Contains(report.GetFaults(), fault))
+		}
+	}
+	for _, n := range c.members.nodes {
+		if c.liveness.isSendingHeartbeats(n) {
+			countReport(n.health)
+			countNode("stalled_disk", n.diskFault.isActive)
+			countNode("broken_link", len(n.verdict.UnreachableStoreIDs) > 0 || n.cacheExclusion.IsActive())
+		}
+	}
+	for _, cache := range c.caches.caches {
+		if c.caches.isServing(cache) {
+			countReport(cache.health)
+			countNode("broken_link", cache.exclusion.IsActive())
+		}
+	}
+	return counts
 }

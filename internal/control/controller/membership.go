@@ -107,7 +107,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 			c.handleStoreHeartbeat(r, n, heartbeat.Store)
 		} else {
 			n.confirmedListVersion = max(n.confirmedListVersion, heartbeat.ConfirmedRosterVersion)
-			n.recoveryFenceVersion = heartbeat.RecoveryFenceVersion
+			n.recoveryFenceVersion, n.health = heartbeat.RecoveryFenceVersion, heartbeat.Health
 			c.revoker.renewLease(r, n)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 type metrics struct {
 	isLeader, ranges, underReplicated, unavailable, leaderless, underWitnessed, atRisk, inconsistent, moves prometheus.Gauge
 
-	nodes                                   *prometheus.GaugeVec
+	nodes, faults                           *prometheus.GaugeVec
 	events, failedOperations, verifications *prometheus.CounterVec
 
 	cells, spans prometheus.Gauge
@@ -37,6 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		moves:           newGauge("moves_in_progress", "Ranges that are being copied within, into or out of the cell."),
 		nodes: factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "nodes", Help: "Nodes of the cell."},
 			[]string{"role", "state"}),
+		faults:           factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "faults", Help: "Nodes of the cell that run with a fault."}, []string{"fault"}),
 		events:           newCounters("events_total", "Splits, merges, moves, transfers and membership changes.", "kind"),
 		failedOperations: newCounters("failed_operations_total", "Operations on ranges that were refused or timed out.", "kind"),
 		verifications:    newCounters("verifications_total", "Checksum comparisons: consistent, inconsistent or incomplete.", "result"),
@@ -52,6 +53,7 @@ func (m *metrics) clearCell() {
 		gauge.Set(0)
 	}
 	m.nodes.Reset()
+	m.faults.Reset()
 }
 
 func (m *metrics) clearRoot() {

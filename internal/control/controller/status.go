@@ -22,7 +22,7 @@ func handleGetStatus(c *cellController, r request) {
 	status.BlockedRevocations = append(c.revoker.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
 	status.Maintenances = c.maintenance.describe()
 	status.OutdatedRangeCount = c.countOutdatedRanges()
-	status.StoreFaults = c.liveness.describeStoreFaults()
+	status.StoreFaults = append(c.liveness.describeStoreFaults(), c.caches.describeFaults()...)
 	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete()
 	c.ranges.backlogs.addToStatus(status, c.loop.WallTime())
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
@@ -86,7 +86,7 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	slices.SortStableFunc(statuses, func(a, b *zephyrv1.NodeStatus) int { return strings.Compare(a.Role, b.Role) })
 	for _, cache := range c.caches.caches {
 		state := placement.Live
-		if !c.caches.isServing(cache) || cache.exclusion.IsActive() {
+		if !c.caches.isServing(cache) || cache.isExcluded() {
 			state = placement.Suspect
 		} else if c.caches.isDraining(cache) {
 			state = placement.Draining
@@ -207,6 +207,9 @@ func publishMetrics(c *cellController) {
 	m.atRisk.Set(float64(assessment.AtRiskCount))
 	m.moves.Set(float64(assessment.MoveCount))
 	m.inconsistent.Set(float64(len(c.alarms.listRangeIDs())))
+	for fault, count := range c.countFaults() {
+		m.faults.WithLabelValues(fault).Set(float64(count))
+	}
 	counts := map[[2]string]int{}
 	for _, status := range getNodeStatuses(c) {
 		counts[[2]string{status.Role, status.State}]++

@@ -3,6 +3,8 @@ package member
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +15,9 @@ import (
 
 // probeTimeout is how long FindCluster waits for a silent address whose answer could change the result.
 const probeTimeout = 1500 * time.Millisecond
+
+// reprobeDelay separates the probes of an address that fails during that wait.
+const reprobeDelay = 100 * time.Millisecond
 
 // FindCluster probes joinAddresses, and later calls done once with the cluster of the majority of the
 // stores that answer with one. loop must not have a cluster ID.
@@ -32,22 +37,30 @@ func surveyClusters(loop event.Loop, peers *rpc.Pool, joinAddresses []string, do
 		loop.Post(func() { done(0, errors.New("no join address is configured")) })
 		return
 	}
-	s := &clusterSurvey{done: done, pendingCount: len(addresses), votes: rpc.ClusterIDVotes{}}
-	probe := &wire.StoreRequest{Operation: &wire.StoreRequest_Probe{Probe: &wire.Probe{}}}
-	request := &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: probe}}
+	s := &clusterSurvey{loop: loop, peers: peers, deadline: loop.Now() + probeTimeout, done: done, votes: rpc.ClusterIDVotes{}, failures: map[string]string{}}
 	for _, address := range addresses {
-		peers.Get(address).Call(request, probeTimeout, func(reply *wire.Message) { s.handleReply(address, reply) })
+		s.probe(address)
 	}
 }
 
 // clusterSurvey is one call of surveyClusters.
 type clusterSurvey struct {
+	loop     event.Loop
+	peers    *rpc.Pool
+	deadline time.Duration
 	// done is nil once it has been called.
 	done         func(clusterID uint64, err error)
 	pendingCount int
 	votes        rpc.ClusterIDVotes
-	// failures describes the replies without a cluster.
-	failures []string
+	// failures describes, by address, the replies without a cluster.
+	failures map[string]string
+}
+
+func (s *clusterSurvey) probe(address string) {
+	s.pendingCount++
+	request := &wire.StoreRequest{Operation: &wire.StoreRequest_Probe{Probe: &wire.Probe{}}}
+	s.peers.Get(address).Call(&wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: request}}, s.deadline-s.loop.Now(),
+		func(reply *wire.Message) { s.handleReply(address, reply) })
 }
 
 func (s *clusterSurvey) handleReply(address string, reply *wire.Message) {
@@ -59,9 +72,14 @@ func (s *clusterSurvey) handleReply(address string, reply *wire.Message) {
 	case clusterID != 0:
 		s.votes.Add(clusterID, address)
 	case reply.GetError() != nil:
-		s.failures = append(s.failures, reply.GetError().Message)
+		s.failures[address] = reply.GetError().Message
+		s.loop.After(reprobeDelay, func() { // A store that was starting can outvote the silent ones.
+			if s.done != nil && s.loop.Now() < s.deadline {
+				s.probe(address)
+			}
+		})
 	default:
-		s.failures = append(s.failures, address+" belongs to no cluster yet")
+		s.failures[address] = address + " belongs to no cluster yet"
 	}
 	switch clusterID := s.votes.FindMajority(s.pendingCount); {
 	case clusterID != 0:
@@ -70,7 +88,7 @@ func (s *clusterSurvey) handleReply(address string, reply *wire.Message) {
 	case len(s.votes) > 0:
 		s.finish(0, fmt.Errorf("no cluster has most of the --join addresses: %v", s.votes))
 	default:
-		s.finish(0, fmt.Errorf("no --join address leads to a cluster: %s", strings.Join(s.failures, "; ")))
+		s.finish(0, fmt.Errorf("no --join address leads to a cluster: %s", strings.Join(slices.Sorted(maps.Values(s.failures)), "; ")))
 	}
 }
 

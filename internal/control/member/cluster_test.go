@@ -57,6 +57,21 @@ func TestFindClusterNeedsAMajorityOfTheAnswers(t *testing.T) {
 	}
 }
 
+func TestFindClusterCountsStoresThatStartDuringTheProbe(t *testing.T) {
+	world := simloop.NewWorld(1)
+	world.StartProcess("silent").Crash(false)
+	var foundID uint64
+	FindCluster(world.StartProcess("node"), []string{"silent", "own-1", "own-2"}, func(clusterID uint64, _ error) { foundID = clusterID })
+	world.RunFor(reprobeDelay / 2)
+	for _, address := range []string{"own-1", "own-2"} {
+		world.StartProcess(address).Listen(simloop.HandlerFunc(func(conn event.Conn, request *wire.Message) {
+			rpc.Reply(conn, request, &wire.Message{Body: &wire.Message_ProbeResponse{ProbeResponse: &wire.ProbeResponse{ClusterId: 0xa1}}})
+		}))
+	}
+	world.RunFor(probeTimeout / 2)
+	require.EqualValues(t, 0xa1, foundID)
+}
+
 func TestStartingNodeFindsClusterOverHandshakesThatOutlastAProbe(t *testing.T) {
 	world := simloop.NewWorld(1)
 	world.StartProcess("store").Listen(simloop.HandlerFunc(func(conn event.Conn, request *wire.Message) {

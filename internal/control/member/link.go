@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/health"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -21,6 +22,9 @@ const (
 	// DefaultDeadTimeout is the silence after which a store is presumed never to return.
 	DefaultDeadTimeout = 30 * time.Second
 	heartbeatTimeout   = 1500 * time.Millisecond
+	// A store must answer a ping within minSearchPingTimeout, plus 1/searchPingDivisor of the time that the search has taken.
+	minSearchPingTimeout = 250 * time.Millisecond
+	searchPingDivisor    = 4
 	// warningInterval is how long heartbeats fail before each warning in the log.
 	warningInterval = 5 * time.Second
 )
@@ -35,6 +39,9 @@ type LinkConfig struct {
 	// ClusterID is the only cluster that the node may join. If it is 0, FindCluster decides.
 	ClusterID uint64
 	Logger    *slog.Logger
+
+	// Monitor is that of a cache or witness, or nil. The link updates and reports it.
+	Monitor *health.Monitor
 
 	// FillHeartbeat adds the node's report. isFirst means that the controller knows none of the
 	// earlier reports: the connection is new or the last heartbeat failed.
@@ -216,13 +223,16 @@ func (l *Link) sendHeartbeat() {
 	l.bindLoop() // The identity may have been reset.
 	heartbeat := &wire.Heartbeat{Node: DescribeNode(l.loop, l.config.Node), Incarnation: identity.Incarnation, ClusterId: clusterID, NodeId: identity.NodeId}
 	heartbeat.SettingsRevision, heartbeat.StartedUnixNanoseconds = identity.Settings.GetRevision(), l.startedAt
+	if l.config.Monitor != nil {
+		heartbeat.Health = l.config.Monitor.NewReport(nil)
+	}
 	if l.config.FillHeartbeat != nil {
 		l.config.FillHeartbeat(heartbeat, l.reportedIncarnation != identity.Incarnation)
 	}
 	l.reportedIncarnation = identity.Incarnation
 	control := &wire.Control{Cell: l.config.Node.Cell, SystemEpochs: identity.SystemEpochs, Body: &wire.Control_Heartbeat{Heartbeat: heartbeat}}
 	sentSinceBoot, sentWallTime := l.loop.ReadClocks()
-	l.getPeer().Call(&wire.Message{Body: &wire.Message_Control{Control: control}}, heartbeatTimeout, func(reply *wire.Message) {
+	l.callController(control, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetHeartbeat()
 		if l.isClosed {
 			return
@@ -232,6 +242,9 @@ func (l *Link) sendHeartbeat() {
 			return
 		}
 		l.search, l.controllerAddresses = nil, response.ControllerAddresses
+		if l.config.Monitor != nil && response.UnixNanoseconds != 0 {
+			l.config.Monitor.RecordControllerClock(time.Unix(0, response.UnixNanoseconds), sentWallTime, l.loop.WallTime())
+		}
 		if len(response.Members) > 0 {
 			l.members = response.Members
 		}
@@ -246,6 +259,27 @@ func (l *Link) sendHeartbeat() {
 			l.finishHeartbeat(cmp.Or(time.Duration(response.IntervalMilliseconds)*time.Millisecond, HeartbeatInterval))
 		})
 	})
+}
+
+// callController calls done once. During a search it gives up on a store that does not even answer a ping, so that a
+// silent one does not delay the others by heartbeatTimeout. The connection stays, and the timeout grows with the search.
+func (l *Link) callController(control *wire.Control, done func(reply *wire.Message)) {
+	peer, isDone := l.getPeer(), false
+	finish := func(reply *wire.Message) {
+		if !isDone {
+			isDone = true
+			done(reply)
+		}
+	}
+	if l.search != nil {
+		timeout := min(heartbeatTimeout, minSearchPingTimeout+(l.loop.Now()-l.search.startedAt)/searchPingDivisor)
+		peer.Call(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, timeout, func(reply *wire.Message) {
+			if reply.GetError().GetCode() == wire.Code_CODE_DEADLINE_EXCEEDED {
+				finish(reply)
+			}
+		})
+	}
+	peer.Call(&wire.Message{Body: &wire.Message_Control{Control: control}}, heartbeatTimeout, finish)
 }
 
 func (l *Link) finishHeartbeat(interval time.Duration) {

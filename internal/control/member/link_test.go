@@ -100,6 +100,21 @@ func TestScheduleHeartbeatSendsOneAndCloseStopsThem(t *testing.T) {
 	require.Equal(t, responseCount+1, f.responseCount)
 }
 
+func TestSearchSkipsASilentStore(t *testing.T) {
+	f := newLinkFixture(t)
+	f.processes["a"].Pause()
+	f.leader = "b"
+	f.RunFor(2 * minSearchPingTimeout)
+	require.Equal(t, 1, f.firstCount)
+}
+
+func TestSearchFindsALeaderBehindASlowLink(t *testing.T) {
+	f := newLinkFixture(t)
+	f.SetLinkDelay("a", "link", 3*minSearchPingTimeout)
+	f.RunFor(10 * time.Second)
+	require.Positive(t, f.responseCount)
+}
+
 func TestSearchWithoutALeaderBacksOff(t *testing.T) {
 	f := newLinkFixture(t)
 	f.leader = ""

@@ -24,10 +24,10 @@ type Replica interface {
 // RecoveryAttempt is the recovery of one replica. It lasts until the replica counts in its range's quorums
 // and has reached its floor: until then, the voter that set the floor may have to be skipped.
 type RecoveryAttempt struct {
-	collector *Collector
-	rangeID   uint64
-	replica   Replica
-	isClosed  bool
+	manager  *Manager
+	rangeID  uint64
+	replica  Replica
+	isClosed bool
 
 	answers answerList
 	// witnessAnswers is indexed by address.
@@ -44,9 +44,9 @@ type RecoveryAttempt struct {
 }
 
 // Start begins the recovery of a replica, in place of any earlier one for its range.
-func (c *Collector) Start(rangeID uint64, replica Replica) {
+func (c *Manager) Start(rangeID uint64, replica Replica) {
 	c.Stop(rangeID)
-	attempt := &RecoveryAttempt{collector: c, rangeID: rangeID, replica: replica}
+	attempt := &RecoveryAttempt{manager: c, rangeID: rangeID, replica: replica}
 	c.attempts[rangeID], c.ordered = attempt, append(c.ordered, attempt)
 	attempt.closeIfRecovered()
 	if attempt.isWaiting() {
@@ -55,7 +55,7 @@ func (c *Collector) Start(rangeID uint64, replica Replica) {
 }
 
 // Stop ends the recovery of a range's replica, if it has one.
-func (c *Collector) Stop(rangeID uint64) {
+func (c *Manager) Stop(rangeID uint64) {
 	if attempt := c.attempts[rangeID]; attempt != nil {
 		attempt.isClosed = true
 		delete(c.attempts, rangeID)
@@ -63,7 +63,7 @@ func (c *Collector) Stop(rangeID uint64) {
 }
 
 // AddContact notes that store has sent a message about a range.
-func (c *Collector) AddContact(rangeID uint64, store *wire.Member) {
+func (c *Manager) AddContact(rangeID uint64, store *wire.Member) {
 	if attempt := c.attempts[rangeID]; attempt != nil && attempt.isWaiting() && !routing.ContainsMember(attempt.contacts, store.Id) {
 		attempt.contacts = append(attempt.contacts, store.CloneVT())
 		attempt.requestEvidence(store, false)
@@ -71,7 +71,7 @@ func (c *Collector) AddContact(rangeID uint64, store *wire.Member) {
 }
 
 // ExpectsAnswers reports whether a replica has had no answer, although a voter has not failed to give one.
-func (c *Collector) ExpectsAnswers() bool {
+func (c *Manager) ExpectsAnswers() bool {
 	return slices.ContainsFunc(c.ordered, func(attempt *RecoveryAttempt) bool {
 		return attempt.isWaiting() && len(attempt.answers) == 0 && slices.ContainsFunc(attempt.voters, func(store *wire.Member) bool { return c.getStoreState(store) == storeExpected })
 	})
@@ -87,10 +87,10 @@ func (attempt *RecoveryAttempt) closeIfRecovered() {
 	if attempt.isClosed || !constraint.IsAdmitted {
 		return
 	}
-	own, selfID := attempt.replica.GetEvidence(), attempt.collector.config.GetIdentity().NodeId
+	own, selfID := attempt.replica.GetEvidence(), attempt.manager.config.GetIdentity().NodeId
 	isAbsent := func(d *wire.Descriptor) bool { return routing.FindReplicaOnStore(d, selfID).GetIsAbsent() }
 	if routing.Position(own.LastPosition) >= constraint.Floor && !isAbsent(own.Committed) && !slices.ContainsFunc(own.Uncommitted, isAbsent) {
-		attempt.collector.Stop(attempt.rangeID)
+		attempt.manager.Stop(attempt.rangeID)
 	}
 }
 
@@ -101,7 +101,7 @@ func (attempt *RecoveryAttempt) record(s *source, evidence *wire.ReplicaEvidence
 
 // requestEvidence queues the question for node, if it is new or isRepeated.
 func (attempt *RecoveryAttempt) requestEvidence(node *wire.Member, isRepeated bool) {
-	s := attempt.collector.useSource(node)
+	s := attempt.manager.useSource(node)
 	isNew := !slices.Contains(attempt.asked, s)
 	if isNew {
 		attempt.asked = append(attempt.asked, s)
@@ -116,7 +116,7 @@ func (attempt *RecoveryAttempt) advance(repeatsRequests bool) {
 	if attempt.isClosed {
 		return
 	}
-	c := attempt.collector
+	c := attempt.manager
 	answers := append(answerList{{c.config.GetIdentity().NodeId, attempt.replica.GetEvidence()}}, attempt.answers...)
 	v := c.evaluateAnswers(answers)
 	attempt.replica.HandleCommittedDescriptor(v.newest)
@@ -127,7 +127,7 @@ func (attempt *RecoveryAttempt) advance(repeatsRequests bool) {
 	for _, store := range slices.Concat(v.voters, attempt.contacts) {
 		attempt.requestEvidence(store, repeatsRequests)
 	}
-	isDiskProven := c.config.Protector.IsDiskProven()
+	isDiskProven := c.IsDiskProven()
 	if len(v.timedOut) > 0 && !isDiskProven {
 		attempt.blockingReason = attempt.queryWitnesses(v, routing.Position(answers[0].LastPosition), repeatsRequests)
 	}

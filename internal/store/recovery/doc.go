@@ -29,7 +29,7 @@
 //
 // # Position holders
 //
-// In a cell of six machines, a [Protector] replicates the store's durable position to five stores on other
+// In a cell of six machines, a protector replicates the store's durable position to five stores on other
 // machines. A vote or acknowledgement is protected once three of them have synced a position that includes it, and
 // package raft counts the others only if every voter has sent one. A disk that has reached the positions of three
 // holders has therefore forgotten nothing that a majority depends on. Its replicas skip any silent voter, provided
@@ -69,6 +69,6 @@
 // # Types
 //
 // A replica asks its [VoteConstraint] what it may do, and knows none of these rules. evaluate computes that as a pure
-// function. A [Collector] gathers the answers for all replicas of a store, and exchanges the store's durable
-// positions with the witnesses.
+// function. A store has one [Manager], which gathers the answers for all its replicas, and exchanges its durable
+// positions with the witnesses and the position holders.
 package recovery

@@ -17,32 +17,20 @@ const (
 	holderRepeatTicks = 5 * backgroundTicks
 )
 
-// ProtectorConfig connects a [Protector] to its store.
-type ProtectorConfig struct {
-	// Holders is from the log, and may be nil.
-	Holders     *wire.PositionHolders
-	GetIdentity func() *wire.Identity
-	// GetDurablePosition, CheckDurablePosition and LearnEpochs are those of [Config].
-	LearnEpochs          func(epochs *wire.SystemEpochs)
-	GetDurablePosition   func() *wire.DurableLogPosition
-	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
-	// CanAdvertisePosition is that of the [Collector]. It implies IsChecked.
+// protectorConfig connects a protector to its store.
+type protectorConfig struct {
+	Config
+	// CanAdvertisePosition is that of the [Manager]. It implies IsChecked.
 	CanAdvertisePosition func() bool
-	// SaveHolders writes holders to the log, and calls done once GetDurablePosition includes the record.
-	SaveHolders func(holders *wire.PositionHolders, done func())
-	// RetainPeer and ReleasePeer start and end the heartbeats with a holder, which lead to HandleStoreUp.
-	RetainPeer, ReleasePeer func(store *wire.Member)
 	// OnChecked is called when IsChecked has become true.
 	OnChecked func()
-	// OnProtected is called when IsProtected may hold for further sequences.
-	OnProtected func()
 }
 
-// Protector replicates the durable position of a store to its position holders, and compares the disk with
+// protector replicates the durable position of a store to its position holders, and compares the disk with
 // their positions after a boot. It belongs to one loop.
-type Protector struct {
+type protector struct {
 	loop      event.Loop
-	config    ProtectorConfig
+	config    protectorConfig
 	sender    *event.Trigger
 	tickCount int
 	isClosed  bool
@@ -77,18 +65,18 @@ type holder struct {
 	isFailing    bool
 }
 
-// NewProtector returns a protector that starts to check the disk.
-func NewProtector(loop event.Loop, config ProtectorConfig) *Protector {
-	p := &Protector{loop: loop, config: config, changeSequence: config.GetDurablePosition().Sequence}
+// newProtector returns a protector that starts to check the disk.
+func newProtector(loop event.Loop, config protectorConfig) *protector {
+	p := &protector{loop: loop, config: config, changeSequence: config.GetDurablePosition().Sequence}
 	p.sender = event.NewTrigger(loop, p.sendPositions)
 	p.setHolders(config.Holders)
 	p.isChecked = !p.isEnabled()
-	p.Request()
+	p.RequestProtection()
 	return p
 }
 
 // Close closes all connections. No callback runs afterwards.
-func (p *Protector) Close() {
+func (p *protector) Close() {
 	p.isClosed = true
 	for _, h := range p.listHolders() {
 		h.peer.Close()
@@ -96,19 +84,19 @@ func (p *Protector) Close() {
 }
 
 // IsChecked reports whether the disk has been compared with the positions of all holders that can be expected to answer.
-func (p *Protector) IsChecked() bool { return p.isChecked }
+func (p *protector) IsChecked() bool { return p.isChecked }
 
 // IsDiskProven reports whether the disk is known to have every vote and acknowledgement that the store has sent as protected.
-func (p *Protector) IsDiskProven() bool { return p.isDiskProven }
+func (p *protector) IsDiskProven() bool { return p.isDiskProven }
 
 // HasHolders reports whether the store expects to prove its disk at its next boot.
-func (p *Protector) HasHolders() bool { return len(p.current) > 0 && (p.isDiskProven || !p.isChecked) }
+func (p *protector) HasHolders() bool { return len(p.current) > 0 && (p.isDiskProven || !p.isChecked) }
 
 // ListHolders returns the current and the previous holders.
-func (p *Protector) ListHolders() []*wire.Member { return listMembers(p.listHolders()) }
+func (p *protector) ListHolders() []*wire.Member { return listMembers(p.listHolders()) }
 
 // ListHolderIDs returns those of the current holders.
-func (p *Protector) ListHolderIDs() (ids []uint32) {
+func (p *protector) ListHolderIDs() (ids []uint32) {
 	for _, h := range p.current {
 		ids = append(ids, h.member.Id)
 	}
@@ -116,7 +104,7 @@ func (p *Protector) ListHolderIDs() (ids []uint32) {
 }
 
 // ListSilentHolderIDs returns those of the current and previous holders that do not answer.
-func (p *Protector) ListSilentHolderIDs() (ids []uint32) {
+func (p *protector) ListSilentHolderIDs() (ids []uint32) {
 	for _, h := range p.listHolders() {
 		if h.isSilent() {
 			ids = append(ids, h.member.Id)
@@ -126,19 +114,19 @@ func (p *Protector) ListSilentHolderIDs() (ids []uint32) {
 }
 
 // RecordRetiredHolders takes the IDs that the controller no longer lists. They may have left while the store was down.
-func (p *Protector) RecordRetiredHolders(ids []uint32) {
+func (p *protector) RecordRetiredHolders(ids []uint32) {
 	for _, h := range p.listHolders() {
 		h.isRetired = h.isSilent() && slices.Contains(ids, h.member.Id)
 	}
 }
 
 // IsProtected reports whether a disk without the sync with sequence would be detected, or else need evidence.
-func (p *Protector) IsProtected(sequence uint64) bool {
+func (p *protector) IsProtected(sequence uint64) bool {
 	return !p.isEnabled() || sequence <= p.protectedSequence
 }
 
-// Request starts to protect the durable position.
-func (p *Protector) Request() {
+// RequestProtection starts to protect the durable position.
+func (p *protector) RequestProtection() {
 	if p.isEnabled() {
 		p.requestedSequence = p.config.GetDurablePosition().Sequence
 		p.sender.Schedule()
@@ -147,7 +135,7 @@ func (p *Protector) Request() {
 
 // ChangeHolders switches to members, which may be empty, unless the last change has not ended. A store whose disk
 // is not proven takes holders only if hasRecovered: its disk then has all that the constraints of its replicas stand for.
-func (p *Protector) ChangeHolders(members []*wire.Member, hasRecovered func() bool) {
+func (p *protector) ChangeHolders(members []*wire.Member, hasRecovered func() bool) {
 	needsRecovery := len(members) > 0 && !p.isDiskProven
 	if !p.config.CanAdvertisePosition() || p.isSaving || len(p.previous) > 0 || needsRecovery && !hasRecovered() {
 		return
@@ -159,13 +147,13 @@ func (p *Protector) ChangeHolders(members []*wire.Member, hasRecovered func() bo
 }
 
 // Tick repeats failed calls, and protects the syncs that nothing waits for.
-func (p *Protector) Tick() {
+func (p *protector) Tick() {
 	if !p.isEnabled() {
 		return
 	}
 	p.tickCount++
 	if p.tickCount%backgroundTicks == 0 {
-		p.Request()
+		p.RequestProtection()
 	}
 	for _, h := range p.listHolders() {
 		if h.callCount > 0 || h.isFailing {
@@ -180,7 +168,7 @@ func (p *Protector) Tick() {
 }
 
 // HandleStoreUp replaces the connection to a holder that has returned, which TCP's backoff may keep silent.
-func (p *Protector) HandleStoreUp(storeID uint32) {
+func (p *protector) HandleStoreUp(storeID uint32) {
 	for _, h := range p.listHolders() {
 		if h.member.Id == storeID && h.failingTicks > pollTicks {
 			h.peer.Close()
@@ -189,7 +177,7 @@ func (p *Protector) HandleStoreUp(storeID uint32) {
 }
 
 // CanProtect reports whether enough holders answer for the store to boot and to protect its syncs.
-func (p *Protector) CanProtect() bool {
+func (p *protector) CanProtect() bool {
 	hasQuorum := HolderTally.HasWriteQuorum
 	if !p.isChecked {
 		hasQuorum = HolderTally.HasReadQuorum
@@ -198,7 +186,7 @@ func (p *Protector) CanProtect() bool {
 }
 
 // ListWaits returns the silent holders unless CanProtect.
-func (p *Protector) ListWaits() (waits []Wait) {
+func (p *protector) ListWaits() (waits []Wait) {
 	for _, h := range p.listHolders() {
 		if h.isSilent() && !p.isLost(h) && !p.CanProtect() {
 			waits = append(waits, Wait{Store: h.member, BlockingReason: "it keeps the log position of a store that reaches fewer than three of its five position holders"})
@@ -209,10 +197,10 @@ func (p *Protector) ListWaits() (waits []Wait) {
 
 func (h *holder) isSilent() bool { return h.failingTicks > 2*pollTicks }
 
-func (p *Protector) isEnabled() bool { return len(p.current)+len(p.previous) > 0 }
+func (p *protector) isEnabled() bool { return len(p.current)+len(p.previous) > 0 }
 
 // listHolders returns the holders of both sets, each once.
-func (p *Protector) listHolders() []*holder {
+func (p *protector) listHolders() []*holder {
 	holders := slices.Clip(p.current)
 	for _, h := range p.previous {
 		if !slices.Contains(p.current, h) {
@@ -229,7 +217,7 @@ func listMembers(holders []*holder) (members []*wire.Member) {
 	return members
 }
 
-func (p *Protector) setHolders(record *wire.PositionHolders) {
+func (p *protector) setHolders(record *wire.PositionHolders) {
 	known := p.listHolders()
 	findHolders := func(members []*wire.Member) (holders []*holder) {
 		for _, member := range members {
@@ -253,20 +241,20 @@ func (p *Protector) setHolders(record *wire.PositionHolders) {
 
 // saveHolders uses record at once. Its quorums include those of the record before it, unless that one has been
 // replicated to its previous holders.
-func (p *Protector) saveHolders(record *wire.PositionHolders) {
+func (p *protector) saveHolders(record *wire.PositionHolders) {
 	p.isSaving = true
 	p.setHolders(record)
 	p.config.SaveHolders(record, func() {
 		p.isSaving, p.changeSequence = false, p.config.GetDurablePosition().Sequence
-		p.Request()
+		p.RequestProtection()
 	})
 }
 
-func (p *Protector) isLost(h *holder) bool {
+func (p *protector) isLost(h *holder) bool {
 	return h.isLost || slices.Contains(p.config.GetIdentity().LostStoreIds, h.member.Id)
 }
 
-func (p *Protector) countResponses(holders []*holder, hasResponded func(*holder) bool) HolderTally {
+func (p *protector) countResponses(holders []*holder, hasResponded func(*holder) bool) HolderTally {
 	tally := HolderTally{Total: len(holders)}
 	for _, h := range holders {
 		if hasResponded(h) {
@@ -280,12 +268,12 @@ func (p *Protector) countResponses(holders []*holder, hasResponded func(*holder)
 	return tally
 }
 
-func (p *Protector) hasQuorums(hasQuorum func(HolderTally) bool, hasResponded func(*holder) bool) bool {
+func (p *protector) hasQuorums(hasQuorum func(HolderTally) bool, hasResponded func(*holder) bool) bool {
 	return hasQuorum(p.countResponses(p.current, hasResponded)) && hasQuorum(p.countResponses(p.previous, hasResponded))
 }
 
 // sendPositions leaves the failing holders to the next tick, so that a refused connection is no busy loop.
-func (p *Protector) sendPositions() {
+func (p *protector) sendPositions() {
 	for _, h := range p.listHolders() {
 		switch {
 		case h.isFailing || h.isLost:
@@ -297,11 +285,11 @@ func (p *Protector) sendPositions() {
 }
 
 // canSendPosition is false while a new position could replace the proof of a rollback.
-func (p *Protector) canSendPosition(h *holder) bool {
+func (p *protector) canSendPosition(h *holder) bool {
 	return h.hasResponded && p.config.CanAdvertisePosition()
 }
 
-func (p *Protector) sendCall(h *holder) {
+func (p *protector) sendCall(h *holder) {
 	if p.isClosed {
 		return
 	}
@@ -321,7 +309,7 @@ func (p *Protector) sendCall(h *holder) {
 }
 
 // handleReply takes a nil response for a failed call.
-func (p *Protector) handleReply(h *holder, sequence uint64, response *wire.EvidenceResponse) {
+func (p *protector) handleReply(h *holder, sequence uint64, response *wire.EvidenceResponse) {
 	h.isFailing = response == nil
 	if h.isFailing {
 		return
@@ -338,7 +326,7 @@ func (p *Protector) handleReply(h *holder, sequence uint64, response *wire.Evide
 	p.sender.Schedule()
 }
 
-func (p *Protector) updateQuorums() {
+func (p *protector) updateQuorums() {
 	if !p.isChecked {
 		p.updateCheck()
 		return
@@ -365,7 +353,7 @@ func (p *Protector) updateQuorums() {
 
 // updateCheck decides once per boot whether the holders prove the disk. A later majority would not, because by
 // then the store may have replaced their positions.
-func (p *Protector) updateCheck() {
+func (p *protector) updateCheck() {
 	if hasResponded := func(h *holder) bool { return h.hasResponded }; p.hasQuorums(HolderTally.HasReadQuorum, hasResponded) {
 		p.isChecked, p.isDiskProven = true, p.countResponses(p.current, hasResponded).HasMajority()
 		p.config.OnChecked()

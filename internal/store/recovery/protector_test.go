@@ -36,7 +36,7 @@ func (h *fakeHolder) HandleClose(event.Conn, error) {}
 
 // protectorFixture is a store whose log has only the boot epoch 2, and holders with the IDs from 1.
 type protectorFixture struct {
-	*Protector
+	*protector
 	world     *simloop.World
 	holders   map[uint32]*fakeHolder
 	sequence  uint64
@@ -57,7 +57,7 @@ func newProtectorFixture(holderIDs ...uint32) *protectorFixture {
 		f.holders[member.Id] = &fakeHolder{id: member.Id}
 		f.world.StartProcess(member.Address).Listen(rpc.Serve(f.holders[member.Id]))
 	}
-	f.Protector = NewProtector(f.world.StartProcess("store"), ProtectorConfig{
+	f.protector = newProtector(f.world.StartProcess("store"), protectorConfig{CanAdvertisePosition: func() bool { return f.IsChecked() }, OnChecked: func() {}, Config: Config{
 		Holders:            &wire.PositionHolders{Current: newMembers(holderIDs...)},
 		GetIdentity:        func() *wire.Identity { return &wire.Identity{NodeId: 100} },
 		GetDurablePosition: func() *wire.DurableLogPosition { return &wire.DurableLogPosition{BootEpoch: 2, Sequence: f.sequence} },
@@ -66,14 +66,13 @@ func newProtectorFixture(holderIDs ...uint32) *protectorFixture {
 			f.isRetired = f.isRetired || position.GetBootEpoch() == 1
 			return !f.isRetired
 		},
-		CanAdvertisePosition: func() bool { return f.IsChecked() },
 		SaveHolders: func(holders *wire.PositionHolders, done func()) {
 			f.saved = holders
 			f.sequence++
 			f.world.After(time.Millisecond, done)
 		},
-		RetainPeer: func(*wire.Member) {}, ReleasePeer: func(*wire.Member) {}, OnChecked: func() {}, OnProtected: func() {},
-	})
+		RetainPeer: func(*wire.Member) {}, ReleasePeer: func(*wire.Member) {}, OnProtected: func() {},
+	}})
 	return f
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
-// source is a node that the collector asks, with one call at a time.
+// source is a node that the manager asks, with one call at a time.
 type source struct {
 	// storeID is the store that the answers should come from, or 0 for any witness. An address has one
 	// source per ID, so that an answer which is older than an ID says nothing about that ID.

@@ -11,13 +11,13 @@ import (
 // any other. But it cannot pass on a log that only it has, or end a replay, so then it is as good as silent.
 
 // isStalled reports whether store answers, and has been live for no store for Config.SkipTicks.
-func (c *Collector) isStalled(store *wire.Member) bool {
+func (c *Manager) isStalled(store *wire.Member) bool {
 	s := c.findSource(store)
 	return s != nil && s.hasAnswered && !s.isFailing && !c.IsLost(store) && c.config.CountDownTicks(store.Id) >= c.config.SkipTicks
 }
 
 // evaluateAnswers is evaluate, with the stalled voters timed out if the range would otherwise wait for them.
-func (c *Collector) evaluateAnswers(answers answerList) evaluationResult {
+func (c *Manager) evaluateAnswers(answers answerList) evaluationResult {
 	complete := evaluate(answers, c.getVoterState)
 	if !slices.ContainsFunc(complete.voters, c.isStalled) {
 		return complete
@@ -37,7 +37,7 @@ func (c *Collector) evaluateAnswers(answers answerList) evaluationResult {
 // listStalledWaits returns the stalled voters that the witnesses do not let the replica skip.
 func (attempt *RecoveryAttempt) listStalledWaits() (waits []Wait) {
 	for _, store := range attempt.timedOut {
-		if attempt.blockingReason != "" && attempt.collector.isStalled(store) {
+		if attempt.blockingReason != "" && attempt.manager.isStalled(store) {
 			waits = append(waits, Wait{Store: store, BlockingReason: attempt.blockingReason + "; the store runs but takes no part in Raft, so stop it first"})
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // See journal/bugs/recover-beside-running-majority.md.
 
 // requestRecoveryList asks all stores of the system range at once, so that a silent one delays nothing.
-func (c *Collector) requestRecoveryList() {
+func (c *Manager) requestRecoveryList() {
 	storeID := c.config.GetIdentity().NodeId
 	if c.recoveryList != nil || len(c.attempts) == 0 || storeID == 0 {
 		return
@@ -35,7 +35,7 @@ func (c *Collector) requestRecoveryList() {
 	}
 }
 
-func (c *Collector) setRecoveryList(list *wire.RecoveryList) {
+func (c *Manager) setRecoveryList(list *wire.RecoveryList) {
 	c.recoveryList = list
 	c.loop.Post(c.controllers.Close)
 	for _, attempt := range c.ordered {
@@ -46,7 +46,7 @@ func (c *Collector) setRecoveryList(list *wire.RecoveryList) {
 }
 
 // mayBeSuperseded reports whether a recovery may have replaced the range of d. answers are those of the other stores.
-func (c *Collector) mayBeSuperseded(d *wire.Descriptor, answers answerList) bool {
+func (c *Manager) mayBeSuperseded(d *wire.Descriptor, answers answerList) bool {
 	switch {
 	case routing.IsSystem(d):
 		return false

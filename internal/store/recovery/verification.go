@@ -15,26 +15,26 @@ import (
 // only then verifies others. No store advertises a position before it is verified.
 
 // IsDiskVerified reports whether that comparison has happened since the boot.
-func (c *Collector) IsDiskVerified() bool { return c.isDiskVerified }
+func (c *Manager) IsDiskVerified() bool { return c.isDiskVerified }
 
 // CanAdvertisePosition reports whether the store's new durable positions can replace no proof of a rollback. Other
 // nodes pass them on, also to its position holders.
-func (c *Collector) CanAdvertisePosition() bool {
-	return c.isDiskVerified && c.config.Protector.IsChecked()
+func (c *Manager) CanAdvertisePosition() bool {
+	return c.isDiskVerified && c.IsChecked()
 }
 
-// HandleVerificationStep must be called when the store's position holders have checked the disk.
-func (c *Collector) HandleVerificationStep() {
+// handleVerificationStep must be called when the store's position holders have checked the disk.
+func (c *Manager) handleVerificationStep() {
 	c.sentPosition = nil // The witnesses get no position of a disk that is not verified.
 	c.offerDurablePosition()
-	c.config.Protector.Request()
+	c.RequestProtection()
 	for _, attempt := range c.ordered {
 		attempt.advance(false)
 	}
 }
 
 // recordDurablePositions takes an answer of s whose durable position the disk has reached.
-func (c *Collector) recordDurablePositions(s *source, response *wire.EvidenceResponse) {
+func (c *Manager) recordDurablePositions(s *source, response *wire.EvidenceResponse) {
 	selfID := c.config.GetIdentity().NodeId
 	for _, other := range response.AllDurablePositions {
 		if other.StoreId != selfID {
@@ -51,7 +51,7 @@ func (c *Collector) recordDurablePositions(s *source, response *wire.EvidenceRes
 
 // listDesignatedWitnesses returns the addresses of the witnesses that get the position of every sync. The others
 // get one with each poll.
-func (c *Collector) listDesignatedWitnesses() []string {
+func (c *Manager) listDesignatedWitnesses() []string {
 	addresses := c.config.GetIdentity().WitnessAddresses
 	return addresses[:min(len(addresses), routing.WitnessCount)]
 }
@@ -60,7 +60,7 @@ func (c *Collector) listDesignatedWitnesses() []string {
 // position. Fewer may all have been down, or have been rolled back, together with the stores. Without that
 // majority it takes a verified store of the cell, or an answer from every witness. Unless a majority of the
 // designated witnesses has shown a position too, every call must have been answered or have failed.
-func (c *Collector) updateVerification() {
+func (c *Manager) updateVerification() {
 	if c.isDiskVerified {
 		return
 	}
@@ -84,12 +84,12 @@ func (c *Collector) updateVerification() {
 	hasMajority := 2*verifierCount > len(addresses)
 	c.isDiskVerified = hasMajority && 2*designatedCount > len(designated) || pendingCount == 0 && (isVerifiedByStore || hasMajority || failingCount == 0)
 	if c.isDiskVerified {
-		c.HandleVerificationStep()
+		c.handleVerificationStep()
 	}
 }
 
 // listWitnessWaits returns the silent witnesses for which the verification waits.
-func (c *Collector) listWitnessWaits() (waits []Wait) {
+func (c *Manager) listWitnessWaits() (waits []Wait) {
 	if c.isDiskVerified || c.tickCount <= 2*pollTicks {
 		return nil
 	}
@@ -104,13 +104,13 @@ func (c *Collector) listWitnessWaits() (waits []Wait) {
 
 // canSendDurablePosition reports whether s is a witness that may keep the store's durable position. Sent any
 // earlier, that would replace the proof of a rollback.
-func (c *Collector) canSendDurablePosition(s *source) bool {
+func (c *Manager) canSendDurablePosition(s *source) bool {
 	return s.storeID == 0 && s.hasAnswered && !s.isFailing && c.CanAdvertisePosition()
 }
 
 // PublishDurablePosition sends the position of a sync to the designated witnesses. It must precede every message that
 // depends on the sync, so that the position is on its way before a write can commit. A poll repeats a lost one.
-func (c *Collector) PublishDurablePosition() {
+func (c *Manager) PublishDurablePosition() {
 	request := &wire.EvidenceRequest{From: &wire.Member{Id: c.config.GetIdentity().NodeId}, DurablePosition: c.config.GetDurablePosition()}
 	message := &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}
 	for _, address := range c.listDesignatedWitnesses() {

@@ -19,7 +19,7 @@ import (
 //
 // See journal/bugs/forgotten-vote-after-skip.md.
 
-// MustHoldVote reports whether a vote in term needs [Collector.HoldVote], if the voter's last committed entry is at committed.
+// MustHoldVote reports whether a vote in term needs [Manager.HoldVote], if the voter's last committed entry is at committed.
 func MustHoldVote(term uint64, committed routing.Position) bool {
 	return term > committed.Term()+SkippedTermCount
 }
@@ -48,7 +48,7 @@ type heldVote struct {
 }
 
 // HoldVote delivers vote once no rollback can hide it, unless it is obsolete by then.
-func (c *Collector) HoldVote(vote Vote) {
+func (c *Manager) HoldVote(vote Vote) {
 	v := &heldVote{Vote: vote, answers: answerList{{c.config.GetIdentity().NodeId, vote.GetEvidence()}}}
 	c.votes[v.RangeID] = append(c.votes[v.RangeID], v)
 	c.scheduleVoteCheck(v.RangeID)
@@ -57,7 +57,7 @@ func (c *Collector) HoldVote(vote Vote) {
 
 // listMissingStores returns the stores that are not known to have the term of v. Only the candidate is sure to know
 // the current voters and witnesses, because it cannot win without every committed entry.
-func (c *Collector) listMissingStores(v *heldVote) (stores []*wire.Member) {
+func (c *Manager) listMissingStores(v *heldVote) (stores []*wire.Member) {
 	d := v.answers.find(v.Candidate.Id).GetCommitted()
 	if d == nil {
 		return []*wire.Member{v.Candidate}
@@ -70,14 +70,14 @@ func (c *Collector) listMissingStores(v *heldVote) (stores []*wire.Member) {
 	return stores
 }
 
-func (c *Collector) requestTerms(v *heldVote) {
+func (c *Manager) requestTerms(v *heldVote) {
 	for _, store := range c.listMissingStores(v) {
 		c.useSource(store).rangeIDs.Push(v.RangeID)
 	}
 }
 
 // recordVoteEvidence takes the answer of s to a call for rangeIDs, and has the votes checked that it can affect.
-func (c *Collector) recordVoteEvidence(s *source, rangeIDs []uint64, replicas []*wire.ReplicaEvidence) {
+func (c *Manager) recordVoteEvidence(s *source, rangeIDs []uint64, replicas []*wire.ReplicaEvidence) {
 	if s.storeID == 0 {
 		for _, rangeID := range s.votingRangeIDs.Pop(s.votingRangeIDs.Len()) {
 			c.scheduleVoteCheck(rangeID)
@@ -98,7 +98,7 @@ func (c *Collector) recordVoteEvidence(s *source, rangeIDs []uint64, replicas []
 }
 
 // recordTerm takes the evidence of the store with storeID.
-func (c *Collector) recordTerm(storeID uint32, evidence *wire.ReplicaEvidence) {
+func (c *Manager) recordTerm(storeID uint32, evidence *wire.ReplicaEvidence) {
 	for _, v := range c.votes[evidence.RangeId] {
 		if v.answers.find(storeID) == nil && (evidence.Term >= v.Term && evidence.IsSynced || v.isDestroyed(storeID, evidence.Tombstone)) {
 			if v.answers = append(v.answers, answer{storeID, evidence}); storeID == v.Candidate.Id {
@@ -116,7 +116,7 @@ func (v *heldVote) isDestroyed(storeID, tombstone uint32) bool {
 }
 
 // tickVotes asks again where an answer lacked the term. Only a poll visits all votes, which can be one per replica.
-func (c *Collector) tickVotes(isPoll bool) {
+func (c *Manager) tickVotes(isPoll bool) {
 	rangeIDs := c.answeredVoteRangeIDs.Pop(c.answeredVoteRangeIDs.Len())
 	if isPoll {
 		rangeIDs = slices.Sorted(maps.Keys(c.votes))
@@ -129,18 +129,18 @@ func (c *Collector) tickVotes(isPoll bool) {
 	}
 }
 
-func (c *Collector) scheduleVoteCheck(rangeID uint64) {
+func (c *Manager) scheduleVoteCheck(rangeID uint64) {
 	c.changedVoteRangeIDs.Push(rangeID)
 	c.voteChecker.Schedule()
 }
 
-func (c *Collector) checkChangedVotes() {
+func (c *Manager) checkChangedVotes() {
 	for _, rangeID := range c.changedVoteRangeIDs.Pop(c.changedVoteRangeIDs.Len()) {
 		c.checkVotes(rangeID)
 	}
 }
 
-func (c *Collector) checkVotes(rangeID uint64) {
+func (c *Manager) checkVotes(rangeID uint64) {
 	votes := c.votes[rangeID]
 	delete(c.votes, rangeID)
 	for _, v := range votes {
@@ -155,7 +155,7 @@ func (c *Collector) checkVotes(rangeID uint64) {
 }
 
 // advanceVote sends the durable position to the witnesses when that is due, and reports whether v may count.
-func (c *Collector) advanceVote(v *heldVote) (isSafe bool) {
+func (c *Manager) advanceVote(v *heldVote) (isSafe bool) {
 	missing, candidate := c.listMissingStores(v), v.answers.find(v.Candidate.Id)
 	if len(missing) == 0 {
 		return true
@@ -176,7 +176,7 @@ func (c *Collector) advanceVote(v *heldVote) (isSafe bool) {
 }
 
 // notifyWitnesses reports whether as many witnesses of d have the durable position of v as an entry would need.
-func (c *Collector) notifyWitnesses(v *heldVote, d *wire.Descriptor) (hasQuorum bool) {
+func (c *Manager) notifyWitnesses(v *heldVote, d *wire.Descriptor) (hasQuorum bool) {
 	witnesses := GetWitnesses(d)
 	acknowledgedCount, revokedCount := 0, 0
 	for _, member := range witnesses {
@@ -199,7 +199,7 @@ func (c *Collector) notifyWitnesses(v *heldVote, d *wire.Descriptor) (hasQuorum 
 }
 
 // useWitnessRoutes returns the source for the witness at address and, while that fails, one through each other store that has the term of v.
-func (c *Collector) useWitnessRoutes(v *heldVote, address string) []*source {
+func (c *Manager) useWitnessRoutes(v *heldVote, address string) []*source {
 	routes := []*source{c.useSource(&wire.Member{Address: address})}
 	if routes[0].isFailing {
 		for _, replica := range v.answers.find(v.Candidate.Id).Committed.Replicas {
@@ -212,7 +212,7 @@ func (c *Collector) useWitnessRoutes(v *heldVote, address string) []*source {
 }
 
 // ForwardRequest passes another store's request on to the witness at request.WitnessAddress, and the result to reply.
-func (c *Collector) ForwardRequest(request *wire.EvidenceRequest, reply func(*wire.Message)) {
+func (c *Manager) ForwardRequest(request *wire.EvidenceRequest, reply func(*wire.Message)) {
 	s := c.findSource(&wire.Member{Address: request.WitnessAddress})
 	if s == nil || c.isClosed {
 		reply(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the store has no connection to a witness at %s", request.WitnessAddress))
@@ -231,7 +231,7 @@ func (c *Collector) ForwardRequest(request *wire.EvidenceRequest, reply func(*wi
 }
 
 // listVoteWaits returns the silent voters that hold up a vote.
-func (c *Collector) listVoteWaits() (waits []Wait) {
+func (c *Manager) listVoteWaits() (waits []Wait) {
 	for _, rangeID := range slices.Sorted(maps.Keys(c.votes)) {
 		v := c.votes[rangeID][len(c.votes[rangeID])-1]
 		for _, store := range c.listMissingStores(v) {

@@ -15,15 +15,14 @@ func TestHoldingAVoteChecksNoVoteOfAnotherRange(t *testing.T) {
 	world := simloop.NewWorld(1)
 	process := world.StartProcess("voter")
 	getDurablePosition := func() *wire.DurableLogPosition { return &wire.DurableLogPosition{} }
-	collector := NewCollector(process, Config{
-		Protector:          NewProtector(process, ProtectorConfig{GetDurablePosition: getDurablePosition}),
+	manager := NewManager(process, Config{
 		GetIdentity:        func() *wire.Identity { return &wire.Identity{NodeId: 1} },
 		GetDurablePosition: getDurablePosition,
 		CountSilentTicks:   func(uint32) int { return 0 },
 	})
 	checkCount := 0
 	for rangeID := range uint64(rangeCount) {
-		collector.HoldVote(Vote{
+		manager.HoldVote(Vote{
 			RangeID: rangeID, Candidate: &wire.Member{Id: 2, Address: "candidate"},
 			GetEvidence: func() *wire.ReplicaEvidence { return &wire.ReplicaEvidence{} },
 			IsObsolete:  func() bool { checkCount++; return false },

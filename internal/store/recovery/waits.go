@@ -18,11 +18,11 @@ type Wait struct {
 }
 
 // ListWaits returns one element per replica, silent node and reason.
-func (c *Collector) ListWaits() (waits []Wait) {
+func (c *Manager) ListWaits() (waits []Wait) {
 	witnessWaits := c.listWitnessWaits()
 	for _, attempt := range c.ordered {
 		for _, store := range attempt.voters {
-			if s := c.findSource(store); attempt.isWaiting() && s != nil && c.tickCount-s.answeredAt > 2*pollTicks && !c.IsLost(store) && !c.config.Protector.HasHolders() {
+			if s := c.findSource(store); attempt.isWaiting() && s != nil && c.tickCount-s.answeredAt > 2*pollTicks && !c.IsLost(store) && !c.HasHolders() {
 				waits = append(waits, Wait{
 					Store: store, RangeID: attempt.rangeID, TicksLeft: max(0, s.answeredAt+c.config.SkipTicks-c.tickCount), BlockingReason: attempt.blockingReason,
 				})
@@ -35,7 +35,7 @@ func (c *Collector) ListWaits() (waits []Wait) {
 			}
 		}
 	}
-	return slices.Concat(waits, c.listVoteWaits(), c.config.Protector.ListWaits())
+	return slices.Concat(waits, c.listVoteWaits(), c.protector.ListWaits())
 }
 
 // SummarizeWaits returns one element for each node that waits name.

@@ -130,7 +130,7 @@ func (HealthStatus) EnumDescriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{1}
 }
 
-// StoreFault makes a store that answers a bad leader.
+// StoreFault makes a store that answers a bad leader. A cache or witness can have a wrong clock too.
 type StoreFault int32
 
 const (
@@ -1466,10 +1466,12 @@ type Heartbeat struct {
 	// For a witness: the version of the RecoveryFence that it has saved and enforces.
 	RecoveryFenceVersion uint64 `protobuf:"varint,40,opt,name=recovery_fence_version,json=recoveryFenceVersion,proto3" json:"recovery_fence_version,omitempty"`
 	// The wall clock at the start of the node. It tells its runs apart.
-	StartedUnixNanoseconds int64  `protobuf:"varint,210,opt,name=started_unix_nanoseconds,json=startedUnixNanoseconds,proto3" json:"started_unix_nanoseconds,omitempty"`
-	SettingsRevision       uint64 `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	StartedUnixNanoseconds int64 `protobuf:"varint,210,opt,name=started_unix_nanoseconds,json=startedUnixNanoseconds,proto3" json:"started_unix_nanoseconds,omitempty"`
+	// Of a cache or witness, from version 5 on. It has no links. A store's is in its report.
+	Health           *HealthReport `protobuf:"bytes,211,opt,name=health,proto3" json:"health,omitempty"`
+	SettingsRevision uint64        `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1579,6 +1581,13 @@ func (x *Heartbeat) GetStartedUnixNanoseconds() int64 {
 	return 0
 }
 
+func (x *Heartbeat) GetHealth() *HealthReport {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 func (x *Heartbeat) GetSettingsRevision() uint64 {
 	if x != nil {
 		return x.SettingsRevision
@@ -1669,9 +1678,11 @@ type HeartbeatResponse struct {
 	// For a store: the position holders that it should change to. Unset if it should keep those that it has.
 	PositionHolders *PositionHolders `protobuf:"bytes,170,opt,name=position_holders,json=positionHolders,proto3" json:"position_holders,omitempty"`
 	// For a store: those of StoreReport.silent_holder_ids that are no longer members.
-	RetiredHolderIds []uint32      `protobuf:"varint,171,rep,packed,name=retired_holder_ids,json=retiredHolderIds,proto3" json:"retired_holder_ids,omitempty"`
-	SystemEpochs     *SystemEpochs `protobuf:"bytes,210,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
-	ClusterVersion   uint32        `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	RetiredHolderIds []uint32 `protobuf:"varint,171,rep,packed,name=retired_holder_ids,json=retiredHolderIds,proto3" json:"retired_holder_ids,omitempty"`
+	// The controller's wall clock, from version 5 on.
+	UnixNanoseconds int64         `protobuf:"varint,211,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	SystemEpochs    *SystemEpochs `protobuf:"bytes,210,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
+	ClusterVersion  uint32        `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if Heartbeat.settings_revision is older.
 	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For a cache of the cell: the sums over the cluster, or over the cell while the root is down.
@@ -1876,6 +1887,13 @@ func (x *HeartbeatResponse) GetRetiredHolderIds() []uint32 {
 		return x.RetiredHolderIds
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetUnixNanoseconds() int64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return 0
 }
 
 func (x *HeartbeatResponse) GetSystemEpochs() *SystemEpochs {
@@ -2370,7 +2388,7 @@ func (x *StoreReport) GetLaggingStoreIds() []uint32 {
 	return nil
 }
 
-// HealthReport is the state of a store's health.Monitor.
+// HealthReport is the state of a node's health.Monitor.
 type HealthReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The links to the stores with which the sender shares a range.
@@ -4884,7 +4902,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12B\n" +
 	"\rsystem_epochs\x18\xd2\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12<\n" +
 	"\vepoch_fence\x18\xd3\x01 \x01(\v2\x1a.zephyr.wire.v1.EpochFenceR\n" +
-	"epochFence\"\xb2\x04\n" +
+	"epochFence\"\xe9\x04\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -4897,9 +4915,10 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\x129\n" +
-	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x12+\n" +
+	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x125\n" +
+	"\x06health\x18\xd3\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
-	"\fRosterChange\"\x89\v\n" +
+	"\fRosterChange\"\xb5\v\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -4928,7 +4947,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\x12;\n" +
 	"\rprobed_stores\x18P \x03(\v2\x16.zephyr.wire.v1.MemberR\fprobedStores\x12K\n" +
 	"\x10position_holders\x18\xaa\x01 \x01(\v2\x1f.zephyr.wire.v1.PositionHoldersR\x0fpositionHolders\x12-\n" +
-	"\x12retired_holder_ids\x18\xab\x01 \x03(\rR\x10retiredHolderIds\x12B\n" +
+	"\x12retired_holder_ids\x18\xab\x01 \x03(\rR\x10retiredHolderIds\x12*\n" +
+	"\x10unix_nanoseconds\x18\xd3\x01 \x01(\x03R\x0funixNanoseconds\x12B\n" +
 	"\rsystem_epochs\x18\xd2\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12>\n" +
@@ -5367,72 +5387,73 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	7,   // 52: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
 	16,  // 53: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
 	24,  // 54: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	73,  // 55: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	36,  // 56: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	15,  // 57: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	7,   // 58: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	39,  // 59: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	74,  // 60: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	74,  // 61: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	75,  // 62: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	48,  // 63: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	67,  // 64: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	76,  // 65: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	54,  // 66: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	65,  // 67: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	19,  // 68: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	17,  // 69: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	18,  // 70: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,   // 71: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,   // 72: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	20,  // 73: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
-	77,  // 74: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
-	23,  // 75: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
-	78,  // 76: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	78,  // 77: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	78,  // 78: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
-	76,  // 79: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	79,  // 80: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	80,  // 81: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	81,  // 82: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	79,  // 83: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	36,  // 84: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	54,  // 85: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	76,  // 86: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	34,  // 87: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
-	66,  // 88: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
-	66,  // 89: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	36,  // 90: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	36,  // 91: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	81,  // 92: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	36,  // 93: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	67,  // 94: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	76,  // 95: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	19,  // 96: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	36,  // 97: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	36,  // 98: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	46,  // 99: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	45,  // 100: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	44,  // 101: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	82,  // 102: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	39,  // 103: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	46,  // 104: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	54,  // 105: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	81,  // 106: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	83,  // 107: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	63,  // 108: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	81,  // 109: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	42,  // 110: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	57,  // 111: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	43,  // 112: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	74,  // 113: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	8,   // 114: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	7,   // 115: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	17,  // 55: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
+	73,  // 56: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	36,  // 57: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	15,  // 58: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	7,   // 59: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	39,  // 60: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	74,  // 61: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	74,  // 62: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
+	75,  // 63: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	48,  // 64: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	67,  // 65: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	76,  // 66: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	54,  // 67: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	65,  // 68: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	19,  // 69: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	17,  // 70: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	18,  // 71: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 72: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 73: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	20,  // 74: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	77,  // 75: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	23,  // 76: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	78,  // 77: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	78,  // 78: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	78,  // 79: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
+	76,  // 80: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	79,  // 81: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	80,  // 82: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	81,  // 83: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	79,  // 84: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	36,  // 85: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	54,  // 86: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	76,  // 87: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	34,  // 88: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
+	66,  // 89: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
+	66,  // 90: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	36,  // 91: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	36,  // 92: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	81,  // 93: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	36,  // 94: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	67,  // 95: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	76,  // 96: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	19,  // 97: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	36,  // 98: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	36,  // 99: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	46,  // 100: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	45,  // 101: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	44,  // 102: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	82,  // 103: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	39,  // 104: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	46,  // 105: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	54,  // 106: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	81,  // 107: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	83,  // 108: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	63,  // 109: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	81,  // 110: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	42,  // 111: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	57,  // 112: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	43,  // 113: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	74,  // 114: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	8,   // 115: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	7,   // 116: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

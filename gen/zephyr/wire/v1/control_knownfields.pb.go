@@ -360,6 +360,9 @@ func (m *Heartbeat) CheckKnownFields() error {
 	if err := m.GetCache().CheckKnownFields(); err != nil {
 		return err
 	}
+	if err := m.GetHealth().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 

@@ -23,12 +23,19 @@ const (
 	callTimeout      = 2 * time.Second
 )
 
-// Config connects a [Collector] to its store.
+// Config connects a [Manager] to its store.
 type Config struct {
 	// SkipTicks calls of Tick without an answer let the witnesses be asked in place of a voter.
 	SkipTicks   int
 	GetIdentity func() *wire.Identity
-	Protector   *Protector
+	// Holders is from the log, and may be nil.
+	Holders *wire.PositionHolders
+	// SaveHolders writes holders to the log, and calls done once GetDurablePosition includes the record.
+	SaveHolders func(holders *wire.PositionHolders, done func())
+	// RetainPeer and ReleasePeer start and end the heartbeats with a holder, which lead to HandleStoreUp.
+	RetainPeer, ReleasePeer func(store *wire.Member)
+	// OnProtected is called when IsProtected may hold for further sequences.
+	OnProtected func()
 	// GetControllerAddresses returns the last known stores of the cell's system range.
 	GetControllerAddresses func() []string
 	// GetDurablePosition returns how far the store has synced its log.
@@ -50,8 +57,11 @@ type Config struct {
 	RecordDurablePosition func(storeID uint32, durablePosition *wire.DurableLogPosition)
 }
 
-// Collector gathers evidence for the replicas of one store. It belongs to one loop.
-type Collector struct {
+// Manager is all that a store sees of recovery. It gathers evidence for the replicas, and has the store's syncs protected by
+// its position holders. It belongs to one loop.
+type Manager struct {
+	*protector
+
 	loop      event.Loop
 	config    Config
 	tickCount int
@@ -72,7 +82,7 @@ type Collector struct {
 	changedVoteRangeIDs, answeredVoteRangeIDs queue.Unique[uint64]
 	voteChecker                               *event.Trigger
 
-	// round rises whenever a store answers from a boot that is new to the collector. Only the answers
+	// round rises whenever a store answers from a boot that is new to the manager. Only the answers
 	// to the requests of the current round count: before it crashed, that store may have committed an
 	// entry which it had not synced itself, and which the others received only after their answers.
 	round int
@@ -86,18 +96,20 @@ type Collector struct {
 	isAskingController map[string]bool
 }
 
-// NewCollector returns a collector without attempts.
-func NewCollector(loop event.Loop, config Config) *Collector {
-	c := &Collector{loop: loop, config: config, attempts: map[uint64]*RecoveryAttempt{}, controllers: rpc.NewPool(loop), isAskingController: map[string]bool{}}
+// NewManager returns a manager without attempts.
+func NewManager(loop event.Loop, config Config) *Manager {
+	c := &Manager{loop: loop, config: config, attempts: map[uint64]*RecoveryAttempt{}, controllers: rpc.NewPool(loop), isAskingController: map[string]bool{}}
 	c.sender, c.voteChecker = event.NewTrigger(loop, c.sendCalls), event.NewTrigger(loop, c.checkChangedVotes)
 	c.votes = map[uint64][]*heldVote{}
+	c.protector = newProtector(loop, protectorConfig{Config: config, CanAdvertisePosition: c.CanAdvertisePosition, OnChecked: c.handleVerificationStep})
 	c.offerDurablePosition()
 	return c
 }
 
 // Close closes all connections. No callback runs afterwards.
-func (c *Collector) Close() {
+func (c *Manager) Close() {
 	c.isClosed = true
+	c.protector.Close()
 	c.controllers.Close()
 	for _, s := range c.sources {
 		s.peer.Close()
@@ -105,10 +117,11 @@ func (c *Collector) Close() {
 }
 
 // CountAttempts returns the number of replicas that have yet to recover.
-func (c *Collector) CountAttempts() int { return len(c.attempts) }
+func (c *Manager) CountAttempts() int { return len(c.attempts) }
 
 // Tick repeats failed calls and open requests.
-func (c *Collector) Tick() {
+func (c *Manager) Tick() {
+	c.protector.Tick()
 	c.tickCount++
 	isPoll := c.tickCount%pollTicks == 0
 	c.ordered = slices.DeleteFunc(c.ordered, func(attempt *RecoveryAttempt) bool { return attempt.isClosed })
@@ -137,15 +150,15 @@ func (c *Collector) Tick() {
 
 // Probe finds out whether store is lost, and checks the durable position that it holds. An ID of 0 means a witness.
 // The caller repeats it at every tick at which that matters.
-func (c *Collector) Probe(store *wire.Member) {
+func (c *Manager) Probe(store *wire.Member) {
 	s := c.useSource(store)
 	s.isDue = s.isDue || c.tickCount%pollTicks == 0
 }
 
 // IsLost reports whether store is known never to return.
-func (c *Collector) IsLost(store *wire.Member) bool { return c.getStoreState(store) == storeLost }
+func (c *Manager) IsLost(store *wire.Member) bool { return c.getStoreState(store) == storeLost }
 
-func (c *Collector) getStoreState(store *wire.Member) storeState {
+func (c *Manager) getStoreState(store *wire.Member) storeState {
 	switch s := c.findSource(store); {
 	case slices.Contains(c.config.GetIdentity().LostStoreIds, store.Id):
 		return storeLost
@@ -160,17 +173,17 @@ func (c *Collector) getStoreState(store *wire.Member) storeState {
 }
 
 // getVoterState is getStoreState for the admission of a replica.
-func (c *Collector) getVoterState(store *wire.Member) storeState {
+func (c *Manager) getVoterState(store *wire.Member) storeState {
 	state := c.getStoreState(store)
-	if s := c.findSource(store); state == storeExpected && s != nil && c.config.Protector.IsDiskProven() && c.tickCount-s.answeredAt >= provenSkipTicks {
+	if s := c.findSource(store); state == storeExpected && s != nil && c.IsDiskProven() && c.tickCount-s.answeredAt >= provenSkipTicks {
 		return storeTimedOut
 	}
 	return state
 }
 
-func (c *Collector) findSource(node *wire.Member) *source { return c.findRoute(node, "") }
+func (c *Manager) findSource(node *wire.Member) *source { return c.findRoute(node, "") }
 
-func (c *Collector) findRoute(node *wire.Member, witnessAddress string) *source {
+func (c *Manager) findRoute(node *wire.Member, witnessAddress string) *source {
 	for _, s := range c.sources {
 		if s.storeID == node.Id && s.peer.Address() == node.Address && s.witnessAddress == witnessAddress {
 			return s
@@ -180,10 +193,10 @@ func (c *Collector) findRoute(node *wire.Member, witnessAddress string) *source 
 }
 
 // useSource returns the source for node, and keeps it for another round.
-func (c *Collector) useSource(node *wire.Member) *source { return c.useRoute(node, "") }
+func (c *Manager) useSource(node *wire.Member) *source { return c.useRoute(node, "") }
 
 // useRoute is useSource with a value for source.witnessAddress.
-func (c *Collector) useRoute(node *wire.Member, witnessAddress string) *source {
+func (c *Manager) useRoute(node *wire.Member, witnessAddress string) *source {
 	s := c.findRoute(node, witnessAddress)
 	if s == nil {
 		s = &source{storeID: node.Id, peer: rpc.NewPeer(c.loop, strings.Clone(node.Address)), witnessAddress: strings.Clone(witnessAddress), isDue: true}
@@ -195,7 +208,7 @@ func (c *Collector) useRoute(node *wire.Member, witnessAddress string) *source {
 	return s
 }
 
-func (c *Collector) offerDurablePosition() {
+func (c *Manager) offerDurablePosition() {
 	durablePosition := c.config.GetDurablePosition()
 	for _, address := range c.config.GetIdentity().WitnessAddresses {
 		s := c.useSource(&wire.Member{Address: address})
@@ -206,7 +219,7 @@ func (c *Collector) offerDurablePosition() {
 }
 
 // sendCalls leaves the failing sources to the next tick, so that a refused connection is no busy loop.
-func (c *Collector) sendCalls() {
+func (c *Manager) sendCalls() {
 	for _, s := range c.sources {
 		if !s.isFailing {
 			c.sendCall(s)
@@ -214,7 +227,7 @@ func (c *Collector) sendCalls() {
 	}
 }
 
-func (c *Collector) sendCall(s *source) {
+func (c *Manager) sendCall(s *source) {
 	identity := c.config.GetIdentity()
 	if c.isClosed || identity.NodeId == 0 || s.isCalling || !s.isDue && s.rangeIDs.Len() == 0 {
 		return
@@ -245,7 +258,7 @@ func (c *Collector) sendCall(s *source) {
 	})
 }
 
-func (c *Collector) startRound() {
+func (c *Manager) startRound() {
 	c.round++
 	for _, attempt := range c.ordered {
 		attempt.answers, attempt.asked = nil, nil
@@ -254,7 +267,7 @@ func (c *Collector) startRound() {
 }
 
 // handleReply takes a nil response for a failed call.
-func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequest, response *wire.EvidenceResponse) {
+func (c *Manager) handleReply(s *source, round int, request *wire.EvidenceRequest, response *wire.EvidenceResponse) {
 	s.isFailing = response == nil
 	if s.isFailing {
 		s.isDue = true
