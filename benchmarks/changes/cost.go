@@ -15,19 +15,23 @@ import (
 )
 
 const (
-	// The objects of a series take about seriesBytes, and are at most maxKeysPerCaller for each caller.
-	seriesBytes      = 64 << 20
+	// The objects of a series take about seriesBytes, and are at most maxKeysPerCaller for each caller. Large objects must
+	// exceed the memtables, which would otherwise absorb the overwrites and not the changes.
+	seriesBytes      = 256 << 20
 	maxKeysPerCaller = 128
+	costBucket       = "cost"
 	consumerCount    = 16
 	shedDelay        = 10 * time.Millisecond
 )
 
+// phaseNames lists the kinds of puts, and then the consumption of what the last kind has enqueued.
 var phaseNames = []string{"put", "conditional", "versioned", "labelled", "consume"}
 
 // series measures one interface on objects of one size. Each caller owns a run of keys, so that no condition fails.
 type series struct {
 	*fixture
-	bucket      string
+	results     map[string][]phaseResult
+	isVersioned bool
 	callers     []caller
 	getMetadata func() map[string]string
 	// versions is indexed by key.
@@ -35,21 +39,22 @@ type series struct {
 	keysPerCaller int
 }
 
-// measureCosts prints the medians of the rounds.
-func (f *fixture) measureCosts(ctx context.Context, output io.Writer) error {
+// measureCosts prints the medians of the rounds. Merges come in large steps, so each kind of put gets a cluster of its own.
+// In a shared one it would pay for the others.
+func measureCosts(ctx context.Context, o options, output io.Writer) error {
 	fmt.Fprintln(output, "interface  bytes  operation    per second  server µs  (lowest, highest)  caller µs")
-	for _, size := range f.metadataSizes {
-		for _, name := range f.interfaces {
-			s := &series{fixture: f, bucket: fmt.Sprint(name, "-", size), getMetadata: newMetadataSource(size)}
-			s.keysPerCaller = max(1, min(maxKeysPerCaller, seriesBytes/size/f.callerCount))
-			s.versions = make([]uint64, s.keysPerCaller*f.callerCount)
-			var err error
-			if s.callers, err = f.newCallers(name); err != nil {
-				return err
-			}
-			results, err := s.runRounds(ctx)
-			if err != nil {
-				return fmt.Errorf("%s with %d bytes of metadata: %w", name, size, err)
+	for _, size := range o.metadataSizes {
+		for _, name := range o.interfaces {
+			results := map[string][]phaseResult{}
+			for _, phase := range slices.Repeat(phaseNames[:len(phaseNames)-1], o.roundCount) {
+				err := runWithFixture(ctx, o, func(f *fixture) error {
+					s := &series{fixture: f, getMetadata: newMetadataSource(size), results: results}
+					s.keysPerCaller = max(1, min(maxKeysPerCaller, seriesBytes/size/o.callerCount))
+					return s.measurePuts(ctx, name, phase)
+				})
+				if err != nil {
+					return fmt.Errorf("%s through %s with %d bytes of metadata: %w", phase, name, size, err)
+				}
 			}
 			for _, phase := range phaseNames {
 				rounds := results[phase]
@@ -71,38 +76,45 @@ type phaseResult struct {
 	serverCPU, callerCPU time.Duration
 }
 
-func (s *series) runRounds(ctx context.Context) (map[string][]phaseResult, error) {
-	for _, phase := range []string{"put", "versioned"} {
-		if _, err := s.runPuts(ctx, phase, func(putCount int) bool { return putCount < s.keysPerCaller }); err != nil {
-			return nil, fmt.Errorf("preload: %w", err)
-		}
+// measurePuts preloads the keys through the Go client, and then measures phase through another interface.
+func (s *series) measurePuts(ctx context.Context, interfaceName, phase string) (err error) {
+	s.versions, s.isVersioned = make([]uint64, s.keysPerCaller*s.callerCount), phase == "versioned"
+	if s.callers, err = s.newCallers("client"); err != nil {
+		return err
+	}
+	if _, err := s.runPuts(ctx, "put", func(putCount int) bool { return putCount < s.keysPerCaller }); err != nil {
+		return fmt.Errorf("preload: %w", err)
+	}
+	if s.callers, err = s.newCallers(interfaceName); err != nil {
+		return err
 	}
 	s.waitUntilIdle()
-	results := map[string][]phaseResult{}
-	for range s.roundCount {
-		var count int64
-		for _, phase := range phaseNames {
-			deadline, labelledCount := time.Now().Add(s.duration), count
-			used, err := s.measureUsage(func() (err error) {
-				if phase == "consume" {
-					count, err = s.consumeBacklog(ctx)
-				} else {
-					count, err = s.runPuts(ctx, phase, func(putCount int) bool { return putCount == 0 || time.Now().Before(deadline) })
-				}
-				return err
-			})
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", phase, err)
-			}
-			used.serverCPU += s.waitUntilIdle()
-			if phase == "consume" && count != labelledCount {
-				return nil, fmt.Errorf("%d labelled puts have made %d changes", labelledCount, count)
-			}
-			results[phase] = append(results[phase],
-				phaseResult{float64(count) / used.elapsed.Seconds(), used.serverCPU / time.Duration(count), used.callerCPU / time.Duration(count)})
-		}
+	deadline := time.Now().Add(s.duration)
+	putCount, err := s.measurePhase(phase, func() (int64, error) {
+		return s.runPuts(ctx, phase, func(putCount int) bool { return putCount == 0 || time.Now().Before(deadline) })
+	})
+	if err != nil || phase != "labelled" {
+		return err
 	}
-	return results, nil
+	changeCount, err := s.measurePhase("consume", func() (int64, error) { return s.consumeBacklog(ctx) })
+	if err == nil && changeCount != putCount {
+		return fmt.Errorf("%d labelled puts have made %d changes", putCount, changeCount)
+	}
+	return err
+}
+
+// measurePhase adds a result for run, which returns its number of operations.
+func (s *series) measurePhase(phase string, run func() (int64, error)) (count int64, _ error) {
+	used, err := s.measureUsage(func() (err error) {
+		count, err = run()
+		return err
+	})
+	if err == nil && count > 0 {
+		used.serverCPU += s.waitUntilIdle()
+		s.results[phase] = append(s.results[phase],
+			phaseResult{float64(count) / used.elapsed.Seconds(), used.serverCPU / time.Duration(count), used.callerCPU / time.Duration(count)})
+	}
+	return count, err
 }
 
 // runPuts has each caller overwrite its keys in turn, from a random one on, and returns the number of puts.
@@ -113,12 +125,13 @@ func (s *series) runPuts(ctx context.Context, phase string, shouldContinue func(
 		group.Go(func() error {
 			for putCount, offset := 0, rand.IntN(s.keysPerCaller); shouldContinue(putCount); {
 				index := callerIndex*s.keysPerCaller + (offset+putCount)%s.keysPerCaller
-				request := client.PutRequest{Bucket: s.bucket, Key: formatKey(index), Size: 1 << 20, Location: []byte("disk7/0042"), UserMetadata: s.getMetadata()}
+				request := client.PutRequest{Bucket: costBucket, Key: formatKey(index), Size: 1 << 20, Location: []byte("disk7/0042"), UserMetadata: s.getMetadata()}
+				if s.isVersioned {
+					request.Versioning = client.VersioningEnabled
+				}
 				switch phase {
 				case "conditional":
 					request.IfVersion = &s.versions[index]
-				case "versioned": // It has keys of its own, so that the other puts replace unversioned objects.
-					request.Key, request.Versioning = request.Key+".v", client.VersioningEnabled
 				case "labelled":
 					request.ChangeLabel = label
 				}
@@ -129,9 +142,7 @@ func (s *series) runPuts(ctx context.Context, phase string, shouldContinue func(
 				} else if err != nil {
 					return err
 				}
-				if putCount++; phase != "versioned" {
-					s.versions[index] = version
-				}
+				s.versions[index], putCount = version, putCount+1
 				totalCount.Add(1)
 			}
 			return nil
@@ -145,7 +156,7 @@ func (s *series) runPuts(ctx context.Context, phase string, shouldContinue func(
 func (s *series) consumeBacklog(ctx context.Context) (int64, error) {
 	var totalCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	getBound := func(index int) string { return s.bucket + "\x00" + formatKey(len(s.versions)*index/consumerCount) }
+	getBound := func(index int) string { return costBucket + "\x00" + formatKey(len(s.versions)*index/consumerCount) }
 	for index := range consumerCount {
 		span := client.Span{Start: getBound(index), End: getBound(index + 1)}
 		group.Go(func() error {

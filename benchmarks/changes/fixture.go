@@ -28,18 +28,18 @@ type fixture struct {
 	clients []*client.Client
 }
 
-func runWithFixture(ctx context.Context, o options, cpus []int, measure func(*fixture) error) (err error) {
+func runWithFixture(ctx context.Context, o options, measure func(*fixture) error) (err error) {
 	directory, err := os.MkdirTemp("", "zephyr-changes-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	f := &fixture{options: o}
-	if f.cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: o.binaryPath, Directory: directory, TLS: true, ServerCPUs: cpus}); err != nil {
+	if f.cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: o.binaryPath, Directory: directory, TLS: true, ServerCPUs: o.cpus}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, f.cluster.Stop()) }()
-	if err := cpuset.Exclude(cpus); err != nil {
+	if err := cpuset.Exclude(o.cpus); err != nil {
 		return err
 	}
 	for range clientCount {

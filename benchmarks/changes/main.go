@@ -21,6 +21,8 @@ import (
 )
 
 type options struct {
+	// cpus is the parsed serverCPUs.
+	cpus                                    []int
 	binaryPath, serverCPUs                  string
 	parts, interfaces                       []string
 	metadataSizes                           []int
@@ -30,8 +32,14 @@ type options struct {
 	hasAscendingKeys                        bool
 }
 
-var parts = map[string]func(*fixture, context.Context, io.Writer) error{
-	"cost": (*fixture).measureCosts, "steady": (*fixture).measureLag, "poll": (*fixture).measurePolls,
+var parts = map[string]func(context.Context, options, io.Writer) error{
+	"cost": measureCosts, "steady": withFixture((*fixture).measureLag), "poll": withFixture((*fixture).measurePolls),
+}
+
+func withFixture(measure func(*fixture, context.Context, io.Writer) error) func(context.Context, options, io.Writer) error {
+	return func(ctx context.Context, o options, output io.Writer) error {
+		return runWithFixture(ctx, o, func(f *fixture) error { return measure(f, ctx, output) })
+	}
 }
 
 func main() {
@@ -42,8 +50,8 @@ func main() {
 	pflag.StringSliceVar(&o.interfaces, "interface", interfaceNames, "for cost: any of client, grpc and json")
 	pflag.IntSliceVar(&o.metadataSizes, "metadata-bytes", []int{64, keys.MaxUserMetadataBytes}, "sizes of each object's user metadata; steady uses the first")
 	pflag.IntVar(&o.callerCount, "callers", 1024, "for cost: puts in flight")
-	pflag.IntVar(&o.roundCount, "rounds", 3, "for cost: how often the kinds of puts alternate")
-	pflag.DurationVar(&o.duration, "duration", 2*time.Second, "for cost and poll: each measured interval")
+	pflag.IntVar(&o.roundCount, "rounds", 3, "for cost: how often the kinds of puts alternate, each on a new cluster")
+	pflag.DurationVar(&o.duration, "duration", 3*time.Second, "for cost and poll: each measured interval")
 	pflag.IntVar(&o.rate, "rate", 100_000, "for steady: labelled puts per second")
 	pflag.IntVar(&o.keyCount, "keys", 2_000_000, "for steady: the keys among which each put chooses at random")
 	pflag.IntVar(&o.steadyRangeCount, "steady-ranges", 0, "for steady: divide the keys into this many ranges first (default: only splits by load)")
@@ -78,14 +86,13 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) (err error) 
 	if err := o.validate(); err != nil {
 		return err
 	}
-	var cpus []int
 	if o.serverCPUs != "" {
-		if cpus, err = cpuset.Parse(o.serverCPUs); err != nil {
+		if o.cpus, err = cpuset.Parse(o.serverCPUs); err != nil {
 			return fmt.Errorf("--server-cpus: %w", err)
 		}
 	}
 	for _, name := range o.parts {
-		if err := runWithFixture(ctx, o, cpus, func(f *fixture) error { return parts[name](f, ctx, output) }); err != nil {
+		if err := parts[name](ctx, o, output); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 func newOptions() options {
 	return options{
-		parts: []string{"cost", "steady", "poll"}, interfaces: interfaceNames, metadataSizes: []int{64},
+		parts: []string{"cost", "steady", "poll"}, interfaces: []string{"client", "json"}, metadataSizes: []int{64},
 		keyCount: 10, callerCount: 1, rangeCount: 3, rate: 100, roundCount: 1, duration: 30 * time.Millisecond, steadyDuration: 200 * time.Millisecond,
 	}
 }

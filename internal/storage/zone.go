@@ -11,6 +11,8 @@ type Zone struct {
 	Start []byte
 	// IsCold keeps newly written files out of the cache.
 	IsCold bool
+	// HasPlainValues leaves the values of new files uncompressed, which saves most of the CPU of writing them.
+	HasPlainValues bool
 	// IsAppended lets a new file that overlaps no other skip the merges.
 	IsAppended bool
 	// IsTransient marks records that are read once, at boot, and soon deleted. Their files are not preloaded,

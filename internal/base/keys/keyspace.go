@@ -23,6 +23,8 @@ type Keyspace struct {
 	IsBackedUp bool
 	// IsCold keeps newly written files out of the engine's cache, because no foreground request reads them.
 	IsCold bool
+	// IsShortLived leaves the values uncompressed on disk, because they are deleted before the space repays the CPU.
+	IsShortLived bool
 }
 
 var (
@@ -33,7 +35,7 @@ var (
 	// History has the noncurrent versions and the delete markers.
 	History = &Keyspace{Name: "history", Start: UserEnd + "h", End: UserEnd + "i", IsBackedUp: true}
 	// Changes has the records of the change queue. A consumer reads them soon after they are written, so they are not cold.
-	Changes = &Keyspace{Name: "changes", Start: UserEnd + "q", End: UserEnd + "r", IsBackedUp: true}
+	Changes = &Keyspace{Name: "changes", Start: UserEnd + "q", End: UserEnd + "r", IsBackedUp: true, IsShortLived: true}
 
 	// Keyspaces lists all keyspaces in key order, and so Objects first. The bounds of stored backups
 	// depend on that order, so a new keyspace goes last.

@@ -52,7 +52,7 @@ func (s *fileSeries) prepareWriter(key []byte) (err error) {
 	}
 	options := s.options
 	zone, zoneSpan := s.engine.limits.zones.Find(key)
-	s.zoneEnd, options.IsHot = zoneSpan.End, options.IsHot && !zone.IsCold
+	s.zoneEnd, options.IsHot, options.HasPlainValues = zoneSpan.End, options.IsHot && !zone.IsCold, zone.HasPlainValues
 	s.writer, err = s.engine.files.NewWriter(s.engine.treeWriter.allocateFileID(), options)
 	return s.engine.damage.convertWriteError(err)
 }

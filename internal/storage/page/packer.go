@@ -21,6 +21,11 @@ func (p *Packer) Reset(targetBytes int, writePage func(*Builder) error) {
 	p.writePage, p.unmeasuredLimit, p.isMeasured = writePage, 0, true
 }
 
+// SetPlainValues turns the compression of values off or on. It must not be called within a page.
+func (p *Packer) SetPlainValues(isPlain bool) {
+	p.current.values.isAlwaysPlain, p.spare.values.isAlwaysPlain = isPlain, isPlain
+}
+
 // Add copies a record. It fails only if writePage does.
 func (p *Packer) Add(key, value []byte, isDelete bool) error {
 	switch b := &p.current; {

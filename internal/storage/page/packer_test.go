@@ -20,6 +20,19 @@ func packRecords(t testing.TB, packer *page.Packer, records []record, writePage 
 }
 
 func TestPackerFillsPagesLikeABuilder(t *testing.T) {
+	builtCount, packedCount := countVerifiedPages(t, new(page.Packer))
+	require.InEpsilon(t, builtCount, packedCount, 0.001)
+}
+
+func TestPackerKeepsPlainValuesIntact(t *testing.T) {
+	packer := new(page.Packer)
+	packer.SetPlainValues(true)
+	builtCount, packedCount := countVerifiedPages(t, packer)
+	require.Greater(t, packedCount, builtCount)
+}
+
+// countVerifiedPages returns how many pages a Builder and packer make of the same records, and checks those of packer.
+func countVerifiedPages(t *testing.T, packer *page.Packer) (expectedPageCount, pageCount int) {
 	// The ratio of decoded to encoded bytes jumps between the datasets, so some pages overflow.
 	var records []record
 	for _, dataset := range datasets {
@@ -27,12 +40,11 @@ func TestPackerFillsPagesLikeABuilder(t *testing.T) {
 		records = append(records, drawn[:min(len(drawn), 3000)]...)
 	}
 	records = sortRecords(records)
-	expectedPageCount, pageCount := 0, 0
 	encodePages(new(page.Builder), records, targetBytes, func([]byte, []record) { expectedPageCount++ })
 
 	var reader page.Reader
 	remaining := records
-	packRecords(t, new(page.Packer), records, func(builder *page.Builder) {
+	packRecords(t, packer, records, func(builder *page.Builder) {
 		encoded := builder.Finish(nil)
 		require.True(t, len(encoded) <= targetBytes || builder.Len() == 1)
 		require.NoError(t, reader.Reset(encoded))
@@ -46,5 +58,5 @@ func TestPackerFillsPagesLikeABuilder(t *testing.T) {
 		require.Equal(t, hasDeletions, builder.HasDeletions())
 	})
 	require.Empty(t, remaining)
-	require.InEpsilon(t, expectedPageCount, pageCount, 0.001)
+	return expectedPageCount, pageCount
 }

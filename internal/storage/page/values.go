@@ -19,6 +19,8 @@ type valueEncoder struct {
 	valueBytes int
 	shapes     []shape
 	isPlain    bool
+	// isAlwaysPlain outlasts reset.
+	isAlwaysPlain bool
 }
 
 func (e *valueEncoder) reset() { e.values, e.valueBytes, e.shapes = e.values[:0], 0, e.shapes[:0] }
@@ -28,6 +30,8 @@ func (e *valueEncoder) add(arena []byte, value cell, isDelete bool) {
 	var index int
 	if isDelete {
 		index = e.addWhole(shapeDeletion, value)
+	} else if e.isAlwaysPlain {
+		index = e.addWhole(shapeOpaque, value)
 	} else if index = e.tryAddMessage(arena, value); index < 0 {
 		index = e.addWhole(shapeOpaque, value)
 	}
@@ -100,6 +104,10 @@ func getOrdinalWidth(shapeCount, recordCount int) int {
 
 // update chooses the encoding and returns its size.
 func (e *valueEncoder) update(arena []byte) int {
+	if e.isAlwaysPlain {
+		e.isPlain = true
+		return e.getPlainBytes()
+	}
 	var s sizer
 	s.addParameter(len(e.shapes))
 	s.addPacked(len(e.values), getOrdinalWidth(len(e.shapes), len(e.values)))

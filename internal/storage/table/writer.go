@@ -22,6 +22,8 @@ type WriterOptions struct {
 	HasFilter bool
 	// IsHot makes the pages displace others from the cache. Otherwise they enter it only if there is space.
 	IsHot bool
+	// HasPlainValues leaves the values uncompressed.
+	HasPlainValues bool
 	// PageBytes is the target size of a page. The default is MaxPageBytes. A lower one wastes space,
 	// and gives tests many pages.
 	PageBytes int
@@ -82,6 +84,7 @@ func (s *Store) NewWriter(id ID, options WriterOptions) (*Writer, error) {
 	w.writerMemory = s.takeWriterMemory()
 	w.keyHashes = w.keyHashes[:0]
 	w.packer.Reset(options.PageBytes, w.writeBuiltPage)
+	w.packer.SetPlainValues(options.HasPlainValues)
 	return w, nil
 }
 

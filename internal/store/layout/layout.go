@@ -22,7 +22,7 @@ func listZones() (zones storage.Zones) {
 	}
 	zones = append(zones, storage.Zone{Start: []byte{keys.LocalPrefix + 1}, IsCold: true, IsAppended: true})
 	for _, keyspace := range keys.Keyspaces {
-		zones = append(zones, storage.Zone{Start: []byte(keyspace.Start), IsCold: keyspace.IsCold})
+		zones = append(zones, storage.Zone{Start: []byte(keyspace.Start), IsCold: keyspace.IsCold, HasPlainValues: keyspace.IsShortLived})
 	}
 	return zones
 }
