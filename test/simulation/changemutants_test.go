@@ -7,7 +7,7 @@ var changeMutants = []mutant{
 	{"change-needs-another-reason-to-read", simulationPackage, replace("store/writeop", " || HasChangeLabel(write) || hasVersioning(write)", " || hasVersioning(write)")},
 	{"change-of-delete-takes-no-number", simulationPackage, replace("store/writeop", "change.Revision = e.takeVersion()", "change.Revision = e.LastVersion")},
 	{"change-of-missing-key", simulationPackage, replace("store/writeop", " || object == nil && len(previous) == 0", "")},
-	{"change-label-is-not-forwarded", simulationPackage, replace("store/writeop", "d.EnqueuePrevious, ChangeLabel: string(arguments.GetChangeLabel()),", "d.EnqueuePrevious,")},
+	{"change-label-is-not-forwarded", "internal/store/writeop", replace("store/writeop", "d.EnqueuePrevious, ChangeLabel: string(arguments.GetChangeLabel()),", "d.EnqueuePrevious,")},
 	{"changes-are-not-in-snapshots", simulationPackage, replace("store/apply", "remainingSpans: GetSpans(state.Range)",
 		"remainingSpans: GetSpans(state.Range)[:max(1, len(GetSpans(state.Range))-1)]")},
 	{"changes-are-not-backed-up", simulationPackage, replace("base/keys", `End: UserEnd + "r", IsBackedUp: true`, `End: UserEnd + "r"`)},
@@ -18,7 +18,7 @@ var changeMutants = []mutant{
 	{"garbage-ignores-previous-of-changes", simulationPackage, replace("base/keys", "if len(c.Previous) > 0 {", "if false {")},
 	{"spans-have-gaps", "internal/cache", replace("cache", "if !request.HasChanges {\n\t\t\tspan.Start = bounds.Start", "if false {\n\t\t\tspan.Start = bounds.Start")},
 	{"new-change-is-not-reported", simulationPackage, replace("store", "case writeop.HasChangeLabel(write):", "case false:")},
-	{"new-leader-reports-no-changes", scenariosPackage, replace("store:startTracking", "m.changes.markUnknown(l)", "")},
+	{"unknown-change-queue-is-reported-as-empty", scenariosPackage, replace("store:markUnknown", "m.markStale(l)", "")},
 	{"merge-reports-no-changes", scenariosPackage, replace("store", "(command.Change != nil || command.Import != nil)", "command.Import != nil")},
 	{"full-change-queue-accepts-writes", scenariosPackage, replace("store", " && r.leader.changes.report.GetIsFull()", " && false")},
 }
