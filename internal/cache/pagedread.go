@@ -44,9 +44,6 @@ type pagePlan struct {
 	routingHash uint64
 	// staysInCell ends a page that has begun at the boundary of its cell.
 	staysInCell bool
-	// prefersLeader makes the first attempt of the first scan at the leader, after a ReadIndex round. That wakes an idle range.
-	// But in a busy one it waits for no fsync, whereas the witnesses' highest position is usually that of a write in flight.
-	prefersLeader bool
 }
 
 // pagedRead builds one page of a listing from consecutive ranges, with one read for each, so it reflects every write
@@ -112,15 +109,6 @@ func (p *pagedRead) startAttempt() {
 		// The page crosses more cells than it may be forwarded to.
 		p.finishPage(p.encodeToken())
 	} else if p.routeKey(p.key, p.plan.routingHash) != nil {
-		p.startScan()
-	}
-}
-
-func (p *pagedRead) startScan() {
-	p.isFallback = p.plan.prefersLeader && p.scanCount == 0 && p.retryCount == 0
-	if p.isFallback {
-		p.worker.fetcher.startFallback(&p.read)
-	} else {
 		p.startCheck()
 	}
 }

@@ -55,15 +55,9 @@ func (w *worker) startQueueListing(r request, l *queueListing, selection *wire.G
 		return
 	}
 	selection.StartKey, selection.EndKey, selection.MaxAckBytes = start, end, keys.MaxAckBytes
-	// A token that names a record, and not the start of a range, shows a consumer that is behind.
-	isBehind := false
-	if pageToken != "" && start != nil && l.records.Keyspace == keys.Changes {
-		_, suffix := keys.Changes.DecodeKey(start)
-		isBehind = suffix != nil
-	}
 	w.startPagedRead(r, l.buildMessage(pageToken, maxEntries), pagePlan{
 		listing: l, scan: &wire.Scan{Queue: selection}, startKey: start, endKey: end, maxItems: maxEntries,
-		routingHash: keys.Hash(start), staysInCell: true, prefersLeader: isBehind,
+		routingHash: keys.Hash(start), staysInCell: true,
 	})
 }
 
