@@ -83,6 +83,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [One client on several loops](client-loops.md)
 - [The cost of gRPC and HTTP/JSON](http-interfaces.md)
 - [Limits on what a client can make a node hold](client-limits.md)
+- [The change queue](change-queue.md)
 - [The garbage queue, and the gateway without a sweep](garbage-queue.md)
 - [S3 gateway: freeing bytes without locks](s3-gateway.md) (its sweep is superseded)
 - [S3 gateway: completing an upload without a transaction](s3-multipart-claim.md)

@@ -1,0 +1,54 @@
+# The change queue
+
+## Problem
+
+A create left no record, so notifications and replication could not be built. Polling by version does not work either: after a split it missed 100 of 100 puts.
+
+## Design
+
+A change is a dependent record like a garbage entry, keyed by the object's key and a revision. The two queues share the listing in the cache, the scan on the store, the acknowledging write, the limits on a page, the meter and the commands' paging. Both values end with the same time field, so the meter needs no case for either.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| A log of each range, or records by key? | By key | A log does not split with its keys, and its consumer would have to follow splits and merges. |
+| Does an acknowledgement remove all earlier revisions? | No, only those that it names | A caller that acknowledges out of order would lose changes. But the entries of one key are one write, so a failure leaves no gap. |
+| Which garbage waits for changes? | That from the oldest revision that any of the key's changes has | Withholding all garbage of a key with a change would never free the bytes of a busy key. The oldest change alone is not enough, because a later `DeleteVersion` can refer to an older object. |
+| How does a poll avoid empty ranges? | Leaders report a backlog, and `ListSpans` asks each cell's controller | A complete pass over 4,000 empty ranges takes 1 s and a core. The controller's answer takes 0.1 ms. |
+| What is limited? | The backlog of the ranges that a store leads | A limit per range bounds nothing, since ranges split. Exact counters would not survive a split without a scan. The engine's size alone includes acknowledged records, so it could refuse writes beside an empty queue. The leader therefore reads the first 64 records, and asks the engine only if there are more. |
+| What do acknowledgements announce to the witnesses? | One constant hash | A listing waits for the highest position anyway. A hash per record would evict those of objects. |
+
+## A promise that was wrong
+
+The first manual said that a repeated change is followed by all later ones, so a consumer that copies states ends with the newest. Writing the check for it showed otherwise. A consumer handles revisions 3 and 4 and crashes with their acknowledgement in flight. Its successor lists a page that ends after 3, and then that acknowledgement removes 4. No server can exclude a late message. So one `ConsumeChanges` repeats a failed acknowledgement instead of the listing, the manual promises only a queue without gaps, and the example copies the current object.
+
+## The consumer
+
+The runs of this table had 8 or 9 server CPUs on a busy Xeon machine, for 12 to 25 s each.
+
+| Version | Load | Lag p99 |
+| --- | --- | --- |
+| One worker per range, which gives up after 2 s and starts again | 100,000/s, random keys | 30 s. The last keys of a range were never reached. |
+| A worker unlocks the keys behind it, and others follow | the same | 0.25 s |
+| The same | 100,000/s, ascending keys | 3.9 s and rising. A page of 600 changes took 8 to 14 ms, and no second worker can help. |
+| Later pages are read at the leader | the same | 3.7 s |
+| 16 spans at once | 30,000/s in 4,000 ranges | 8.9 s |
+| 128 spans at once | the same | 2.0 s |
+
+The fourth row was a wrong guess: that a page waits for the fsync of the highest witnessed entry. With ReadIndex it took as long. The commit "Read the next page of a change backlog at the leader" has it, and the next one reverts it. Pages with different keys are now also handled concurrently, which is for slow handlers and was not measured alone. On 12 quiet cores the ascending load then had a lag p99 of 0.23 s.
+
+Tombstones were the expected bottleneck, and were not. In a profile at 100,000 changes/s, all scans took 1% of the CPU. An acknowledged record usually dies in its memtable, and the engine merges a zone whose base is empty at once.
+
+## Large objects
+
+A change has both objects, so a labelled put stores three times the bytes. With 8 KiB, the page encoder took half of the CPU. Storing changes uncompressed lowered a labelled put from 836 µs (750 to 847) to 700 (694 to 745). The rest is the objects' compression and the merges of a backlog. Storing `object` by reference would need every unlabelled put to read first.
+
+Two early results were artifacts. Alternating the kinds of puts on one cluster charged merges to whichever phase came next: the same plain put took 262 to 1,202 µs. And 64 MiB of keys fit a memtable, which absorbed the overwrites but not the changes. Each kind now has its own cluster and 256 MiB.
+
+## Writes without a label
+
+They pass two more checks of a nil pointer. `BenchmarkEngine` took 2.73, 2.61 and 2.84 µs per write before the feature, and 2.89, 2.78 and 2.64 after it, in alternating runs. The main workload was not compared.
+
+## Open
+
+- With 100,000 puts/s in 4,000 ranges, the cluster served only 86,000, and the lag p99 was 14 s. Listings are background work, so an overloaded cluster probably starves them. That was not profiled.
+- A consumer visits 128 spans per two round trips, so its lag grows with the number of ranges that have changes. A page that scans several ranges at once would remove that.
