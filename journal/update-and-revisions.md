@@ -69,4 +69,4 @@ object, order it by revision, and require that it keeps the Put's fields. They a
 
 The main workload ran at 20,000 operations per second with 100,000 keys, on two server CPUs of a busy machine, alternately. The server CPU per operation was
 71.4, 68.6 and 69.1 µs before the change, and 66.0, 67.5 and 70.8 µs after it. That noise hides a difference of 2%. In a profile of such a run, the functions that evaluate
-conditions, validate the new fields and decode revisions had under 0.2% of the samples together. The cost at saturation has not been measured.
+conditions, validate the new fields and decode revisions had under 0.2% of the samples together. [A later comparison](version-history.md#cost), together with Batch and version history, found 0.8%.

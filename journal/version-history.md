@@ -56,3 +56,18 @@ The Go client's core copies Put and Delete field by field, and at first dropped 
 
 [The figures](../docs/performance.md#version-history) of `BenchmarkLongHistory` show that a small put costs no more with a million versions than with a thousand. A promotion past
 500,000 tombstones held up its range for 25 ms. That seek cannot be bounded, because replicas have different tombstones and must get the same result.
+
+A small versioned put took 40.2 µs of server CPU against 30.8 µs for a conditional one, or 1.31 times as much. Those are the medians of three rounds of `benchmarks/changes` on 12
+server cores of a quiet AMD EPYC. With 8 KiB of metadata, one run on a busy Xeon gave 1.32. Small puts on that Xeon were worse: 1.6 twice and 2.0 once on two CPUs, and 2.0 on six.
+In a profile there, the memtable and the page encoding had the largest increases, because every versioned put adds a record while the conditional ones replace theirs.
+Raising `MaxCopyingWrites` from 64 to 1,024 changed nothing beyond the noise. Omitting the head's write would save one of three records, and lose the limit.
+
+For the main job, Update, Batch and version history together were compared with their parent d2c0435d. That Xeon's speed varies too much for alternating runs, so both ran at
+the same time on seven CPUs each, and changed sides after every run. The workload had 400,000 keys and 50,000 operations per second, with caches in their own processes.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Server µs per operation before | 43.99 | 42.90 | 43.59 | 43.18 | 43.79 | 42.58 |
+| After | 44.41 | 43.36 | 43.70 | 43.69 | 43.98 | 43.07 |
+
+The cost is 0.3% to 1.2%, and 0.8% on average. At saturation the fixed costs are spread over more operations, so the share may be higher there. That has not been measured.
