@@ -92,7 +92,8 @@ func (e *garbageEncoder) findRetainedRevision(owner []byte) uint64 {
 	}
 	defer view.Close()
 	revision, readBytes := uint64(math.MaxUint64), 0
-	changes := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: 1, MaxSkipCount: maxPageSteps})
+	// Acknowledged changes must withhold nothing, so their number has no limit. The engine remembers a long run of them for the next page.
+	changes := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: 1})
 	key, value := changes.Seek(span.Start)
 	for ; value != nil && readBytes < maxPageReadBytes; key, value = changes.Next() {
 		change := keys.DecodeChange(value)
