@@ -1,0 +1,188 @@
+#!/usr/bin/env bash
+# Does one machine's part of a benchmark on several machines. Run each command on all of them at the same time, in the
+# repository's root. benchmarks/README.md describes the commands and the variables.
+set -euo pipefail
+
+: "${HOST:?}" "${SERVERS:?}" "${GENERATORS:?}" "${DATA_DIRECTORY:?}" "${RESULT_DIRECTORY:?}" "${CERTS_DIRECTORY:?}"
+: "${ZEPHYR:=bin/zephyr}" "${FLEET:=bin/fleet}" "${WORKLOAD:=workloads/main.json}" "${LISTEN_HOST:=0.0.0.0}"
+: "${LAYOUT:=store store store cache+witness cache+witness cache+witness}" "${KEY_SCALE:=0.25}" "${LEAD_SECONDS:=8}"
+: "${STORE_FLAGS:=}" "${CACHE_FLAGS:=}" "${WITNESS_FLAGS:=}" "${COLOCATED_FLAGS:=}" "${FAULTS:=}"
+read -ra servers <<<"$SERVERS"
+read -ra generators <<<"$GENERATORS"
+read -ra layout <<<"$LAYOUT"
+cell_size=${#layout[@]}
+cell_count=$((${#servers[@]} / cell_size))
+mkdir -p "$DATA_DIRECTORY" "$RESULT_DIRECTORY"
+
+# find_index prints the index of HOST among its arguments, or -1.
+find_index() {
+  local hosts=("$@") index
+  for index in "${!hosts[@]}"; do
+    [[ ${hosts[index]} != "$HOST" ]] || { echo "$index"; return; }
+  done
+  echo -1
+}
+server_index=$(find_index "${servers[@]}")
+generator_index=$(find_index "${generators[@]}")
+cell=$((server_index / cell_size + 1))
+roles=""
+((server_index < 0)) || roles=${layout[server_index % cell_size]}
+
+# list_addresses CELL PATTERN PORT [COUNT] joins the addresses of the cell's first machines whose roles match PATTERN.
+list_addresses() {
+  local index
+  for index in "${!layout[@]}"; do
+    [[ ! ${layout[index]} =~ $2 ]] || echo "${servers[($1 - 1) * cell_size + index]}:$3"
+  done | sed -n "1,${4:-$cell_size}p" | paste -sd,
+}
+list_founders() { list_addresses "$1" 'store|colocated' 7411 3; }
+# Each machine has the caches of one cell as its endpoints.
+IFS=, read -ra endpoints <<<"$(list_addresses $(((server_index + generator_index + 1) % cell_count + 1)) 'cache|colocated' 7400)"
+connection=(--certs-dir "$CERTS_DIRECTORY" --endpoint "${endpoints[0]}")
+bench=("$ZEPHYR" bench --workload "$WORKLOAD" --key-scale "$KEY_SCALE" --certs-dir "$CERTS_DIRECTORY" "${endpoints[@]/#/--endpoint=}")
+
+# start_process NAME COMMAND... does nothing if the process was started and not killed since.
+start_process() {
+  local name=$1 pid_file=$DATA_DIRECTORY/$1.pid
+  shift
+  [[ ! -e $pid_file ]] || return 0
+  "$@" >>"$RESULT_DIRECTORY/$name.log" 2>&1 &
+  echo $! >"$pid_file"
+}
+
+# start_node ROLE PORT FLAG...
+start_node() {
+  local role=$1 port=$2 join
+  shift 2
+  join=$(list_founders "$cell")
+  ((cell == 1)) || join+=,$(list_founders 1)
+  start_process "$role" "$ZEPHYR" "$role" --name "$role-$HOST" --machine "$HOST" --zone "zone-$((server_index % 3))" --cell "$cell" \
+    --listen "$LISTEN_HOST:$((port + 1))" --advertise "$HOST:$((port + 1))" --http-listen "$LISTEN_HOST:$port" \
+    --certs-dir "$CERTS_DIRECTORY" --join "$join" "$@"
+}
+
+# shellcheck disable=SC2086 # The variables with flags are split on purpose.
+start_nodes() {
+  local role echo_peers=""
+  ((generator_index < 0)) || echo_peers=$(printf '%s:7440\n' "${servers[@]}" | paste -sd,)
+  start_process monitor "$FLEET" monitor --listen "$LISTEN_HOST:7440" --peers "$echo_peers" --roles "${roles:-generator}" \
+    --echo-rate $((1 + 50 * ${#servers[@]} / ${#generators[@]})) --output "$RESULT_DIRECTORY/samples.jsonl"
+  for role in ${roles//+/ }; do
+    case $role in
+    store) start_node store 7410 --data-dir "$DATA_DIRECTORY/store" $STORE_FLAGS ;;
+    colocated)
+      start_node store 7410 --data-dir "$DATA_DIRECTORY/store" --cache-name "cache-$HOST" --cache-listen "$LISTEN_HOST:7401" \
+        --cache-advertise "$HOST:7401" --cache-http-listen "$LISTEN_HOST:7400" $STORE_FLAGS $COLOCATED_FLAGS
+      ;;
+    witness) start_node witness 7420 --data-dir "$DATA_DIRECTORY/witness" $WITNESS_FLAGS ;;
+    cache) start_node cache 7400 $CACHE_FLAGS ;;
+    *) echo "LAYOUT has the unknown role $role" >&2 && exit 2 ;;
+    esac
+  done
+}
+
+# signal_processes SIGNAL PATTERN signals the processes that start_process has started, and whose names match PATTERN.
+signal_processes() {
+  local pid_file
+  for pid_file in "$DATA_DIRECTORY"/*.pid; do
+    [[ -e $pid_file && ${pid_file##*/} =~ $2 ]] || continue
+    kill "-$1" "$(<"$pid_file")" 2>/dev/null || true
+    [[ $1 != KILL ]] || rm "$pid_file"
+  done
+}
+
+sleep_until() { until ((EPOCHSECONDS >= $1)); do sleep 0.1; done; }
+
+# inject_faults START carries out the entries SECOND:HOSTS:ROLES:ACTION of FAULTS that concern this machine.
+inject_faults() {
+  local fault second hosts role_pattern action
+  for fault in $FAULTS; do
+    IFS=: read -r second hosts role_pattern action <<<"$fault"
+    [[ $HOST =~ ^($hosts)$ ]] || continue
+    sleep_until $(($1 + second))
+    if [[ $action == start ]]; then start_nodes; else signal_processes "$action" "$role_pattern"; fi
+  done
+}
+
+# wait_until COMMAND... repeats the command for up to 3 minutes.
+wait_until() {
+  local deadline=$((SECONDS + 180))
+  until "$@" 2>"$RESULT_DIRECTORY/last-error.txt"; do
+    ((SECONDS < deadline)) || { cat "$RESULT_DIRECTORY/last-error.txt" >&2 && exit 1; }
+    sleep 0.5
+  done
+}
+
+# agree_on_time NAME DELAY prints the Unix time DELAY seconds after generator 0 could first write to the cluster.
+agree_on_time() {
+  local key=zephyr-fleet/$1
+  write_time() { "$ZEPHYR" put "$key" --size $((EPOCHSECONDS + $1)) "${connection[@]}" >/dev/null; }
+  ((generator_index != 0)) || wait_until write_time "$2"
+  wait_until "$ZEPHYR" get "$key" --json "${connection[@]}" | sed -nE 's/.*"size": *"?([0-9]+).*/\1/p'
+}
+
+# The first machine of each cell creates the cell and imports its share of the keys.
+import_share() {
+  local join=()
+  ((cell == 1)) || join=(--join "$(list_founders 1)")
+  wait_until "$ZEPHYR" init --certs-dir "$CERTS_DIRECTORY" --stores "$(list_founders "$cell")" "${join[@]}"
+  has_all_caches() { (($("$ZEPHYR" status "${connection[@]}" | grep -c '^ *cache-') >= $(tr ' +' '\n' <<<"$LAYOUT" | grep -cE 'cache|colocated') * cell_count)); }
+  wait_until has_all_caches
+  "${bench[@]}" --preload-only --import --settle-timeout 10s --generator-count "$cell_count" --generator-index $((cell - 1)) "$@"
+}
+
+preload_cells() {
+  local index
+  ((server_index < 0 || server_index % cell_size > 0)) || import_share "$@"
+  for ((index = 0; generator_index <= 0 && index < cell_count; index++)); do
+    wait_until "$ZEPHYR" get "zephyr-bench/preload/$index" "${connection[@]}" >/dev/null
+  done
+}
+
+# fetch_from_nodes PATH SUFFIX saves the response of each local node.
+fetch_from_nodes() {
+  local port
+  for port in 7400 7410 7420; do
+    curl -sf --max-time 30 --cacert "$CERTS_DIRECTORY/ca.crt" --cert "$CERTS_DIRECTORY/admin.crt" --key "$CERTS_DIRECTORY/admin.key" \
+      --output "$RESULT_DIRECTORY/$port-$2" "https://$HOST:$port$1" &
+  done
+  wait
+}
+
+# observe_nodes NAME START SECONDS saves the metrics and a CPU profile of the local nodes.
+observe_nodes() {
+  sleep_until "$2"
+  fetch_from_nodes /metrics "$1-before.metrics"
+  fetch_from_nodes "/debug/pprof/profile?seconds=$3" "$1.pprof"
+  fetch_from_nodes /metrics "$1-after.metrics"
+  gzip -f "$RESULT_DIRECTORY"/*.metrics
+}
+
+# run_load NAME WARMUP_SECONDS SECONDS FLAG...
+run_load() {
+  local name=$1 warmup=$2 duration=$3 start
+  shift 3
+  start=$(agree_on_time "$name" "$LEAD_SECONDS")
+  if ((generator_index < 0)); then
+    inject_faults $((start + warmup))
+    ((cell > 1)) || [[ -n $FAULTS ]] || observe_nodes "$name" $((start + warmup)) "$duration"
+    sleep_until $((start + warmup + duration))
+    return
+  fi
+  ((generator_index > 0)) || echo "$((start + warmup)) $((start + warmup + duration))" >"$RESULT_DIRECTORY/$name.interval"
+  "${bench[@]}" --skip-preload --limits loaded-fleet --warmup "${warmup}s" --duration "${duration}s" --start-at "$start" \
+    --generator-count ${#generators[@]} --generator-index "$generator_index" --result "$RESULT_DIRECTORY/$name.json.gz" "$@" \
+    >/dev/null 2>"$RESULT_DIRECTORY/$name.log" || { tail -n 3 "$RESULT_DIRECTORY/$name.log" >&2 && exit 1; }
+  ((generator_index > 0)) || "$ZEPHYR" status --events "${connection[@]}" >"$RESULT_DIRECTORY/$name.status"
+}
+
+command=${1:?expected start, preload, run, stop or erase}
+shift
+case $command in
+start) start_nodes ;;
+preload) preload_cells "$@" ;;
+run) run_load "$@" ;;
+stop) signal_processes KILL . ;;
+erase) signal_processes KILL . && sleep 1 && rm -rf "$DATA_DIRECTORY/store" "$DATA_DIRECTORY/witness" ;;
+*) echo "unknown command $command" >&2 && exit 2 ;;
+esac
