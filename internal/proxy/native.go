@@ -39,7 +39,9 @@ func (h nativeHandler) handleCall(conn event.Conn, m *method.Method, request *wi
 		}
 		// The cache's envelope is not passed on: the shared client has obeyed its grant, and the excess waits in its queues.
 		*reply = wire.Message{CallId: callID, Body: reply.Body}
-		admission.WriteGrant(reply, loop.Now()-arrivedAt, 0, false)
+		if reply.GetError().GetMessage() != cutOffMessage { // Without a grant, the caller tries the caches itself.
+			admission.WriteGrant(reply, loop.Now()-arrivedAt, 0, 0)
+		}
 		conn.Send(reply)
 	}
 	if !conn.TryReserve(reservedBytes) {
@@ -53,8 +55,8 @@ func (h nativeHandler) handleCall(conn event.Conn, m *method.Method, request *wi
 		sendReply(reply)
 	}
 	if p.group.PickMember(m.GetTarget(request)) == h.index {
-		p.startCall(h.index, m, request, finishCall)
+		p.startCall(h.index, m, request, true, finishCall)
 	} else {
-		p.Submit(request, func(reply *wire.Message) { loop.Post(func() { finishCall(reply) }) })
+		p.submit(request, true, func(reply *wire.Message) { loop.Post(func() { finishCall(reply) }) })
 	}
 }

@@ -6,6 +6,7 @@
 package proxy
 
 import (
+	"runtime"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,11 @@ const (
 	// The client's limit on outstanding calls, which is fair among accounts, must apply before the memory budget,
 	// which is fair only among connections. So it allows one call per budgetBytesPerCall.
 	budgetBytesPerCall = 4 * callBytes
+	// The default number of loops is one per cpusPerLoop, up to maxDefaultLoopCount. A loop carries about 50,000 calls per
+	// second, and each further one passes more of them between threads.
+	cpusPerLoop, maxDefaultLoopCount = 4, 4
+
+	cutOffMessage = "the proxy has no connection to any cache"
 )
 
 // Config configures a Proxy.
@@ -50,6 +56,11 @@ type Proxy struct {
 	isClosed  atomic.Bool
 	// callCounts and failureCounts are indexed by method.Method.Index.
 	callCounts, failureCounts [method.MaxCount]prometheus.Counter
+}
+
+// GetDefaultLoopCount returns the number of loops for the machine's usable CPUs.
+func GetDefaultLoopCount() int {
+	return min(max(1, runtime.GOMAXPROCS(0)/cpusPerLoop), maxDefaultLoopCount)
 }
 
 // New returns a proxy, whose client starts to watch routing.
@@ -100,9 +111,13 @@ func (p *Proxy) Close() {
 // Submit takes ownership of request, a call of the method table. It calls done exactly once, on a loop, with a
 // reply that done may keep.
 func (p *Proxy) Submit(request *wire.Message, done func(reply *wire.Message)) {
+	p.submit(request, false, done)
+}
+
+func (p *Proxy) submit(request *wire.Message, isNative bool, done func(reply *wire.Message)) {
 	m := method.Find(request)
 	index := p.group.PickMember(m.GetTarget(request))
-	p.loops[index].Post(func() { p.startCall(index, m, request, func(reply *wire.Message) { done(reply.CloneVT()) }) })
+	p.loops[index].Post(func() { p.startCall(index, m, request, isNative, func(reply *wire.Message) { done(reply.CloneVT()) }) })
 }
 
 // SubmitAll implements httpapi.Backend.
@@ -112,12 +127,18 @@ func (p *Proxy) SubmitAll(requests []*wire.Message, done func(index int, reply *
 	}
 }
 
-// startCall must run on the loop with index. The reply is valid only until done returns.
-func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, done func(reply *wire.Message)) {
-	p.group.Members[index].Call(m, request, rpc.GetTimeout(request), func(reply *wire.Message) {
+// startCall must run on the loop with index. The reply is valid only until done returns. Only a native caller has
+// another way to the caches, so the others wait for their return.
+func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, isNative bool, done func(reply *wire.Message)) {
+	finishCall := func(reply *wire.Message) {
 		p.countReply(m, reply)
 		done(reply)
-	})
+	}
+	if member := p.group.Members[index]; isNative && member.IsCutOff() {
+		finishCall(rpc.NewError(wire.Code_CODE_UNAVAILABLE, cutOffMessage))
+	} else {
+		member.Call(m, request, rpc.GetTimeout(request), finishCall)
+	}
 }
 
 func (p *Proxy) countReply(m *method.Method, reply *wire.Message) {

@@ -23,11 +23,11 @@ const budgetBytes = 256 << 10
 
 // fixture is a client behind a proxy with two loops. Cache a of cell 1 has the buckets below "m", and cache b of cell 2 the others.
 type fixture struct {
-	t       *testing.T
-	world   *simloop.World
-	process *simloop.Process
-	proxy   *proxy.Proxy
-	client  *clientcore.Client
+	t                 *testing.T
+	world             *simloop.World
+	process, frontEnd *simloop.Process
+	proxy             *proxy.Proxy
+	client            *clientcore.Client
 	// senders has, for each cache, the connections on which it has received calls.
 	senders map[string]map[event.Conn]bool
 	// respond returns a cache's reply, or nil for none. The default returns the cache's address and the key as the value.
@@ -49,7 +49,8 @@ func newFixture(t *testing.T) *fixture {
 	for index, loop := range f.process.GetLoops() {
 		loop.Listen(rpc.Serve(f.proxy.Handlers()[index]))
 	}
-	f.client = clientcore.New(f.world.StartProcess("front-end"), clientcore.Config{CacheAddresses: []string{"a"}, ProxyAddress: "proxy"})
+	f.frontEnd = f.world.StartProcess("front-end")
+	f.client = clientcore.New(f.frontEnd, clientcore.Config{CacheAddresses: []string{"a"}, ProxyAddress: "proxy"})
 	f.world.RunFor(time.Second)
 	require.True(t, f.proxy.IsReady() && f.client.IsReady())
 	return f
@@ -72,7 +73,7 @@ func (f *fixture) startCache(address string) {
 		}
 		f.senders[address][conn] = true
 		if reply := f.respond(address, request); reply != nil {
-			admission.WriteGrant(reply, 0, 0, false)
+			admission.WriteGrant(reply, 0, 0, 0)
 			rpc.Reply(conn, request, reply)
 		}
 	})))
@@ -162,4 +163,31 @@ func TestCallsOfAStoppingProxySucceedAtTheCaches(t *testing.T) {
 	f.respond = echoKey
 	f.world.RunFor(time.Second)
 	assert.Equal(t, "a1", *result)
+}
+
+func TestProxyWithoutAnyConnectionIsBypassedUntilItHasOne(t *testing.T) {
+	f := newFixture(t)
+	runGets := func(duration time.Duration) (lastResult string) {
+		for range duration / (50 * time.Millisecond) {
+			result := f.startGet(&zephyrv1.GetRequest{Bucket: "clips", Key: "1"}, 0)
+			f.world.RunFor(50 * time.Millisecond)
+			lastResult = *result
+		}
+		return lastResult
+	}
+	setBlocked := func(isBlocked bool) {
+		for _, cache := range []string{"a", "b"} {
+			f.world.SetPartition("proxy", cache, isBlocked)
+		}
+	}
+	require.Equal(t, "a1", runGets(time.Second))
+	setBlocked(true)
+	require.Equal(t, "a1", runGets(6*time.Second))
+	connectionCount := len(f.senders["a"])
+	require.Equal(t, "a1", runGets(10*time.Second))
+	assert.LessOrEqual(t, len(f.senders["a"]), connectionCount+1, "the caller keeps its connection")
+
+	setBlocked(false)
+	runGets(15 * time.Second)
+	assert.Equal(t, 1, f.frontEnd.CountConnections())
 }

@@ -21,7 +21,7 @@ const (
 //
 // The proxy's client routes, batches, spends credit, hedges and retries. So an operation has one attempt here, with
 // its whole timeout, and the proxy's reply is final: a second layer of retries would multiply the load of an overloaded
-// cluster. Only the loss of the proxy makes the client bypass it. Until then it has no connection to any cache.
+// cluster. Only the loss of the proxy, or of all its connections, makes the client bypass it. Until then it has no connection to any cache.
 type proxyConn struct {
 	client *Client
 	logger *slog.Logger
@@ -74,8 +74,9 @@ func (p *proxyConn) handleReply(o *Operation, reply *wire.Message) {
 	p.inFlightCount--
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-o.sentAt)
 	switch {
-	case failure.GetCode() == wire.Code_CODE_UNAVAILABLE && reply.HeldMilliseconds == 0: // The connection has failed.
+	case failure.GetCode() == wire.Code_CODE_UNAVAILABLE && reply.HeldMilliseconds == 0: // The connection has failed, or those of the proxy.
 		o.isOutcomeUnknown = o.isWrite()
+		p.health.Penalize(o.sentAt, c.loop.Now())
 		p.startBypass()
 		c.resendOperation(o, failure, minCacheWait)
 	case failure != nil:
@@ -115,4 +116,14 @@ func (p *proxyConn) tryEndBypass() bool {
 	c.router.caches = nil // A closed connection would count as a failed one in the next bypass.
 	clear(c.router.cachesByAddress)
 	return true
+}
+
+// IsCutOff reports whether every connection to a cache has failed. A cache that is only slow keeps its connection.
+func (c *Client) IsCutOff() bool {
+	for _, cache := range c.router.caches {
+		if cache.peer.CheckResponsiveness() || cache.peer.GetLastError() == nil {
+			return false
+		}
+	}
+	return len(c.router.caches) > 0
 }

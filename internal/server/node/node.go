@@ -24,6 +24,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/h1server"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/net/transport"
+	"github.com/zephyrline/zephyr/internal/proxy"
 	"github.com/zephyrline/zephyr/internal/server/httpapi"
 )
 
@@ -153,7 +154,7 @@ func (n *node) startLoops() error {
 	}
 	if n.config.isProxy() { // It dials as a client does.
 		config.Address, config.IsClientOnly = "", true
-		loopCount = cmp.Or(n.config.Proxy.ThreadCount, clientcore.GetDefaultLoopCount())
+		loopCount = cmp.Or(n.config.Proxy.ThreadCount, proxy.GetDefaultLoopCount())
 	}
 	for range loopCount {
 		loop, err := transport.NewLoop(config)
