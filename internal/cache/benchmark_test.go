@@ -22,13 +22,13 @@ type instantLoop struct {
 	deferred []func()
 }
 
-func (l *instantLoop) GetPacingInterval() time.Duration  { return 0 }
-func (l *instantLoop) LimitIntakeInterval(time.Duration) {}
-func (l *instantLoop) GetIdentity() event.Identity       { return event.Identity{ClusterID: 1} }
-func (l *instantLoop) Now() time.Duration                { return time.Second }
-func (l *instantLoop) After(time.Duration, func())       {}
-func (l *instantLoop) RecycleMessage(*wire.Message)      {}
-func (l *instantLoop) Defer(callback func())             { l.deferred = append(l.deferred, callback) }
+func (l *instantLoop) GetPacingInterval() time.Duration { return 0 }
+func (l *instantLoop) SetIntakeInterval(time.Duration)  {}
+func (l *instantLoop) GetIdentity() event.Identity      { return event.Identity{ClusterID: 1} }
+func (l *instantLoop) Now() time.Duration               { return time.Second }
+func (l *instantLoop) After(time.Duration, func())      {}
+func (l *instantLoop) RecycleMessage(*wire.Message)     {}
+func (l *instantLoop) Defer(callback func())            { l.deferred = append(l.deferred, callback) }
 
 func (l *instantLoop) ReadClocks() (time.Duration, time.Time) { return time.Second, time.Unix(1, 0) }
 

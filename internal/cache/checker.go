@@ -37,6 +37,8 @@ type checker struct {
 	flusher *event.Trigger
 	open    []*checkBatch
 	pool    pool[checkBatch]
+	// onWait gets the round trip of each batch, less that of the idle path.
+	onWait func(wait time.Duration)
 }
 
 type checkBatch struct {
@@ -124,6 +126,7 @@ func (c *checker) flushBatches() {
 func (c *checker) handleReply(batch *checkBatch, reply *wire.Message) {
 	now := c.loop.Now()
 	batch.witness.health.RecordReply(batch.sentAt, now)
+	c.onWait(now - batch.sentAt - batch.witness.peer.GetPathRoundTrip())
 	bounds := reply.GetCheckResponse().GetBounds()
 	isFailed := len(bounds) != len(batch.waiters)
 	if isFailed {

@@ -207,7 +207,7 @@ func (c *fakeCluster) serveStore(store *fakeStore, conn event.Conn, message *wir
 		reply = c.serveWrite(store, message.GetWriteRequest())
 	}
 	if reply != nil {
-		admission.WriteGrant(reply, 0, 0, false) // The wait below is that in a socket.
+		admission.WriteGrant(reply, 0, 0, 0) // The wait below is that in a socket.
 		store.busyUntil = max(store.busyUntil, store.Now()) + store.serviceTime*time.Duration(len(message.GetReadRequest().GetKeys()))
 		store.After(store.busyUntil-store.Now(), func() { rpc.Reply(conn, message, reply) })
 	}

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/batching"
@@ -26,6 +28,16 @@ const (
 
 // loadMeter decides when a loop trades latency and hits for fewer packets, which are half of a crowded loop's work.
 type loadMeter struct {
+	loadWindowState
+	packets batching.PacketBudget
+	// publishedSendInterval is that of packets, for other threads.
+	publishedSendInterval atomic.Int64
+	// A request from lastSender at lastRequestAt is in the same packet as the previous one.
+	lastSender    event.Conn
+	lastRequestAt time.Duration
+}
+
+type loadWindowState struct {
 	windowStart time.Duration
 	// These count since windowStart. A point fetch is cheap if the store in this process has the key in memory.
 	// One for a range that this store lacks does not count, because a hint sends the next to another cache.
@@ -50,22 +62,33 @@ func (m *loadMeter) recordRequest(now, pacingInterval time.Duration) {
 	}
 }
 
+// recordSender counts the packets of clients, and keeps the intake of loop in step with their budget.
+func (m *loadMeter) recordSender(loop event.Loop, sender event.Conn) {
+	if now := loop.Now(); sender != m.lastSender || now != m.lastRequestAt {
+		m.lastSender, m.lastRequestAt = sender, now
+		if hasPeriodEnded := m.packets.RecordPacket(now); hasPeriodEnded {
+			m.publishedSendInterval.Store(int64(m.packets.GetSendInterval()))
+			loop.SetIntakeInterval(m.getIntakeInterval())
+		}
+	}
+}
+
 // recordGet estimates senderRate, and keeps the intake of loop in step with isDense.
 func (m *loadMeter) recordGet(loop event.Loop, sender replier) {
 	if m.getCount%senderSampleStride == 0 {
 		m.sampledSender = sender
-		loop.LimitIntakeInterval(m.getIntakeLimit())
+		loop.SetIntakeInterval(m.getIntakeInterval())
 	} else if sender == m.sampledSender {
 		m.sampledGetCount++
 	}
 	m.getCount++
 }
 
-func (m *loadMeter) getIntakeLimit() time.Duration {
+func (m *loadMeter) getIntakeInterval() time.Duration {
 	if m.isDense {
-		return batching.DenseIntakeInterval
+		return cmp.Or(m.packets.GetIntakeInterval(), batching.DenseIntakeInterval)
 	}
-	return 0
+	return m.packets.GetIntakeInterval()
 }
 
 // getReplyDelay returns how long the reply to r may wait for another to share a packet with.
@@ -97,7 +120,7 @@ func (m *loadMeter) finishWindow(now, pacingInterval time.Duration) {
 	m.senderRate += (float64(m.sampledGetCount)/(now-m.windowStart).Seconds() - m.senderRate) / shareSmoothing
 	isDense := m.senderRate >= denseSenderRate || m.isDense && m.senderRate >= sparseSenderRate
 	// Only the requests of different clients make a loop pace its intake.
-	*m = loadMeter{windowStart: now, cheapShare: m.cheapShare, senderRate: m.senderRate}
+	m.loadWindowState = loadWindowState{windowStart: now, cheapShare: m.cheapShare, senderRate: m.senderRate}
 	m.isCrowded = rate >= minRate && pacingInterval >= batching.CacheIntake.MaxInterval/2
 	m.isDense = m.isCrowded && isDense
 	if m.isCrowded && m.cheapShare >= minShare {

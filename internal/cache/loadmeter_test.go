@@ -51,9 +51,9 @@ type pacedLoop struct {
 	now, intakeLimit time.Duration
 }
 
-func (l *pacedLoop) Now() time.Duration                      { return l.now }
-func (l *pacedLoop) GetPacingInterval() time.Duration        { return batching.CacheIntake.MaxInterval }
-func (l *pacedLoop) LimitIntakeInterval(limit time.Duration) { l.intakeLimit = limit }
+func (l *pacedLoop) Now() time.Duration                    { return l.now }
+func (l *pacedLoop) GetPacingInterval() time.Duration      { return batching.CacheIntake.MaxInterval }
+func (l *pacedLoop) SetIntakeInterval(limit time.Duration) { l.intakeLimit = limit }
 
 func TestLoopHoldsRepliesToGetsOnlyIfOthersAreLikelyToJoinThem(t *testing.T) {
 	var meter loadMeter

@@ -22,6 +22,7 @@ var (
 	joinedMetric    = describeMetric("joined_fills_total", "Reads that waited for a fill that was already in flight.")
 	hedgesMetric    = describeMetric("hedged_fetches_total", "Fetches that were sent to a second replica.")
 	localMetric     = describeMetric("local_reads_total", "Lookups and scans in the replicas of the store in the cache's process.")
+	intervalMetric  = describeMetric("send_interval_seconds", "The longest time between two packets that a loop asks of its clients.")
 	entriesMetric   = describeMetric("entries", "Entries in the table.")
 	bytesMetric     = describeMetric("bytes", "Resident memory of the entry table.")
 	evictionsMetric = describeMetric("evictions_total", "Entries evicted from the table.")
@@ -63,6 +64,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter(joinedMetric, func(s *stats) *counter { return &s.joinedFills })
 	emitCounter(hedgesMetric, func(s *stats) *counter { return &s.hedgedFetches })
 	emitCounter(localMetric, func(s *stats) *counter { return &s.localReads })
+	var sendInterval int64
+	for _, w := range c.cache.workers {
+		sendInterval = max(sendInterval, w.load.publishedSendInterval.Load())
+	}
+	metrics <- prometheus.MustNewConstMetric(intervalMetric, prometheus.GaugeValue, time.Duration(sendInterval).Seconds())
 
 	if c.cache.entries != nil {
 		usage := c.cache.entries.GetUsage()

@@ -18,6 +18,9 @@ const rangeSweepInterval = time.Minute
 // router holds one loop's routing tables and outbound connections. Routes are hints: a wrong one
 // costs a retry.
 type router struct {
+	// onStoreWait is the admission.Sender.OnWait of each store.
+	onStoreWait func(wait time.Duration)
+
 	loop event.Loop
 	cell uint32
 
@@ -193,7 +196,7 @@ func (r *router) getStore(store *wire.Member) *storeClient {
 	client := r.stores[store.GetId()]
 	if client == nil {
 		client = newStoreClient(r.loop, store.GetId(), r.peers.GetMember(store))
-		r.stores[client.id] = client
+		r.stores[client.id], client.sender.OnWait = client, r.onStoreWait
 	}
 	return client
 }

@@ -36,7 +36,6 @@ type worker struct {
 
 	admitter   *admitter
 	limiter    limiter
-	senders    admission.SenderCounter
 	isStopping bool
 	// spanListingCount counts the calls of ListSpans that wait for controllers.
 	spanListingCount int
@@ -59,6 +58,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 	w.slowLog = slowLog{logger: config.Logger, threshold: settings.SlowRequestTime.Default}
 	w.admitter = newAdmitter(loop, config)
 	w.poller = newPoller(loop)
+	w.checker.onWait, w.router.onStoreWait = w.load.packets.RecordWait, w.load.packets.RecordWait
 	w.fetcher = newFetcher(w, config)
 	w.writer = newWriter(loop, w.router, &w.load, config)
 	w.getPool, w.writePool = newPool[get](config), newPool[write](config)
@@ -78,7 +78,7 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 		if conn.Role()&event.RoleNode == 0 {
 			message.HopCount = 0 // A forwarded request can pass the admission queue.
 		}
-		w.senders.RecordSender(conn, w.loop.Now())
+		w.load.recordSender(w.loop, conn)
 		w.load.recordRequest(w.loop.Now(), w.loop.GetPacingInterval())
 		w.handleRequest(conn, message)
 		w.loop.RecycleMessage(message)
@@ -129,9 +129,9 @@ func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) 
 	if page := reply.GetListReply(); page != nil {
 		w.admitter.recordPage(page)
 	}
-	admission.WriteGrant(reply, w.loop.Now()-r.arrivedAt, r.queueWait, w.senders.HasManySenders(w.loop.Now()))
+	admission.WriteGrant(reply, w.loop.Now()-r.arrivedAt, r.queueWait, w.load.packets.GetSendInterval())
 	reply.AffinityRequestRate = w.load.affinityRate
-	r.client.SendWithin(reply, delay)
+	r.client.SendWithin(reply, max(delay, w.load.packets.GetReplyDelay()))
 }
 
 // drain refuses new requests, and calls done once none is in flight.

@@ -52,6 +52,7 @@ type modelCell struct {
 	fleet             *fleet
 	id                uint32
 	stores, witnesses []*wire.Member
+	witnessProcesses  []*simloop.Process
 	// leaderZone has the controller and the leaders of all ranges.
 	leaderZone  int
 	term        uint64
@@ -64,6 +65,7 @@ func (f *fleet) startCell(id uint32) {
 	for zone := range zoneCount {
 		store := c.startMember("store", zone, 1, func(conn event.Conn, request *wire.Message) { c.serveStore(zone, conn, request) })
 		c.stores, c.witnesses = append(c.stores, store), append(c.witnesses, c.startMember("witness", zone, 1+zoneCount, c.serveWitness))
+		c.witnessProcesses = append(c.witnessProcesses, f.zones[zone][len(f.zones[zone])-1])
 		record.ControllerAddresses = append(record.ControllerAddresses, store.Address)
 		record.CacheAddresses = append(record.CacheAddresses, formatAddress("cache", id, zone))
 	}
@@ -113,7 +115,7 @@ func (c *modelCell) serveStore(zone int, conn event.Conn, request *wire.Message)
 }
 
 func replyWithGrant(conn event.Conn, request *wire.Message, heldTime time.Duration, reply *wire.Message) {
-	admission.WriteGrant(reply, heldTime, 0, false)
+	admission.WriteGrant(reply, heldTime, 0, 0)
 	rpc.Reply(conn, request, reply)
 }
 

@@ -45,6 +45,8 @@ type fleetConfig struct {
 	maxInFlightCost int
 	// isOpenLoop makes a client whose loop is late catch up with its arrivals, and count that delay as latency.
 	isOpenLoop bool
+	// hasSharedWitnesses puts each witness on the machine of its zone's cache, which then has two loops instead of four.
+	hasSharedWitnesses bool
 }
 
 // fleet is open-loop clients, and cells of three caches, one per zone.
@@ -128,7 +130,7 @@ func (f *fleet) startServer(address string, zone int) *simloop.Process {
 func (f *fleet) startCache(record *wire.Cell, zone int) *cache.Cache {
 	process := f.startServer(record.CacheAddresses[zone], zone)
 	loops := []event.Loop{process.Loop}
-	for !f.machine.IsSingleCore && len(loops) < 4 {
+	for !f.machine.IsSingleCore && len(loops) < 4 && (!f.hasSharedWitnesses || len(loops) < 2) {
 		loops = append(loops, process.AddLoop())
 	}
 	started, err := cache.New(loops, cache.Config{
@@ -141,6 +143,9 @@ func (f *fleet) startCache(record *wire.Cell, zone int) *cache.Cache {
 		loop.Listen(countingHandler{rpc.Serve(started.Handlers()[index]), f})
 	}
 	process.SetMachine(f.machine)
+	if f.hasSharedWitnesses {
+		f.cells[record.Id-1].witnessProcesses[zone].ShareMachine(process)
+	}
 	f.caches = append(f.caches, process)
 	return started
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"testing"
@@ -16,6 +17,7 @@ import (
 
 var (
 	shapeDivisor    = flag.Int("shape-divisor", 25, "the factor by which a shape has fewer machines and clients, and slower caches")
+	measuredDivisor = flag.Int("measured-divisor", 8, "shape-divisor for measuredMachine")
 	maxDatagramWait = flag.Duration("max-datagram-wait", 250*time.Millisecond, "the queue beyond which the caches' machines of a shape drop datagrams")
 )
 
@@ -43,6 +45,13 @@ var (
 		IterationTime: 15 * time.Microsecond, MessageTime: 5 * time.Microsecond,
 		StealShare: 0.3, StealSlice: 3 * time.Millisecond,
 	}
+	// measuredMachine has four cores for a cache and a witness, with the costs of journal/fleet-runs.md.
+	measuredMachine = simloop.Machine{
+		PacketTime: 5 * time.Microsecond, PeerTime: 12 * time.Microsecond, PeerWindow: 200 * time.Microsecond, LoopbackTime: time.Microsecond,
+		KibibyteTime: 2 * time.Microsecond, HandshakeTime: 300 * time.Microsecond,
+		IterationTime: 15 * time.Microsecond, MessageTime: 5 * time.Microsecond,
+		StealShare: 0.1, StealSlice: 3 * time.Millisecond,
+	}
 )
 
 func slowDownMachine(m simloop.Machine, factor int) simloop.Machine {
@@ -56,7 +65,9 @@ func slowDownMachine(m simloop.Machine, factor int) simloop.Machine {
 type shape struct {
 	cacheMachine                    simloop.Machine
 	rate, machineCount, clientCount int
-	hasProxies                      bool
+	hasProxies, hasSharedWitnesses  bool
+	// divisor, unless it is 0, replaces shapeDivisor.
+	divisor int
 }
 
 var (
@@ -67,10 +78,11 @@ var (
 // startShape returns a fleet that has had the load of s for two seconds, and the first process of each front end's
 // machine, which is its proxy. Each connection has the load that it has at the full size.
 func startShape(t *testing.T, s shape) (f *fleet, hosts []*simloop.Process) {
-	divisor := *shapeDivisor
+	divisor := cmp.Or(s.divisor, *shapeDivisor)
 	s.cacheMachine.MaxDatagramWait = *maxDatagramWait
 	f = newFleet(t, fleetConfig{
 		cellCount: 1, clientCount: s.clientCount / divisor, rangeCount: 12, machine: slowDownMachine(s.cacheMachine, divisor), isOpenLoop: true,
+		hasSharedWitnesses: s.hasSharedWitnesses,
 	})
 	f.world.EnableDatagrams(simloop.DatagramFaults{})
 	const warmUpRateDivisor = 10 // The handshakes of a cold start are the subject of other tests.
@@ -129,6 +141,15 @@ func TestShapesAreServedWithoutErrorsOrExtraLoad(t *testing.T) {
 			f.assertSteadyService(t.Name())
 		})
 	}
+}
+
+// A send interval that follows only the clients' own waits lets the caches' calls to their stores queue until they shed.
+func TestDirectClientsAreServedOnMeasuredMachines(t *testing.T) {
+	t.Parallel()
+	s := directShape
+	s.cacheMachine, s.hasSharedWitnesses, s.divisor = measuredMachine, true, *measuredDivisor
+	f, _ := startShape(t, s)
+	f.assertSteadyService(t.Name())
 }
 
 // With these machines, the hedges, pings and retries of the third version leave it less than half of the goodput.

@@ -10,7 +10,7 @@ import (
 type Grant struct {
 	// heldTime is 0 if the receiver is of a release without credit.
 	heldTime, queueWait time.Duration
-	hasManySenders      bool
+	sendInterval        time.Duration
 	// isDelivered is false after a timeout, when the request may still be on its way.
 	isDelivered bool
 	isSuccess   bool
@@ -19,21 +19,21 @@ type Grant struct {
 }
 
 // WriteGrant sets the grant of reply. The receiver has had the request for heldTime, of which it has waited for
-// queueWait in a Queue. hasManySenders is that of its SenderCounter.
-func WriteGrant(reply *wire.Message, heldTime, queueWait time.Duration, hasManySenders bool) {
+// queueWait in a Queue. sendInterval is the least time between two packets of the sender.
+func WriteGrant(reply *wire.Message, heldTime, queueWait, sendInterval time.Duration) {
 	reply.HeldMilliseconds = uint32(heldTime/time.Millisecond) + 1
-	reply.QueueWaitMilliseconds, reply.HasManySenders = uint32(queueWait/time.Millisecond), hasManySenders
+	reply.QueueWaitMilliseconds, reply.SendIntervalMilliseconds = uint32(queueWait/time.Millisecond), uint32(sendInterval/time.Millisecond)
 }
 
 // ReadGrant returns the grant of reply. A refusal by a release without credit counts as the longest wait.
 func ReadGrant(reply *wire.Message) Grant {
 	grant := Grant{
-		heldTime:       time.Duration(reply.HeldMilliseconds) * time.Millisecond,
-		queueWait:      time.Duration(reply.QueueWaitMilliseconds) * time.Millisecond,
-		hasManySenders: reply.HasManySenders,
-		isDelivered:    true,
-		replyBytes:     countReplyBytes(reply),
-		isSuccess:      reply.GetError() == nil,
+		heldTime:     time.Duration(reply.HeldMilliseconds) * time.Millisecond,
+		queueWait:    time.Duration(reply.QueueWaitMilliseconds) * time.Millisecond,
+		sendInterval: time.Duration(reply.SendIntervalMilliseconds) * time.Millisecond,
+		isDelivered:  true,
+		replyBytes:   countReplyBytes(reply),
+		isSuccess:    reply.GetError() == nil,
 	}
 	if grant.heldTime == 0 {
 		code := reply.GetError().GetCode()

@@ -17,9 +17,10 @@ const (
 	fullBatchCost, heavyFlowCost = 16 * packetCost, 16
 	// A flow has a limit until it has not been late for flowLifetime, and at most maxFlowCount flows have one.
 	flowLifetime, maxFlowCount = time.Second, 1024
-	// The send interval is sendIntervalFactor times a packet's wait beyond packetWaitTarget, up to maxSendInterval.
-	// Beyond twice pipelineTarget it grows with the square, so that a few waits in turn stay within an attempt's timeout.
-	packetWaitTarget, sendIntervalFactor, maxSendInterval = 25 * time.Millisecond, 3, 1500 * time.Millisecond
+	// A packet's own interval differs from the send interval by up to intervalJitterPercent.
+	intervalJitterPercent = 25
+	// maxSendInterval bounds the send interval that timeouts cause.
+	maxSendInterval = 1500 * time.Millisecond
 	// A round trip includes up to ownIterationCount iterations of the sender's loop, which no credit can shorten.
 	ownIterationCount = 3
 	// replySmoothing is the inverse weight of a reply in Sender.replyBytes.
@@ -54,6 +55,9 @@ type SenderConfig[T any] struct {
 // so a lost datagram or a request that waits for a leader holds none, and a timeout returns none. A flow that has waited
 // in a Queue of the receiver gets a limit of its own, which counts its requests until their replies.
 type Sender[T any] struct {
+	// OnWait, if set, gets the round trip of each packet, less that of the idle path and the receiver's held time.
+	OnWait func(wait time.Duration)
+
 	config SenderConfig[T]
 	queue  *Queue[waitingItem[T]]
 	// server runs serve at the end of an iteration, and timer after SweepInterval.
@@ -70,8 +74,12 @@ type Sender[T any] struct {
 	sentAt, returnedAt time.Duration
 	// roundTrip is that of the latest reply, without the time for which the receiver has held it.
 	roundTrip time.Duration
-	// sendInterval is the least time between two packets. It follows packetWait, that of the packet from pacedPacketAt.
-	sendInterval, packetWait, pacedPacketAt time.Duration
+	// sendInterval is the least time between two packets: that of the latest grant, or more after the timeout at backedOffAt.
+	sendInterval, backedOffAt time.Duration
+	// intervalPercent scales sendInterval after each packet at random, or all senders would come to send at once.
+	intervalPercent int
+	// sampledPacketAt is the sentAt of the latest packet for which OnWait was called.
+	sampledPacketAt time.Duration
 	// replyBytes is the moving average of the size of a reply, by the kind of its request. That size costs credit too.
 	replyBytes [kindCount]int
 
@@ -130,10 +138,30 @@ func (s *Sender[T]) TrySpend(work Work) (ticket Ticket, isSpent bool) {
 	return s.spend(work), true
 }
 
+// TrySpendEarly is like TrySpend, for work that is worth a packet before the end of the send interval. The waiting
+// requests join that packet.
+func (s *Sender[T]) TrySpendEarly(work Work) (ticket Ticket, isSpent bool) {
+	work.Deadline = 0
+	if s.checkCredit(work) != Started {
+		return Ticket{}, false
+	}
+	s.scheduleService()
+	return s.spend(work), true
+}
+
 // Enqueue passes item to Send or Shed, at the end of this iteration or later.
 func (s *Sender[T]) Enqueue(work Work, item T) {
 	s.queue.Push(work, waitingItem[T]{work, item}, s.config.Loop.Now())
 	s.server.Schedule()
+}
+
+// GetSendInterval returns the least time between two packets.
+func (s *Sender[T]) GetSendInterval() time.Duration { return s.sendInterval }
+
+// IsFlowWaiting reports whether the flow of work has enough requests for its limit to hold some back.
+func (s *Sender[T]) IsFlowWaiting(work Work) bool {
+	f := s.findFlow(work.getFlowKey())
+	return f != nil && (float64(f.usedCost) >= min(f.window.limit, heavyFlowCost) || s.queue.flows[work.getFlowKey()] != nil)
 }
 
 // Peek returns the waiting item that has the next turn. There must be one.
@@ -148,6 +176,10 @@ func (s *Sender[T]) Extract(isSelected func(item T) bool) (items []T) {
 }
 
 func (s *Sender[T]) getUsedCost() int { return s.spentCost - s.returnedCost }
+
+func (s *Sender[T]) getNextPacketAt() time.Duration {
+	return s.sentAt + s.sendInterval*time.Duration(s.intervalPercent)/100
+}
 
 func (s *Sender[T]) findFlow(key uint64) *flowCredit {
 	if len(s.flows) == 0 {
@@ -173,7 +205,8 @@ func (s *Sender[T]) hasCredit(deadline time.Duration) bool {
 	if now == s.sentAt {
 		return freeCost > 0
 	}
-	isDue := now >= s.sentAt+s.sendInterval || min(backlog, freeCost) >= fullBatchCost || deadline <= s.sentAt+s.sendInterval+SweepInterval
+	dueAt := s.getNextPacketAt()
+	isDue := now >= dueAt || min(backlog, freeCost) >= fullBatchCost || deadline <= dueAt+SweepInterval
 	return isDue && freeCost >= min(packetCost+backlog, packetCost+limit/2, limit)
 }
 
@@ -187,7 +220,10 @@ func (s *Sender[T]) spend(work Work) Ticket {
 		s.aloneCost = 0 // The latency of a large packet shows the bandwidth.
 	}
 	if now != s.sentAt {
-		s.sentAt, cost = now, cost+packetCost
+		s.sentAt, s.intervalPercent, cost = now, 100, cost+packetCost
+		if s.sendInterval > 0 {
+			s.intervalPercent += s.config.Loop.Rand().IntN(2*intervalJitterPercent+1) - intervalJitterPercent
+		}
 	}
 	s.spentCost += cost
 	s.ticketCount++
@@ -248,36 +284,26 @@ func (s *Sender[T]) adjustPipeline(ticket *Ticket, grant Grant, now time.Duratio
 	// Version 4 does not say how long it has held a request, and a commit can take that long.
 	s.roundTrip = max(0, now-ticket.sentAt-cmp.Or(grant.heldTime, maxBaseLatency))
 	wait := max(0, s.roundTrip-s.config.Peer.GetPathRoundTrip()-ownIterationCount*s.config.Peer.GetLoopLateness())
-	s.adjustSendInterval(ticket, wait, grant.hasManySenders)
+	if !s.config.IgnoresSendInterval && ticket.sentAt > s.backedOffAt {
+		s.sendInterval = grant.sendInterval
+	}
+	if s.OnWait != nil && ticket.sentAt > s.sampledPacketAt {
+		s.sampledPacketAt = ticket.sentAt
+		s.OnWait(s.roundTrip - s.config.Peer.GetPathRoundTrip())
+	}
 	if grant.queueWait > queueTarget { // More credit would only lengthen that queue.
 		passage.Cost = 0
 	}
-	passage.IsAlone = ticket.spentCost == s.aloneCost && !grant.hasManySenders
+	passage.IsAlone = ticket.spentCost == s.aloneCost && grant.sendInterval == 0
 	s.pipeline.RecordLatency(passage, s.getUsedCost(), wait, now)
 	s.queue.batchDelay = s.sendInterval + 2*(s.pipeline.baseLatency+s.config.Peer.GetPathRoundTrip())
 }
 
 // backOff doubles the send interval once for all requests that time out together, which a mere pause also causes.
 func (s *Sender[T]) backOff(ticket *Ticket, now time.Duration) {
-	if ticket.sentAt > s.pacedPacketAt && !s.config.IgnoresSendInterval {
-		s.pacedPacketAt, s.packetWait, s.sendInterval = now, now-ticket.sentAt, min(max(2*s.sendInterval, MaxStandingWait), maxSendInterval)
+	if ticket.sentAt > s.backedOffAt && !s.config.IgnoresSendInterval {
+		s.backedOffAt, s.sendInterval = now, min(max(2*s.sendInterval, MaxStandingWait), maxSendInterval)
 	}
-}
-
-// adjustSendInterval takes the wait of a packet. A single long one shows only a pause.
-func (s *Sender[T]) adjustSendInterval(ticket *Ticket, wait time.Duration, hasManySenders bool) {
-	if ticket.sentAt <= s.pacedPacketAt || s.config.IgnoresSendInterval {
-		return
-	}
-	s.pacedPacketAt = ticket.sentAt
-	if hasManySenders && min(wait, s.packetWait) > packetWaitTarget {
-		excess := float64(min(wait, s.packetWait) - packetWaitTarget)
-		interval := min(time.Duration(sendIntervalFactor*excess*max(1, excess/float64(2*pipelineTarget))), maxSendInterval)
-		s.sendInterval = (s.sendInterval + interval) / 2
-	} else {
-		s.sendInterval = 0
-	}
-	s.packetWait = wait
 }
 
 func (s *Sender[T]) adjustFlow(ticket *Ticket, wait, now time.Duration) {
@@ -333,6 +359,9 @@ func (s *Sender[T]) serve() {
 	})
 	if s.queue.IsEmpty() {
 		return
+	}
+	if delay := s.getNextPacketAt() - now; delay > 0 && delay < SweepInterval {
+		s.timer.ScheduleAfter(delay)
 	}
 	s.timer.ScheduleAfter(SweepInterval)
 	if isFull && s.getUsedCost() > 0 && now-s.returnedAt >= SweepInterval+2*s.roundTrip+s.sendInterval {

@@ -36,7 +36,7 @@ func newSenderFixture() *senderFixture {
 	f.receiver.Listen(rpc.Serve(simloop.HandlerFunc(func(conn event.Conn, request *wire.Message) {
 		f.serve(request.HopCount, func(heldTime, queueWait time.Duration) {
 			reply := &wire.Message{}
-			admission.WriteGrant(reply, heldTime, queueWait, false)
+			admission.WriteGrant(reply, heldTime, queueWait, 0)
 			rpc.Reply(conn, request, reply)
 		})
 	})))
@@ -154,19 +154,4 @@ func TestDistanceShedsNothing(t *testing.T) {
 	f.runLoad(3*time.Second, 50)
 	require.Empty(t, f.shedCounts)
 	require.Less(t, f.longestWaits[heavyAccount], time.Millisecond)
-}
-
-func TestOnlyMoreThanAFewConnectionsAreManySenders(t *testing.T) {
-	loop := simloop.NewWorld(1).StartProcess("node")
-	var counter admission.SenderCounter
-	var conns []event.Conn
-	for range 9 {
-		require.False(t, counter.HasManySenders(time.Second))
-		conns = append(conns, loop.Dial("peer", event.AnyNode, nil))
-		for _, conn := range conns {
-			counter.RecordSender(conn, time.Second)
-		}
-	}
-	require.True(t, counter.HasManySenders(2*time.Second))
-	require.False(t, counter.HasManySenders(3*time.Second))
 }

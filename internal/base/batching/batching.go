@@ -8,6 +8,8 @@
 // There are two stages: a cache's [Intake] and a store's proposal [Rounds]. Witnesses, and the reads of
 // a store, get batches from the first and add no delay. A crowded cache moves a write's wait for its round
 // from the store to itself ([GetWriteDelay]). journal/batching.md has the gain of each delay.
+//
+// Those delays are too short where packets queue between machines. A cache's [PacketBudget] then sets longer ones.
 package batching
 
 import "time"
@@ -34,20 +36,14 @@ const (
 	FollowerApplyDelay = 20 * time.Millisecond
 	// LatencyPerClientTick divides the mean latency of a client's calls to give the interval of its loop.
 	LatencyPerClientTick = 8
-	MinClientDelay       = 250 * time.Microsecond
-	// UnqueuedLatency is the mean latency of gets up to which a cache's packets do not queue. See GetClientDelay.
-	UnqueuedLatency = 4 * time.Millisecond
+	// MinClientDelay is how long a call on a busy connection waits for others.
+	MinClientDelay = 250 * time.Microsecond
+	// CrowdedClientDelay replaces it if the cache is crowded.
+	CrowdedClientDelay = 500 * time.Microsecond
 
 	// rateTimeConstant is how long the mean arrival rate remembers an arrival.
 	rateTimeConstant = 100 * time.Millisecond
 )
-
-// GetClientDelay returns how long a call may wait for others to the same cache. It is the excess of the
-// cache's mean latency: a fast cache loses nothing, and one whose packets queue gets far
-// fewer, which shortens that queue by more than the delay. journal/fleet-hops.md has the measurements.
-func GetClientDelay(meanLatency time.Duration) time.Duration {
-	return max(meanLatency-UnqueuedLatency, MinClientDelay)
-}
 
 // pacer derives the interval of a stage from a moving average of its arrival rate.
 type pacer struct {

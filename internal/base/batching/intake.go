@@ -12,8 +12,8 @@ import (
 // however many requests it sends: it forms batches by itself.
 type Intake struct {
 	Stage Stage
-	// Limit, unless it is 0, shortens the time between two reads. See DenseIntakeInterval.
-	Limit time.Duration
+	// FixedInterval, unless it is 0, is the time between two reads. See DenseIntakeInterval and PacketBudget.
+	FixedInterval time.Duration
 
 	pacer      pacer
 	lastReadAt time.Duration
@@ -27,10 +27,10 @@ func (i *Intake) RecordRead(now time.Duration, connectionCount int) {
 	}
 }
 
-// GetInterval returns the time between two reads without Limit.
+// GetInterval returns the time between two reads without FixedInterval.
 func (i *Intake) GetInterval() time.Duration { return i.pacer.interval }
 
 // GetNextReadAt returns the earliest time at which to read the inbound connections again.
 func (i *Intake) GetNextReadAt() time.Duration {
-	return i.lastReadAt + min(i.pacer.interval, cmp.Or(i.Limit, i.pacer.interval))
+	return i.lastReadAt + cmp.Or(i.FixedInterval, i.pacer.interval)
 }

@@ -30,8 +30,8 @@ type Loop interface {
 	// GetPacingInterval returns how long the loop now lets requests wait so that they form batches.
 	// It is 0 at a low load, and so tells whether a delay is worth its saving. See package batching.
 	GetPacingInterval() time.Duration
-	// LimitIntakeInterval makes the loop read its inbound connections at least every limit. 0 removes the limit.
-	LimitIntakeInterval(limit time.Duration)
+	// SetIntakeInterval makes the loop read its inbound connections every interval. With 0, that follows their rate.
+	SetIntakeInterval(interval time.Duration)
 	// Rand returns the loop's random source, which is seeded anew in each process.
 	Rand() *rand.Rand
 

@@ -14,7 +14,7 @@ const (
 	// A connection is busy while the mean gap between its requests is below busyGapFactor times
 	// the delay, so that a held request has a fair chance of being joined by another.
 	busyGapFactor = 3
-	// smoothing is the number of gaps or latencies that a mean averages over.
+	// smoothing is the number of gaps that a mean averages over.
 	smoothing = 16
 	// concurrencyWindow is how long a peak of outstanding operations is remembered, at least.
 	concurrencyWindow = 50 * time.Millisecond
@@ -43,7 +43,6 @@ type batcher struct {
 type batch struct {
 	operations   []*Operation
 	timer        *event.Trigger
-	meanLatency  time.Duration
 	lastSubmitAt time.Duration
 	// meanGap is in units of the busy gap at each arrival, so a rising delay does not make a connection busy by itself.
 	meanGap float64
@@ -55,7 +54,10 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 		cache.sendAttempt(o)
 		return
 	}
-	delay := min(batching.GetClientDelay(cache.batch.meanLatency), b.maxDelay)
+	delay := min(batching.MinClientDelay, b.maxDelay)
+	if cache.offer.requestRate != 0 {
+		delay = min(batching.CrowdedClientDelay, b.maxDelay)
+	}
 	isBusy := b.recordArrival(&cache.batch, delay)
 	switch {
 	case b.recordConcurrency(outstandingCount):
@@ -67,14 +69,6 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 		b.flush(cache)
 	}
 	cache.sendAttempt(o)
-}
-
-// recordReply records the end of an attempt of o. Writes and LIST pages are slow on an idle cache too.
-func (b *batcher) recordReply(cache *cacheConn, o *Operation) {
-	if state := &cache.batch; o.message.GetGet() != nil {
-		latency := min(b.loop.Now()-o.sentAt, batching.UnqueuedLatency+b.maxDelay)
-		state.meanLatency += (latency - state.meanLatency) / smoothing
-	}
 }
 
 func (b *batcher) recordArrival(state *batch, delay time.Duration) (isBusy bool) {

@@ -47,20 +47,6 @@ func TestBusyConnectionBatchesWithinDelay(t *testing.T) {
 	require.LessOrEqual(t, maxDelay, batching.MinClientDelay+schedulingTolerance)
 }
 
-func TestBatchDelayFollowsTheReadLatency(t *testing.T) {
-	f := newFixture(t, Config{})
-	const slowLatency = 12 * time.Millisecond
-	f.world.SetLatency(simloop.Interval{Min: slowLatency, Max: slowLatency})
-	const requestCount = 2000
-	f.runLoad(requestCount, time.Millisecond, func(index int) { f.startGet("videos", index) })
-	f.waitForResults(requestCount)
-	writeTimes := map[time.Duration]bool{}
-	for _, request := range f.received {
-		writeTimes[request.arrivedAt] = true
-	}
-	require.Less(t, len(writeTimes), requestCount/2)
-}
-
 func TestIndependentArrivalsRarelyCountAsWaitingCallers(t *testing.T) {
 	const arrivalCount, meanGap, latency = 20_000, 500 * time.Microsecond, 20 * time.Millisecond
 	world := simloop.NewWorld(1)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -16,7 +17,7 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultMaxBatchDelay  = 12 * time.Millisecond
+	DefaultMaxBatchDelay  = batching.CrowdedClientDelay
 	DefaultMaxOutstanding = 1 << 16
 	DefaultMaxDirectCells = 128
 )
@@ -193,7 +194,6 @@ func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wir
 
 func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	o, cache, failure := ended.operation, ended.cache, reply.GetError()
-	c.batcher.recordReply(cache, o)
 	if reply.HeldMilliseconds > 0 { // Otherwise the failure is local, or the cache is of version 4.
 		c.router.recordOffer(cache, o.cell, reply.AffinityRequestRate)
 	}
@@ -220,8 +220,8 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 		c.finishOperation(o, nil, failure)
 	case c.isClosed:
 		c.finishOperation(o, nil, newClosedError())
-	case failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED && reply.QueueWaitMilliseconds > 0 && c.loop.Now() < o.latestStart:
-		c.resendOperation(o, failure, minCacheWait) // The grant of that reply bounds the attempts of its account.
+	case failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED && reply.QueueWaitMilliseconds > 0 && cache.sender.IsFlowWaiting(o.getWork()) && c.loop.Now() < o.latestStart:
+		c.resendOperation(o, failure, minCacheWait) // It takes the credit of another call of its account, and so adds no load.
 	default:
 		c.retryOperation(ended, failure)
 	}

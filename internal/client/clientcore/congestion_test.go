@@ -1,11 +1,14 @@
 package clientcore
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
@@ -28,12 +31,12 @@ func (f *fixture) runSparseGets() (arrivalCount int) {
 	return len(arrivalTimes)
 }
 
-func TestCongestedConnectionSendsOncePerRoundTripUntilItRecovers(t *testing.T) {
+func TestConnectionKeepsTheSendIntervalOfItsGrants(t *testing.T) {
 	f := newFixture(t, Config{})
 	require.Equal(t, 200, f.runSparseGets())
-	f.world.SetLinkDelay("d", "client", 110*time.Millisecond)
-	require.Less(t, f.runSparseGets(), 100)
-	f.world.SetLinkDelay("d", "client", 0)
+	f.sendInterval = 100 * time.Millisecond
+	require.InDelta(t, 50, f.runSparseGets(), 5)
+	f.sendInterval = 0
 	require.Greater(t, f.runSparseGets(), 190)
 }
 
@@ -47,8 +50,7 @@ func TestConstantRoundTripIsNotCongestion(t *testing.T) {
 func TestHeldAttemptsEndWhenTheCacheStopsOrTheClientCloses(t *testing.T) {
 	for _, isClosing := range []bool{false, true} {
 		f := newFixture(t, Config{})
-		f.runSparseGets() // The delay follows the dial, so it is a queue.
-		f.world.SetLinkDelay("d", "client", 110*time.Millisecond)
+		f.sendInterval = 200 * time.Millisecond
 		f.runSparseGets()
 		f.successCount = 0
 		f.caches["d"].Pause()
@@ -86,13 +88,38 @@ func TestDistantCacheIsNotCongested(t *testing.T) {
 	f := newFixture(t, Config{})
 	f.world.SetLinkDelay("d", "client", 110*time.Millisecond)
 	require.Equal(t, 200, f.runSparseGets())
-	f.world.SetLinkDelay("d", "client", 220*time.Millisecond)
-	require.Less(t, f.runSparseGets(), 100, "a queue behind a long path")
 }
 
 func TestNegativeMaxBatchDelayHoldsNothingUnderCongestion(t *testing.T) {
 	f := newFixture(t, Config{MaxBatchDelay: -1})
-	f.runSparseGets()
-	f.world.SetLinkDelay("d", "client", 110*time.Millisecond)
+	f.sendInterval = 100 * time.Millisecond
 	require.Equal(t, 200, f.runSparseGets())
+}
+
+func TestHedgeDoesNotWaitForTheSendInterval(t *testing.T) {
+	const interval = 400 * time.Millisecond
+	f := newFixture(t, Config{})
+	f.sendInterval = interval
+	startLoad := func(count int) { f.runLoad(count, 5*time.Millisecond, func(index int) { f.startGet("clips", index) }) }
+	startLoad(600)
+	f.client.TakeLongestAttempt()
+	f.caches["b"].Pause()
+	startLoad(200)
+	f.waitForResults(800)
+	require.Empty(t, f.failures)
+	require.Less(t, f.client.TakeLongestAttempt(), interval/2)
+}
+
+// A limit per account does not bound the retries of accounts that have one call each.
+func TestShedCallsOfManyAccountsAreRetriedWithinTheBudget(t *testing.T) {
+	const getCount = 1000
+	f := newFixture(t, Config{})
+	f.respond = func(string) *wire.Message {
+		reply := rpc.NewError(exhausted, "shed")
+		reply.QueueWaitMilliseconds = 250
+		return reply
+	}
+	f.runLoad(getCount, time.Millisecond, func(index int) { f.startGet(fmt.Sprint("videos-", index), index) })
+	f.waitForResults(getCount)
+	require.Less(t, len(f.received), getCount*11/10)
 }

@@ -34,6 +34,8 @@ type fixture struct {
 	respond func(cache string) *wire.Message
 	// isVersion4 leaves the grant out of the replies.
 	isVersion4 bool
+	// sendInterval is that of the grants.
+	sendInterval time.Duration
 
 	successCount int
 	failures     []*wire.Error
@@ -83,7 +85,7 @@ func (f *fixture) startCache(address string) {
 		reply := f.buildReply(address, request)
 		reply.MayBeLost = request.MayBeLost
 		if !f.isVersion4 {
-			admission.WriteGrant(reply, 0, time.Duration(reply.QueueWaitMilliseconds)*time.Millisecond, true)
+			admission.WriteGrant(reply, 0, time.Duration(reply.QueueWaitMilliseconds)*time.Millisecond, f.sendInterval)
 		}
 		rpc.Reply(conn, request, reply)
 	})))

@@ -11,6 +11,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -68,6 +69,7 @@ type modelCache struct {
 	cell    int
 	peers   *rpc.Pool
 	conns   map[event.Conn]bool
+	packets batching.PacketBudget
 
 	serviceTime, busyUntil time.Duration
 	foreignAttemptCount    int
@@ -180,8 +182,10 @@ func (c *modelCache) handleMessage(conn event.Conn, request *wire.Message) {
 		c.enqueueWork(pingCost, func() { rpc.Reply(conn, request, &wire.Message{}) })
 		return
 	}
+	c.packets.RecordWait(max(0, c.busyUntil-c.process.Now()))
+	c.packets.RecordPacket(c.process.Now())
 	c.handleRequest(request, func(reply *wire.Message) {
-		admission.WriteGrant(reply, 0, 0, true) // The backlog is that of the sockets.
+		admission.WriteGrant(reply, 0, 0, c.packets.GetSendInterval()) // The backlog is that of the sockets.
 		rpc.Reply(conn, request, reply)
 	})
 }

@@ -75,10 +75,14 @@ func (c *Client) tryHedge(first *attempt) bool {
 	order, budget := o.cacheOrder, c.getRetryBudget(o.cell)
 	order.skipCache(first.cache, first.sentAt)
 	next := c.router.pickCache(&order)
-	if now-o.sentAt < next.getHedgeDelay(o) || next == first.cache && !first.mayBeLost || !next.peer.CheckResponsiveness() || !budget.hasToken(now) {
+	delay := next.getHedgeDelay(o)
+	if first.cache.peer.GetSilence() < delay { // Both caches answer, and next may have no packet to spare.
+		delay += next.sender.GetSendInterval()
+	}
+	if now-o.sentAt < delay || next == first.cache && !first.mayBeLost || !next.peer.CheckResponsiveness() || !budget.hasToken(now) {
 		return false
 	}
-	ticket, isSpent := next.sender.TrySpend(o.getWork())
+	ticket, isSpent := next.sender.TrySpendEarly(o.getWork())
 	if !isSpent {
 		return false
 	}

@@ -53,7 +53,7 @@ func (c IncomingCall) Reply(message *wire.Message) {
 		return
 	}
 	if c.loop != nil {
-		admission.WriteGrant(message, c.loop.Now()-c.receivedAt, c.QueueWait, false)
+		admission.WriteGrant(message, c.loop.Now()-c.receivedAt, c.QueueWait, 0)
 	}
 	message.CallId = c.ID
 	c.Conn.Send(message)

@@ -73,7 +73,7 @@ type Peer struct {
 	streamCheckAt, pingSilence time.Duration
 	// extraDelay extends pingDelay and unresponsiveDelay. It is 0 on a new connection.
 	extraDelay time.Duration
-	// hasManySenders is that of the latest grant.
+	// hasManySenders is set if the latest grant has a send interval.
 	hasManySenders bool
 	// silentConnectionCount counts the connections closed for silence since the last message.
 	silentConnectionCount int
@@ -301,7 +301,7 @@ func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 	p := h.peer
 	p.extraDelay -= p.extraDelay / extraDelayDecay
 	if message.HeldMilliseconds > 0 {
-		p.hasManySenders = message.HasManySenders
+		p.hasManySenders = message.SendIntervalMilliseconds > 0
 	}
 	if message.Body != nil { // The reply to a ping has no body.
 		p.raiseExtraDelay(p.silence * replySilencePercent / 100)

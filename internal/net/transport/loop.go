@@ -167,8 +167,8 @@ func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
 // GetPacingInterval implements event.Loop.
 func (l *Loop) GetPacingInterval() time.Duration { return l.intake.GetInterval() }
 
-// LimitIntakeInterval implements event.Loop.
-func (l *Loop) LimitIntakeInterval(limit time.Duration) { l.intake.Limit = limit }
+// SetIntakeInterval implements event.Loop.
+func (l *Loop) SetIntakeInterval(interval time.Duration) { l.intake.FixedInterval = interval }
 
 // Rand implements event.Loop.
 func (l *Loop) Rand() *rand.Rand { return l.random }

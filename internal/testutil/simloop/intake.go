@@ -21,14 +21,14 @@ func (l *Loop) PaceIntake(stage batching.Stage) { l.intake.Stage = stage }
 // GetPacingInterval implements [event.Loop].
 func (l *Loop) GetPacingInterval() time.Duration { return l.intake.GetInterval() }
 
-// LimitIntakeInterval implements [event.Loop].
-func (l *Loop) LimitIntakeInterval(limit time.Duration) { l.intake.Limit = limit }
+// SetIntakeInterval implements [event.Loop].
+func (l *Loop) SetIntakeInterval(interval time.Duration) { l.intake.FixedInterval = interval }
 
 // enqueueEvent runs task behind everything that has arrived on c before.
 func (c *conn) enqueueEvent(task func()) {
 	l := c.loop
 	delay := l.intake.GetNextReadAt() - l.Now()
-	if c.isDialer || len(l.intake.held) == 0 && (delay <= 0 || l.intake.GetInterval() == 0) {
+	if c.isDialer || len(l.intake.held) == 0 && (delay <= 0 || l.intake.GetInterval()+l.intake.FixedInterval == 0) {
 		l.enqueueTask(task)
 		return
 	}

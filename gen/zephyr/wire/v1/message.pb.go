@@ -95,8 +95,8 @@ type Message struct {
 	HeldMilliseconds uint32 `protobuf:"varint,90,opt,name=held_milliseconds,json=heldMilliseconds,proto3" json:"held_milliseconds,omitempty"`
 	// The part of that time that the request has waited in an admission queue.
 	QueueWaitMilliseconds uint32 `protobuf:"varint,91,opt,name=queue_wait_milliseconds,json=queueWaitMilliseconds,proto3" json:"queue_wait_milliseconds,omitempty"`
-	// Many callers share the receiver, so each spaces its packets while they wait in the network or the sockets.
-	HasManySenders bool `protobuf:"varint,92,opt,name=has_many_senders,json=hasManySenders,proto3" json:"has_many_senders,omitempty"`
+	// The least time between two packets of the caller. It is 0 unless the receiver's machine has too many packets.
+	SendIntervalMilliseconds uint32 `protobuf:"varint,92,opt,name=send_interval_milliseconds,json=sendIntervalMilliseconds,proto3" json:"send_interval_milliseconds,omitempty"`
 	// On a cache's reply: unless it is 0, a client may send this cache the keys of the whole cell, so that more replies
 	// share a packet. It is the requests per second of the connection's loop, by which clients balance the caches.
 	AffinityRequestRate uint32 `protobuf:"varint,110,opt,name=affinity_request_rate,json=affinityRequestRate,proto3" json:"affinity_request_rate,omitempty"`
@@ -602,11 +602,11 @@ func (x *Message) GetQueueWaitMilliseconds() uint32 {
 	return 0
 }
 
-func (x *Message) GetHasManySenders() bool {
+func (x *Message) GetSendIntervalMilliseconds() uint32 {
 	if x != nil {
-		return x.HasManySenders
+		return x.SendIntervalMilliseconds
 	}
-	return false
+	return 0
 }
 
 func (x *Message) GetAffinityRequestRate() uint32 {
@@ -976,7 +976,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xbc\x1a\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xd0\x1a\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -1040,8 +1040,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"isIndirect\x12#\n" +
 	"\ris_background\x18] \x01(\bR\fisBackground\x12+\n" +
 	"\x11held_milliseconds\x18Z \x01(\rR\x10heldMilliseconds\x126\n" +
-	"\x17queue_wait_milliseconds\x18[ \x01(\rR\x15queueWaitMilliseconds\x12(\n" +
-	"\x10has_many_senders\x18\\ \x01(\bR\x0ehasManySenders\x122\n" +
+	"\x17queue_wait_milliseconds\x18[ \x01(\rR\x15queueWaitMilliseconds\x12<\n" +
+	"\x1asend_interval_milliseconds\x18\\ \x01(\rR\x18sendIntervalMilliseconds\x122\n" +
 	"\x15affinity_request_rate\x18n \x01(\rR\x13affinityRequestRateB\x06\n" +
 	"\x04body\"\x06\n" +
 	"\x04Ping\")\n" +

@@ -33,7 +33,7 @@ func (m *Message) CloneVT() *Message {
 	r.IsBackground = m.IsBackground
 	r.HeldMilliseconds = m.HeldMilliseconds
 	r.QueueWaitMilliseconds = m.QueueWaitMilliseconds
-	r.HasManySenders = m.HasManySenders
+	r.SendIntervalMilliseconds = m.SendIntervalMilliseconds
 	r.AffinityRequestRate = m.AffinityRequestRate
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isMessage_Body }).CloneVT()
@@ -618,7 +618,7 @@ func (this *Message) EqualVT(that *Message) bool {
 	if this.QueueWaitMilliseconds != that.QueueWaitMilliseconds {
 		return false
 	}
-	if this.HasManySenders != that.HasManySenders {
+	if this.SendIntervalMilliseconds != that.SendIntervalMilliseconds {
 		return false
 	}
 	if this.IsBackground != that.IsBackground {
@@ -1933,13 +1933,8 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.HasManySenders {
-		i--
-		if m.HasManySenders {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.SendIntervalMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendIntervalMilliseconds))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -3203,8 +3198,8 @@ func (m *Message) SizeVT() (n int) {
 	if m.QueueWaitMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueWaitMilliseconds))
 	}
-	if m.HasManySenders {
-		n += 3
+	if m.SendIntervalMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SendIntervalMilliseconds))
 	}
 	if m.IsBackground {
 		n += 3
@@ -6120,9 +6115,9 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 		case 92:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasManySenders", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SendIntervalMilliseconds", wireType)
 			}
-			var v int
+			m.SendIntervalMilliseconds = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6132,12 +6127,11 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.SendIntervalMilliseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasManySenders = bool(v != 0)
 		case 93:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
@@ -8571,9 +8565,9 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 92:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasManySenders", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SendIntervalMilliseconds", wireType)
 			}
-			var v int
+			m.SendIntervalMilliseconds = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8583,12 +8577,11 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.SendIntervalMilliseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasManySenders = bool(v != 0)
 		case 93:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)

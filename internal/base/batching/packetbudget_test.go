@@ -1,0 +1,78 @@
+package batching
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// budgetFixture has senders that always have a request, and a machine whose queue grows with their packets.
+type budgetFixture struct {
+	budget PacketBudget
+	now    time.Duration
+	// A sender's packets are at least minGap apart.
+	senderCount int
+	minGap      time.Duration
+	// getWait returns the wait of the call with index.
+	getWait func(packetRate float64, index int) time.Duration
+}
+
+// runFor returns the shortest and the longest send interval of its second half.
+func (f *budgetFixture) runFor(duration time.Duration) (shortest, longest time.Duration) {
+	shortest = time.Hour
+	for index, end := 0, f.now+duration; f.now < end; index++ {
+		gap := max(f.minGap, f.budget.GetSendInterval()) / time.Duration(f.senderCount)
+		f.now += gap
+		f.budget.RecordWait(f.getWait(1/gap.Seconds(), index))
+		f.budget.RecordPacket(f.now)
+		if f.now >= end-duration/2 {
+			shortest, longest = min(shortest, f.budget.GetSendInterval()), max(longest, f.budget.GetSendInterval())
+		}
+	}
+	return shortest, longest
+}
+
+func newQueue(capacity float64) func(float64, int) time.Duration {
+	return func(packetRate float64, _ int) time.Duration {
+		return time.Duration(float64(time.Millisecond) / max(1-packetRate/capacity, 0.01))
+	}
+}
+
+func TestSendIntervalSettlesAtTheCapacityAndEndsWithTheOverload(t *testing.T) {
+	f := &budgetFixture{senderCount: 1000, minGap: 25 * time.Millisecond, getWait: newQueue(10_000)}
+	shortest, longest := f.runFor(10 * time.Second)
+	assert.Greater(t, shortest, 80*time.Millisecond)
+	assert.Less(t, longest, 140*time.Millisecond)
+	assert.Positive(t, f.budget.GetReplyDelay())
+	assert.Equal(t, maxIntakeInterval, f.budget.GetIntakeInterval())
+
+	f.getWait = newQueue(100_000)
+	_, longest = f.runFor(6 * time.Second)
+	assert.Zero(t, longest)
+	assert.Zero(t, f.budget.GetReplyDelay()+f.budget.GetIntakeInterval())
+}
+
+func TestOneSlowPeerOfThreeCausesNoSendInterval(t *testing.T) {
+	f := &budgetFixture{senderCount: 1000, minGap: 25 * time.Millisecond, getWait: func(_ float64, index int) time.Duration {
+		return time.Second * time.Duration(index%3/2)
+	}}
+	_, longest := f.runFor(2 * time.Second)
+	assert.Zero(t, longest)
+}
+
+func TestWaitThatNoIntervalShortensCausesABoundedOne(t *testing.T) {
+	const wait = 10 * time.Millisecond
+	for senderCount, limit := range map[int]time.Duration{1: wait * 5 / 4, 1000: intervalPerWait * wait} {
+		f := &budgetFixture{senderCount: senderCount, minGap: time.Millisecond, getWait: func(float64, int) time.Duration { return wait }}
+		_, longest := f.runFor(10 * time.Second)
+		assert.LessOrEqual(t, longest, limit, "%d senders", senderCount)
+	}
+}
+
+func TestSendIntervalEndsInAPauseOfAllClients(t *testing.T) {
+	f := &budgetFixture{senderCount: 1000, minGap: 25 * time.Millisecond, getWait: newQueue(10_000)}
+	f.runFor(time.Second)
+	f.budget.RecordPacket(f.now + time.Minute)
+	assert.Zero(t, f.budget.GetSendInterval())
+}

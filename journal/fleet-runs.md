@@ -1,0 +1,73 @@
+# Runs of the fourth version between machines
+
+`benchmarks/fleet` ran all of them. The machines are nested virtual machines on shared hosts. Their traffic passes through a user-space tunnel on their own cores, and their processors differ by up to a factor of two.
+
+## Run 1: one cell
+
+**Question.** With one cell at 240,000 operations per second and 2,000 clients on 125 one-core machines: do the clients behind proxies have no errors and a get p99 of at most 150 ms, and does a generator's core carry its proxy? Do the errors of direct clients, which [the model](fleet-shapes.md) lacks, remain? Are caches better in the stores' processes or on machines of their own? Loopback cannot tell, because a packet costs a tenth there.
+
+**Method.** A cell is six machines of four cores. *Separate* has three with a store, and three with a cache and a witness. The workload is `main` with 5 million keys, TLS, and caches for half of them. Each row is one run of 10 s after 6 s of warm-up, and no run had a violation. The echo is between generators and all six servers. *Steal* is the mean of the group of servers with the most, in cores.
+
+| Layout | Clients | Errors | Get p50 / p99, ms | Echo p50 / p99, ms | Server µs per op | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| Separate | 2,000 behind proxies | 0 | 55 / 156 | 7 / 39 | 27 | 0.5 |
+| Separate | 125 | 0 | 60 / 130 | 6 / 41 | 26 | 0.5 |
+| Separate | 2,000 direct | 32% | 844 / 3,310 | 17 / 128 | 38 | 0.7 |
+| Separate, third version | 125 | 0 | 50 / 118 | 7 / 40 | 26 | 0.6 |
+| Separate, third version | 2,000 direct | 0 | 188 / 365 | 12 / 125 | 27 | 0.3 |
+| Separate | 2,000 direct on five machines | 0.07% | 118 / 1,098 | 7 / 146 | 27 | 0.7 |
+| Separate | The same behind proxies | 0 | 32 / 238 | 3 / 18 | 25 | 0.5 |
+| Colocated | 2,000 behind proxies | 2.2% | 92 / 299 | 17 / 65 | 46 | 0.6 |
+| Colocated | 2,000 direct | 25% | 721 / 3,899 | 60 / 188 | 57 | 0.6 |
+| Colocated on three machines of eight cores | 2,000 behind proxies | 3.9% | 117 / 942 | 25 / 117 | 54 | 1.4 |
+| The same | 2,000 direct | 66% | 2,097 / 4,915 | 56 / 211 | 184 | 0.6 |
+
+A generator with its proxy used 0.48 of its core. Measured from outside, over the half minute of the direct run, the caches' machines were 77 to 80% busy. Their processes used 1 to 1.5 of the 4 cores, and packets took as much again.
+
+**Colocation lost.** Its pinned loops poll, which was a quarter of the profile, and its other threads have a lower priority than the tunnel. One of the three large machines lost 3.3 cores to its host, so those rows say little.
+
+**Calibration.** A cache's machine saturated at 106,000 packets per second with five generators and at 64,000 with 125, and was near that at 42,000 with fewer packets per peer. That gives about 5 µs per packet, 12 µs for a change of peer and 2 µs per KiB, where the model had 3, 2 and 2. With those costs and a witness on the same machine, the model has the collapse of direct clients.
+
+## Run 2: the packet budget
+
+**Question.** Does [the packet budget](packet-budget.md) end the collapse of 2,000 direct clients, and which of its parameters matter? The model's queues are a guess, and it answered differently at each scale. Do colocated caches recover without pinned, polling loops?
+
+Each run restarted the caches, and lasted 7 s. A first attempt lost all but its last row to a fault of the script. The hosts were busier than in run 1.
+
+| Clients | Variant | Errors | Get p50 / p99, ms | Median interval of two caches, ms | Steal |
+| --- | --- | --- | --- | --- | --- |
+| Proxies | 16 packets, factor 16; twice | 0; 0 | 112 / 348; 54 / 156 | 83, 149; 61, 23 | 1.1; 0.8 |
+| Proxies | 6 packets, from 2 ms | 0 | 53 / 154 | 60, 21 | 0.8 |
+| Proxies | 4 packets, from 1 ms, factor 32 | 0.02% | 94 / 242 | 210, 132 | 1.7 |
+| Proxies | No longer intake | 0.04% | 52 / 137 | 46, 18 | 1.0 |
+| Proxies | No held replies | 0.14% | 70 / 172 | 39, 39 | 1.4 |
+| Proxies | With the client's old delay | 0.01% | 63 / 184 | 53, 25 | 1.8 |
+| Direct | 16 packets, factor 16, credit left alone | 70% | 1,933 / 4,915 | 1,500 | 0.6 |
+| Direct | That with factor 40 | 2.7% | 582 / 1,671 | 1,368, 1,095 | 1.2 |
+| Direct | That without held replies | 11% | 672 / 2,851 | 1,500, 902 | 0.7 |
+| Direct | With a shrinking credit | 0.05% | 295 / 1,147 | 713, 215 | 0.9 |
+| Proxies | Colocated, with `--cache-threads 1`, on other machines | 0.07% | 51 / 287 | | 1.3 |
+
+The errors behind proxies came with writes that waited for seconds, at stores whose hosts took over 1.6 cores. Without pinned loops, colocation took 28 µs per operation instead of 46.
+
+## Run 3: bounded retries, five machines and faults
+
+**Question.** Do direct clients stay clear of the collapse once their shed calls draw on the retry budget? Does one cell meet `loaded-fleet` with 2,000 clients on five machines? Do errors end within 2 s of each fault at 60% of the rate? One cell is the smallest cluster that has zones, and only separate machines make two caches carry the packets of three.
+
+| Generators | Clients | Arrivals/s | Errors | Get p50 / p99, ms | Write p99, ms | Echo p50 / p99, ms | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 125 | Behind proxies; twice | 240,000 | 0; 0 | 45 / 109; 45 / 93 | 754; 156 | 6 / 38; 6 / 28 | 0.9; 0.7 |
+| 125 | Direct | 240,000 | 0 | 168 / 348 | 360 | 7 / 69 | 0.5 |
+| 125 | Direct, third version | 240,000 | 0.04% | 201 / 430 | 590 | 8 / 131 | 0.3 |
+| 5 | Direct | 240,000 | 0 | 79 / 203 | 217 | 7 / 34 | 0.6 |
+| 5 | Behind proxies | 240,000 | 19% | 71 / 2,163 | 2,130 | 4 / 25 | 0.6 |
+| 125 | Behind proxies, with faults | 144,000 | 0 | 38 / 100 | 209 | 4 / 26 | 0.2 |
+| 5 | Behind proxies, with a hot prefix | 344,000 | 4% | 50 / 1,409 | 1,819 | 3 / 18 | 0.4 |
+
+The faults were the kill of a store for 5 s, the restart of a cache, and a pause of all processes of a zone for 10 s. That run read its written keys back, without a violation. No run met `loaded-fleet`.
+
+With five generators, a proxy had one loop for 400 clients and 48,000 calls per second, at 25 µs each, while its host took up to 3.2 of 8 cores. The servers were half idle. The proxy now has a loop for every four CPUs.
+
+## Run 4: eight cells
+
+**Question.** Do eight cells serve 1,920,000 operations per second from 2,000 clients on 40 machines, with under 0.01% errors and a get p99 of at most 150 ms? Each proxy then has 24 caches, and two loops that divide them. Do the faults still cost no error when a zone has 16 machines, and can a hot prefix leave its cell?
