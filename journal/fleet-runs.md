@@ -71,3 +71,23 @@ With five generators, a proxy had one loop for 400 clients and 48,000 calls per 
 ## Run 4: eight cells
 
 **Question.** Do eight cells serve 1,920,000 operations per second from 2,000 clients on 40 machines, with under 0.01% errors and a get p99 of at most 150 ms? Each proxy then has 24 caches, and two loops that divide them. Do the faults still cost no error when a zone has 16 machines, and can a hot prefix leave its cell?
+
+Forty generators of eight cores, 40 million keys, and one run each. No run had a violation.
+
+| Clients | Arrivals/s | Seconds | Errors | Get p50 / p99, ms | Write p99, ms | Echo p50 / p99, ms | Server µs per op | Steal, mean / most |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Behind proxies, cold caches | 1,920,000 | 10 | 0 | 20 / 128 | 254 | 4 / 39 | 21 | 0.5 / 2.2 |
+| [Direct](fleet-results/88x4-direct.json) | 1,920,000 | 10 | 0 | 81 / 307 | 332 | 5 / 57 | 22 | 0.4 / 1.4 |
+| [Behind proxies](fleet-results/88x4-proxy.json) | 1,920,000 | 30 | 0 | 18 / 70 | 91 | 3 / 18 | 21 | 0.4 / 1.0 |
+| [With faults](fleet-results/88x4-faults.json) | 1,152,000 | 38 | 0 | 16 / 87 | 126 | 3 / 23 | 28 | 0.4 / 1.7 |
+| [With a hot prefix](fleet-results/88x4-hot.json) | 1,352,000 | 14 | 0.2% | 16 / 69 | 266 | 3 / 32 | 28 | 0.4 / 2.3 |
+
+The third version had 0.29% errors and 100 / 582 ms with direct clients. Measured from outside during the third row, the median machine was 57% busy, and the busiest caches 78%. A proxy took 27 µs per call.
+
+The faults were those of run 3, with the zone paused in all cells. 7.1 million keys were read back. No store was declared dead. When the zone resumed, one controller that had been paused with it logged four live nodes as suspect. The root exported 16 ranges for load in the first minute, and up to five during the faults.
+
+The hot prefix took 200,000 ascending keys per second. Its fifth second had 37,163 refusals of that account, and its seventh and eighth 69 of another. The root exported 16 ranges meanwhile.
+
+## Run 5: machines of one core, and five machines again
+
+**Question.** Do 20 cells of one-core machines serve 15,000 operations per second each from a cold start, and the loss of a zone at 60%? That decides whether to try 1,000 machines. Does one cell meet `loaded-fleet` behind five proxies, now that each has two loops?
