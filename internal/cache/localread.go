@@ -160,6 +160,9 @@ func (l *localReader) finishRead(item *readpath.Read) {
 	default:
 		failure = errNoLocalResult
 	}
+	if item.Err == nil && pending.minPosition == 0 { // Otherwise the store's penalty would only ever grow.
+		pending.store.health.RecordReply(pending.sentAt, f.worker.loop.Now())
+	}
 	if item.Call.QueueWait > 0 {
 		pending.recordQueueWait(item.Call.QueueWait)
 	}

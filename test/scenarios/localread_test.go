@@ -87,6 +87,24 @@ func TestColocatedCacheHedgesAroundItsStalledDisk(t *testing.T) {
 	}
 }
 
+// A remote read costs both stores several times as much, so a busy cell could not afford to avoid a healthy disk.
+func TestColocatedCacheReturnsToItsDiskAfterEachOfManyStalls(t *testing.T) {
+	s, host := newColocatedScenario(t, simulation.Options{Store: store.Config{OpenEngine: simulation.OpenUncachedEngine}})
+	fetches := s.observeFetches()
+	for stallIndex := range 10 {
+		host.Process.SetWorkStalled(true)
+		s.getValue(leftKey)
+		host.Process.SetWorkStalled(false)
+		s.RunFor(100 * time.Millisecond)
+		require.NotEmpty(t, fetches.packets)
+		fetches.packets = nil
+		for range 30 {
+			s.getValue(leftKey)
+		}
+		require.Less(t, len(fetches.packets), 15, "after stall %d", stallIndex)
+	}
+}
+
 func TestLocalReadOfRemovedReplicaIsRepeatedElsewhere(t *testing.T) {
 	s, host := newColocatedScenario(t, simulation.Options{StoreCount: 4, Store: store.Config{WorkerCount: 1, OpenEngine: simulation.OpenUncachedEngine}})
 	s.putValue(rightKey)
