@@ -150,6 +150,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Destructive actions in the controllers and commands](destructive-actions-in-controllers.md)
 - [What a store deletes, and on what evidence](destructive-actions-in-stores.md)
 - [Stalled leaders, and two waits in scenarios](stalled-leaders.md)
+- [One ListVersions crashed every replica of a range](bugs/list-versions-starts-below-prefix.md)
 - [A read behind a lagging replica was reported as shed](bugs/lagging-read-is-shed.md)
 - [Lenient base64 merged different values](bugs/lenient-base64.md)
 - [Unknown commands and conditions were ignored](bugs/unknown-fields-ignored.md)

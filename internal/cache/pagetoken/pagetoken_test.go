@@ -49,6 +49,24 @@ func TestLongestTokenIsWithinLimit(t *testing.T) {
 	require.LessOrEqual(t, len(token), keys.MaxPageTokenBytes)
 }
 
+func TestVersionsStartStaysInPrefix(t *testing.T) {
+	names := []string{"", "\x00", "a", "a\x00", "a\x00\x00", "a\x00b", "a\x01", "a/", "a/\x00", "b"}
+	for _, prefix := range names {
+		for _, startAfter := range names[1:] {
+			for _, delimiter := range []string{"", "/", "\x00"} {
+				request := &zephyrv1.ListVersionsRequest{Bucket: "clips", Prefix: prefix, Delimiter: delimiter, StartAfter: startAfter, StartAfterVersion: new(uint64(7))}
+				position, err := GetVersionsStart(testClusterID, request)
+				require.NoError(t, err)
+				if startAfter < prefix {
+					require.Equal(t, getVersionsPrefix(request), position, "request %v", request)
+				} else if position != nil {
+					require.True(t, bytes.HasPrefix(position, getVersionsPrefix(request)), "request %v starts at %q", request, position)
+				}
+			}
+		}
+	}
+}
+
 func FuzzStartKeyStaysInPrefix(f *testing.F) {
 	f.Add("a/", "/", "a/b/c", "", []byte("\x00%+\xff"))
 	f.Add("", "--", "a-", "AQAAAAAAAAAA", []byte{})

@@ -2,6 +2,7 @@ package pagetoken
 
 import (
 	"bytes"
+	"strings"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -24,7 +25,8 @@ func GetVersionsStart(clusterID uint64, request *zephyrv1.ListVersionsRequest) (
 	switch {
 	case startKey == nil:
 		return nil, nil
-	case request.StartAfterVersion != nil && bytes.Equal(startKey, append(skippedKey, 0)): // start_after is in no common prefix.
+	// start_after has the prefix, and is in no common prefix.
+	case request.StartAfterVersion != nil && strings.HasPrefix(request.StartAfter, request.Prefix) && bytes.Equal(startKey, append(skippedKey, 0)):
 		return append(keys.AppendVersionKey(nil, skippedKey, *request.StartAfterVersion), 0), nil
 	default:
 		return keys.History.GetBound(startKey), nil

@@ -197,3 +197,12 @@ func TestScanRefusesPrefixWithoutBucket(t *testing.T) {
 		require.ErrorContains(t, err, "does not start with a bucket")
 	}
 }
+
+func TestVersionScanRefusesStartOutsidePrefix(t *testing.T) {
+	start := keys.Encode("bucket", "a")
+	scan := &wire.Scan{
+		StartKey: start, Prefix: keys.Encode("bucket", "a\x00"), Delimiter: []byte("/"), Versions: &wire.VersionScan{StartKey: keys.History.GetBound(start)},
+	}
+	_, err := newStore(t).Scan(scan, []byte(keys.UserEnd), nil, nil)
+	require.ErrorContains(t, err, "lacks its prefix")
+}

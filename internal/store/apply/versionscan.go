@@ -3,6 +3,7 @@ package apply
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -44,6 +45,9 @@ type versionItem struct{ position, key, value []byte }
 
 // scanVersions answers a scan with wire.VersionScan, from the range that ends at rangeEnd.
 func (m *StateMachine) scanVersions(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage, error) {
+	if !bytes.HasPrefix(scan.StartKey, scan.Prefix) {
+		return nil, fmt.Errorf("the start key %q of a scan of versions lacks its prefix %q", scan.StartKey, scan.Prefix)
+	}
 	owners := storage.Span{Start: scan.StartKey, End: storage.GetMinKey(keys.GetPrefixEnd(scan.Prefix), rangeEnd)}
 	s := &versionScanner{scan: scan, items: buffer[:0], next: bytes.Clone(scan.Versions.StartKey)}
 	if scan.Versions.Selector != nil {
