@@ -29,9 +29,20 @@ func (c *conn) readFrames() {
 			return
 		}
 		if c.unstartedCount.Load() >= maxUnstartedCount && frame != nil && frame.Header().Flags.Has(http2.FlagDataEndStream) {
-			runtime.Gosched()
+			yieldInTurn()
 		}
 	}
+}
+
+// yieldTurns has an element for each reader that is yielding.
+var yieldTurns = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// yieldInTurn lets the goroutines that are runnable run first. Only as many readers as CPUs wait in the run queue, and the
+// others outside it. So its length does not grow with the number of flooded connections.
+func yieldInTurn() {
+	yieldTurns <- struct{}{}
+	runtime.Gosched()
+	<-yieldTurns
 }
 
 // handleInput takes a result of ReadFrame, and reports whether the connection continues.

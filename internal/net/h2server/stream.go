@@ -72,7 +72,17 @@ func (c *conn) startStream(frame *http2.MetaHeadersFrame) error {
 	return nil
 }
 
+// growStack gives its goroutine a stack that holds a unary call. The runtime copies a stack frame by frame, so that
+// is cheapest while it has few. The result only keeps the compiler from removing the array.
+//
+//go:noinline
+func growStack(index uint32) byte {
+	var frame [4 << 10]byte
+	return frame[int(index)%len(frame)]
+}
+
 func (s *stream) runHandler(ctx context.Context) {
+	growStack(s.id)
 	s.conn.unstartedCount.Add(-1)
 	c, isComplete := s.conn, false
 	defer func() {
