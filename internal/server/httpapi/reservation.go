@@ -99,6 +99,13 @@ func getReservation(ctx context.Context) *reservation {
 	return reserved
 }
 
+func (r *reservation) getLease() *budget.Lease {
+	if r == nil {
+		return nil
+	}
+	return r.lease
+}
+
 func (r *reservation) tryGrow(byteCount int) bool {
 	if r == nil {
 		return true

@@ -99,6 +99,43 @@ func TestPageThatExpandsBeyondTheBudgetIsRefused(t *testing.T) {
 	}
 }
 
+// withholdingBackend passes the replies for the bucket "flood" to the test.
+type withholdingBackend struct {
+	backendFunc
+	withheld chan func()
+}
+
+func (b withholdingBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message)) {
+	reply := b.backendFunc(requests[0])
+	if requests[0].GetList().GetBucket() == "flood" {
+		b.withheld <- func() { done(0, reply) }
+	} else {
+		done(0, reply)
+	}
+}
+
+func TestPagesOfOneAccountOnManyConnectionsLeaveMemoryToOthers(t *testing.T) {
+	reply := &wire.Message{Body: &wire.Message_ListReply{ListReply: &wire.ListReply{}}}
+	backend := withholdingBackend{func(*wire.Message) *wire.Message { return reply }, make(chan func())}
+	address, _ := startServerWithBackends(t, budget.Config{CapacityBytes: 16 << 20, MaxConnectionCount: 100}, backend, backend)
+	statuses := make(chan int, 100)
+	for isRefused := false; !isRefused; {
+		go func() {
+			status, _ := postJSON(t, address, zephyrv1connect.MetadataServiceListProcedure, `{"bucket":"flood"}`)
+			statuses <- status
+		}()
+		select {
+		case sendReply := <-backend.withheld:
+			defer func() { sendReply(); <-statuses }()
+		case status := <-statuses:
+			require.Equal(t, http.StatusTooManyRequests, status)
+			isRefused = true
+		}
+	}
+	status, content := postJSON(t, address, zephyrv1connect.MetadataServiceListProcedure, `{"bucket":"quiet"}`)
+	require.Equal(t, http.StatusOK, status, content)
+}
+
 func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
 	runWithEachHandler(t, func(t *testing.T, startLimitedServer startFunc) {
 		address, _ := startLimitedServer(budget.Config{CapacityBytes: 8 << 20, MaxConnectionCount: 1, StallTimeout: time.Hour})

@@ -137,6 +137,12 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 		return nil, newMemoryError()
 	}
 	if m.Kind == method.KindPage {
+		target, lease := m.GetTarget(request), reservation.getLease()
+		account := keys.HashAccount(s.backend.GetClusterID(), target.Account, target.Bucket)
+		if !lease.TryAcquireShare(account, 2*replyBytes) {
+			return nil, newRefusal("the account has its share of the node's memory in pages")
+		}
+		defer lease.ReleaseShare(account, 2*replyBytes)
 		reservation.grow(replyBytes) // The backend holds the page that it has fetched, and a copy for this call.
 		replyBytes *= 2
 	}
