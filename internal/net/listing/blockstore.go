@@ -1,6 +1,9 @@
 package listing
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 const (
 	// blockBytes wastes an eighth of a mean cached page, and is long enough for the CPU's prefetcher.
@@ -13,7 +16,7 @@ const (
 // cache that changes all the time produces no garbage. It is safe for concurrent use.
 type blockStore struct {
 	// segments has a fixed length. An element is set before any of its blocks is handed out.
-	segments []*[blocksPerSegment][blockBytes]byte
+	segments []*[blocksPerSegment * blockBytes]byte
 
 	mutex sync.Mutex
 	// freeIndexes is a stack of the unused blocks among the first allocatedCount.
@@ -28,11 +31,18 @@ type blockList struct {
 }
 
 func newBlockStore(maxBytes int64) *blockStore {
-	return &blockStore{segments: make([]*[blocksPerSegment][blockBytes]byte, maxBytes/(blocksPerSegment*blockBytes))}
+	return &blockStore{segments: make([]*[blocksPerSegment * blockBytes]byte, maxBytes/(blocksPerSegment*blockBytes))}
 }
 
-func (s *blockStore) getBlock(index uint32) []byte {
-	return s.segments[index/blocksPerSegment][index%blocksPerSegment][:]
+// getContiguous returns the memory of list from the offset start, up to end or to the first block that is not adjacent.
+func (s *blockStore) getContiguous(list *blockList, start, end int) []byte {
+	indexes := list.indexes[start/blockBytes : (end-1)/blockBytes+1]
+	first, count := int(indexes[0]), 1
+	for count < len(indexes) && int(indexes[count]) == first+count && (first+count)%blocksPerSegment != 0 {
+		count++
+	}
+	memory := s.segments[first/blocksPerSegment][first%blocksPerSegment*blockBytes:][start%blockBytes : count*blockBytes]
+	return memory[:min(len(memory), end-start)]
 }
 
 // tryResize gives list the blocks for capacity bytes, which is at least its length. It changes nothing if too few are free.
@@ -49,6 +59,7 @@ func (s *blockStore) tryResize(list *blockList, capacity int) bool {
 	for len(list.indexes) < count {
 		list.indexes = append(list.indexes, s.takeBlock())
 	}
+	slices.Reverse(list.indexes[count:]) // Adjacent blocks are then taken in their order again.
 	s.freeIndexes, list.indexes = append(s.freeIndexes, list.indexes[count:]...), list.indexes[:count]
 	return true
 }
@@ -60,7 +71,7 @@ func (s *blockStore) takeBlock() (index uint32) {
 		return index
 	}
 	if s.allocatedCount%blocksPerSegment == 0 {
-		s.segments[s.allocatedCount/blocksPerSegment] = new([blocksPerSegment][blockBytes]byte)
+		s.segments[s.allocatedCount/blocksPerSegment] = new([blocksPerSegment * blockBytes]byte)
 	}
 	s.allocatedCount++
 	return uint32(s.allocatedCount - 1)
@@ -69,7 +80,7 @@ func (s *blockStore) takeBlock() (index uint32) {
 // extendList appends data to list, which must have the blocks for it.
 func (s *blockStore) extendList(list *blockList, data []byte) {
 	for len(data) > 0 {
-		count := copy(s.getBlock(list.indexes[list.length/blockBytes])[list.length%blockBytes:], data)
+		count := copy(s.getContiguous(list, list.length, list.length+len(data)), data)
 		data, list.length = data[count:], list.length+count
 	}
 }
@@ -77,8 +88,7 @@ func (s *blockStore) extendList(list *blockList, data []byte) {
 // appendBytes appends the bytes of list from start to end to buffer.
 func (s *blockStore) appendBytes(buffer []byte, list *blockList, start, end int) []byte {
 	for start < end {
-		part := s.getBlock(list.indexes[start/blockBytes])[start%blockBytes:]
-		part = part[:min(len(part), end-start)]
+		part := s.getContiguous(list, start, end)
 		buffer, start = append(buffer, part...), start+len(part)
 	}
 	return buffer
