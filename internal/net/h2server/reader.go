@@ -3,6 +3,7 @@ package h2server
 import (
 	"errors"
 	"math"
+	"runtime"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -19,7 +20,6 @@ func (c *conn) readFrames() {
 	framer.ReadMetaHeaders, framer.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), c.getMaxHeaderListBytes()
 	framer.SetMaxReadFrameSize(maxFrameBytes)
 	framer.SetReuseFrames()
-	var pacer readPacer
 	for isFirst := true; ; isFirst = false {
 		frame, err := framer.ReadFrame()
 		if _, isSettings := frame.(*http2.SettingsFrame); err == nil && isFirst && !isSettings {
@@ -28,10 +28,21 @@ func (c *conn) readFrames() {
 		if !c.handleInput(frame, err) {
 			return
 		}
-		if frame != nil && frame.Header().Flags.Has(http2.FlagDataEndStream) {
-			pacer.paceRequest(int(c.unstartedCount.Load()))
+		if c.unstartedCount.Load() >= maxUnstartedCount && frame != nil && frame.Header().Flags.Has(http2.FlagDataEndStream) {
+			yieldInTurn()
 		}
 	}
+}
+
+// yieldTurns has an element for each reader that is yielding.
+var yieldTurns = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// yieldInTurn lets the goroutines that are runnable run first. Only as many readers as CPUs wait in the run queue, and the
+// others outside it. So its length does not grow with the number of flooded connections.
+func yieldInTurn() {
+	yieldTurns <- struct{}{}
+	runtime.Gosched()
+	<-yieldTurns
 }
 
 // handleInput takes a result of ReadFrame, and reports whether the connection continues.

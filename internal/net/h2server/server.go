@@ -33,6 +33,9 @@ const (
 	receiveWindowBytes = 256 << 10
 	// maxStreamCount streams may be open. Twice as many handlers may run, because one outlives the reset of its stream.
 	maxStreamCount = 250
+	// A connection is not read while maxUnstartedCount of its handlers wait for a CPU. The run queue is first in, first
+	// out, so other connections would otherwise wait behind all streams of a flood.
+	maxUnstartedCount = 4
 	// The protocol's initial values.
 	initialWindowBytes = 1<<16 - 1
 	headerTableBytes   = 4 << 10
