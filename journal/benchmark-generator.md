@@ -99,3 +99,19 @@ At full scale, in three runs of 5 s with `--key-scale 0.05`, caches in their own
 | 800,000 | 20, 256 | 18.8, 16.5, 16.5 | 22.8, 1.62, 1.31 | 12 cores, saturated. They failed 10% in the first run, and nothing in the others. |
 
 So it offers 800,000 per second, but about 1 ms of the get p99 is then its own. No cluster could yet show that rate within the limits, where replies would come in smaller batches.
+
+## The generator's share of a get's latency
+
+A throwaway patch timed how late each operation starts, and estimated how long each reply waits, from the middle between two polls to its callback. It switched the way in which a loop waits every second.
+Two runs of 12 s at 240,000 per second, with 7 loops on 8 CPUs of a Xeon and 1.5 and 4.8% steal. Each cell has the p50, and the median of the seconds' p99, in ms:
+
+| A loop without work | Late start | Wait of a reply | Get, all classes | Busy CPUs |
+| --- | --- | --- | --- | --- |
+| **Sleeps until the next arrival, for at most 150 µs** | 0.04, 0.36; 0.05, 0.87 | 0.06, 0.36; 0.07, 0.73 | 2.2, 3.5; 2.5, 4.5 | 3.3 |
+| Polls | 0.00, 0.30; 0.00, 0.69 | 0.02, 0.30; 0.02, 0.65 | 2.2, 4.2; 2.4, 4.5 | 7.0 |
+| Polls every 40 µs | 0.03, 0.34; 0.03, 0.73 | 0.04, 0.36; 0.04, 0.65 | 2.2, 3.5; 2.4, 4.7 | 7.0 |
+| Sleeps for 100 µs | 0.10, 0.73; 0.10, 0.98 | 0.10, 0.61; 0.11, 0.77 | 2.5, 4.2; 2.5, 4.7 | 2.9; 3.3 |
+
+So the generator adds about 0.1 ms to a typical get. Its own tail remains when it polls, so that is not from sleeping: the check of a large page takes as long, and so does steal. Both are independent of a
+slow reply, and therefore add little to the p99 of gets. Polling did not lower that, and nothing was changed. That is 34,000 operations per second and loop, which would be 620,000 on 20 CPUs.
+Six runs at 560,000 on an EPYC had 7 to 60% steal, and show nothing.

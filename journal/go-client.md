@@ -93,3 +93,18 @@ API without a map per object would remove them. `SummaryOnly` avoids the map tod
 Not built: the caller's `select` on its context is 0.8 µs. Without it the loop would have to poll the contexts, and a cancellation would return milliseconds late.
 
 With 16 clients and the generator on 20 EPYC CPUs at 340,000 per second, the whole process took 34.2, 31.7 and 35.2 µs per operation before these changes, and 33.6, 32.3 and 31.4 after. That is within the noise, so the target of 12 µs for the client is missed.
+
+## A benchmark of the client alone
+
+`benchmarks/clientcpu` has goroutines that sleep for random times and then call a client, with the mix and the mean page of `main.json`. It subtracts a run in which they only wake up. A closed loop was tried first,
+but its rate followed the disk's latency. In µs per call, on a Xeon:
+
+| Calls per second and client | 2,500 | 20,000 | 40,000 or 50,000 |
+| --- | --- | --- | --- |
+| One client on one CPU, beside busy neighbours | 61.6 | 13.0, 13.2, 14.4 | 11.5 |
+| Four clients on 8 CPUs | 87.6, 82.5, 81.4 | 27.4, 27.2, 27.2 | 17.4, 17.6, 18.0 |
+
+On one CPU at 20,000, the loop takes 7.2, pages 3.4, and the callers' side of gets and puts 2.3. The largest single item is the map of each object, with 1.2.
+
+With idle CPUs, **the target of 12 µs is missed by far.** The servers then answer within about 1 ms, so the loop does not tick. Waking it and its waits take 4.4 µs instead of 0.3, the scheduler 6.8 instead of 2.2,
+and the memory of each call moves between CPUs twice. Ticks at a shorter latency could save about 4 µs by that profile, but a Go timer lasts 1 ms in an idle process, which would double the latency. Nothing was changed.

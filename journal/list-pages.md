@@ -153,6 +153,24 @@ the seeks and the 40 new objects. That is about 50 µs. The 86 bytes per object 
 | A loaded loop passes pages above 3 KiB to a worker, which frames, encrypts and sends them. Hits above 32 KiB are copied by a worker too. | 31 µs per LIST leave the loop, in a profile. The loop pays for one more wake-up per iteration with a page. |
 | A request for a page may be a datagram, unless another page is in flight on its connection. | It no longer forces its batch onto TCP. Not timed alone. |
 
+Together, in profiles at 200,000 to 230,000 operations per second on a shared Xeon, a LIST takes a cache's loop about 13 µs instead of 60 on the EPYC. The scan takes 44, the send 32, the wake-ups about 13 and the watches 6.
+That is 108 µs in all instead of about 155, and twice the roofline. So **the total is not halved**, only the part on the loops. Alternating runs of 12 s at 240,000 per second on 6 CPUs:
+
+| | Steal | Busy share of the cache loops | Get p99 / p99.9, ms | Write p99 | LIST p99 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4.6%, 2.0% | 67%, 60% | 7.2 / 74, 7.4 / 126 | 124, 111 | 96, 135 |
+| After | 1.5%, 4.8% | 55%, 58% | 4.0 / 8.2, 5.1 / 7.6 | 15, 15 | 9.7, 9.6 |
+
+Each run before had a pause of over 100 ms, whose cause was not examined. Other shapes, in `BenchmarkScanPage` with the first key written each time, as medians of three noisy runs in µs before and after:
+
+| Metadata | 10 objects | Up to 1,000 |
+| --- | --- | --- |
+| 32 bytes | 10.1, 6.7 | 304, 236 |
+| 1 KB | 27, 7.0 | 362, 429 |
+| 8 KB | 18, 18 | 36, 33 |
+
+Hits cost the same. Copying block by block had doubled the time of a large hit, so adjacent blocks are copied at once.
+
 The worker and the loop share a connection's stream under a mutex. A state in which the worker owns the stream would have held other replies until it had run, and would have had to postpone the close of the socket.
 Replies to gets are datagrams, and take no lock.
 

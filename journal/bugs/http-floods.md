@@ -28,3 +28,21 @@ In that second run the generator needed most of its CPU. JSON at four times the 
 **Test.** `fleet.TestKnownBugCallersWithoutALimitKeepGoodputLow`, whose simulated callers use the native protocol without its limit.
 
 **Later.** A connection is no longer read while its calls wait for a CPU, which protects other connections. The flood's own goodput is still open. [The design that replaced the limiters](../admission.md) has the measurements.
+
+## Protecting other accounts
+
+These runs had all nodes on one CPU of a Xeon, and `benchmarks/callers --overload` with gRPC on 12 or 13. That process is saturated during a flood, so its quiet tenant also waits for its own CPU. Each figure is one run.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Paused readers wait outside the run queue, and take turns. With a thousand connections, each pass through that queue had lasted over 100 ms by estimate, and a call needs several. | Quiet failures in floods of gets: 100. Of puts: 288, 133. | Gets: 0 in four runs. Puts: 268, 0, 5, 0, 0, 92. |
+| A handler grows its stack once, at its start. Copying stacks was 11% of a flood of puts. | 58.4, 56.9 µs per put in a closed loop | 56.0, 54.4. Gets are unchanged. |
+| The pages of one account have a share of the memory budget. Each of many connections held little, so a quiet account's page was refused like theirs. | 16 and 0 quiet failures, and 141 and 148 on a shared client | 0 and 3, with the change below too |
+
+**A backlog outlasts the flood.** After 7.5 s of puts, 274 connections had 19 MB unread, 250 calls each, and the cache executed those for 12 s although all had been cancelled. Each reset follows its call in the socket.
+
+**Failed: reading ahead.** A reader that had paused for 250 ms took all 250 streams at once, and so saw their resets. The backlog was gone after 6 s. But those bursts made the run queue long again: a flood of puts
+was 3% served instead of 50%, and 313 quiet calls failed. The commit "Read ahead on a connection that has been paused for long" has it. A queue of unstarted streams per connection would avoid the bursts, but
+reading alone takes a quarter of a get's CPU, so the bound above would apply in full.
+
+No policy of the cache helps a caller whose own queue is first in, first out and has reached the timeout: it sends only calls that are about to expire.
