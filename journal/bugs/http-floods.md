@@ -37,7 +37,7 @@ These runs had all nodes on one CPU of a Xeon, and `benchmarks/callers --overloa
 | --- | --- | --- |
 | Paused readers wait outside the run queue, and take turns. With a thousand connections, each pass through that queue had lasted over 100 ms by estimate, and a call needs several. | Quiet failures in floods of gets: 100. Of puts: 288, 133. | Gets: 0 in four runs. Puts: 268, 0, 5, 0, 0, 92. |
 | A handler grows its stack once, at its start. Copying stacks was 11% of a flood of puts. | 58.4, 56.9 µs per put in a closed loop | 56.0, 54.4. Gets are unchanged. |
-| The pages of one account have a share of the memory budget. Each of many connections held little, so a quiet account's page was refused like theirs. | 16 and 0 quiet failures, and 141 and 148 on a shared client | 0 and 3, with the change below too |
+| The pages of one account have a share of the memory budget. Each of many connections held little, so a quiet account's page was refused like theirs. | A flood of listings: 25 and 34% served, with 168 and 181 quiet failures. With the two changes above, 77% and 71. | 50, 57 and 61% served, without a quiet failure. |
 
 **A backlog outlasts the flood.** After 7.5 s of puts, 274 connections had 19 MB unread, 250 calls each, and the cache executed those for 12 s although all had been cancelled. Each reset follows its call in the socket.
 
