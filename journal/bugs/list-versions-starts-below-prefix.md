@@ -11,3 +11,9 @@ versions, although they are outside the prefix. With one it sliced beyond the ke
 `GetVersionsStart` now also requires that `start_after` has the prefix. `TestVersionsStartStaysInPrefix` shows it. A store no longer trusts
 the cache in this: it refuses a scan of versions that starts outside its prefix (`TestVersionScanRefusesStartOutsidePrefix`). The scan of `List` already
 starts at the higher of the two.
+
+## A span that ended beyond the last range
+
+The same test then sent random spans and forged page tokens. It found no other crash, but a pass of `ListChanges` never ended if `span.end` was
+the byte 0xfe followed by any other. The bound of that end was above the last range's, so the cache looked for a further range and answered `unavailable`.
+`Records.GetSpan` now ends with the last range (`TestSpanOfRecordsEndsWithinTheLastRange`).

@@ -67,6 +67,15 @@ func TestVersionsStartStaysInPrefix(t *testing.T) {
 	}
 }
 
+func TestSpanOfRecordsEndsWithinTheLastRange(t *testing.T) {
+	for _, spanEnd := range []string{"\xfe", "\xfe\x00", "\xfe\x80", "\xff", "\xff\xff"} {
+		records := Records{Keyspace: keys.Changes, Span: &zephyrv1.KeySpan{Start: []byte("a"), End: []byte(spanEnd)}}
+		_, end, err := records.GetSpan(testClusterID, "")
+		require.NoError(t, err)
+		require.Equal(t, keys.Changes.GetBound([]byte(keys.UserEnd)), end, "span.end %q", spanEnd)
+	}
+}
+
 func FuzzStartKeyStaysInPrefix(f *testing.F) {
 	f.Add("a/", "/", "a/b/c", "", []byte("\x00%+\xff"))
 	f.Add("", "--", "a-", "AQAAAAAAAAAA", []byte{})

@@ -5,6 +5,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // Records is a listing of the keys or dependent records that keys.SelectKeys selects. Its tokens hold a whole key.
@@ -22,7 +23,8 @@ func (r Records) Encode(clusterID uint64, resumeKey []byte) string {
 // GetSpan returns the bounds of the records that remain after token, which may be empty. start is below end, or nil if there are none.
 func (r Records) GetSpan(clusterID uint64, token string) (start, end []byte, err error) {
 	start, end = keys.SelectKeys(r.Bucket, r.Prefix, r.Span)
-	start, end = r.Keyspace.GetBound(start), r.Keyspace.GetBound(end)
+	// GetBound maps 0xfe and 0xff to the same byte, so the bound of an end that starts with 0xfe can be above that of the last range.
+	start, end = r.Keyspace.GetBound(start), storage.GetMinKey(r.Keyspace.GetBound(end), r.Keyspace.GetBound([]byte(keys.UserEnd)))
 	if bytes.Compare(start, end) >= 0 {
 		return nil, nil, nil
 	}
