@@ -13,6 +13,6 @@ USER 65532:65532
 WORKDIR /data
 VOLUME /data
 # The HTTP and native ports of a cache, a store and a witness.
-EXPOSE 7400 7401 7401/udp 7410 7411 7420 7421
+EXPOSE 7400 7401 7401/udp 7410 7411 7420 7421 7421/udp
 ENTRYPOINT ["/zephyr"]
 CMD ["--help"]

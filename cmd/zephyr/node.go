@@ -94,7 +94,7 @@ The proxy holds no state. It opens its ports once an endpoint has answered.` + s
 // addCacheFlags adds the settings of a cache, whose names start with prefix.
 func addCacheFlags(flags *pflag.FlagSet, prefix string, config *node.CacheConfig, defaultThreads string) {
 	flags.Var((*positiveCount)(&config.ThreadCount), prefix+"threads", "number of the cache's event loops (default: "+defaultThreads+")")
-	flags.BoolVar(&config.DisableDatagrams, prefix+"no-datagrams", false, "serve clients only over TCP, which costs more CPU")
+	flags.BoolVar(&config.DisableDatagrams, prefix+"no-datagrams", false, "use only TCP, which costs more CPU")
 	flags.Int64Var(&config.MaxEntries, prefix+"max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --"+prefix+"memory)")
 	flags.Var((*positiveCount)(&config.MaxInFlightCost), prefix+"max-in-flight",
 		"requests per thread at which the cache sheds, in units of one Get (default 32768)")

@@ -60,6 +60,7 @@ spec:
           ports:
             - {name: https, containerPort: 7420}
             - {name: native, containerPort: 7421}
+            - {name: datagrams, containerPort: 7421, protocol: UDP}
           livenessProbe:
             httpGet: {scheme: HTTPS, port: https, path: /healthz}
             timeoutSeconds: 5

@@ -47,8 +47,10 @@ type Config struct {
 	MaxInFlightCost int
 	// PoolBytes bounds the finished operations and batches that each loop keeps for reuse.
 	PoolBytes int
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// DisableDatagrams keeps all checks in the stream.
+	DisableDatagrams bool
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
 }
 
 // Cache is a cache node. Its methods are safe for concurrent use.

@@ -37,6 +37,9 @@ type checker struct {
 	flusher *event.Trigger
 	open    []*checkBatch
 	pool    pool[checkBatch]
+	// A loop with a dense load sends its checks as datagrams, if allowsDatagrams. The hedge replaces a lost one.
+	load            *loadMeter
+	allowsDatagrams bool
 	// onWait gets the round trip of each batch, less that of the idle path.
 	onWait func(wait time.Duration)
 }
@@ -55,8 +58,8 @@ type checkWaiter struct {
 	witnessIndex int
 }
 
-func newChecker(loop event.Loop, grants *grantTable, config *Config) *checker {
-	c := &checker{loop: loop, grants: grants, pool: newPool[checkBatch](config)}
+func newChecker(loop event.Loop, grants *grantTable, load *loadMeter, config *Config) *checker {
+	c := &checker{loop: loop, grants: grants, load: load, allowsDatagrams: !config.DisableDatagrams, pool: newPool[checkBatch](config)}
 	c.flusher = event.NewTrigger(loop, c.flushBatches)
 	return c
 }
@@ -113,6 +116,7 @@ func (c *checker) flushBatches() {
 		}
 		if granted.includes(batch.witness.id) {
 			batch.request.RegistrationId = granted.registrationID
+			batch.message.MayBeLost = c.allowsDatagrams && c.load.isDense && batch.witness.peer.TryDatagrams()
 			batch.witness.peer.Call(&batch.message, checkTimeout, batch.onReply)
 		} else {
 			c.loop.Post(func() {

@@ -53,8 +53,8 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 		loop:    loop,
 		entries: newEntryBatcher(loop, entries),
 		router:  newRouter(loop, config.Node, spans, grants),
-		checker: newChecker(loop, grants, config),
 	}
+	w.checker = newChecker(loop, grants, &w.load, config)
 	w.slowLog = slowLog{logger: config.Logger, threshold: settings.SlowRequestTime.Default}
 	w.admitter = newAdmitter(loop, config)
 	w.poller = newPoller(loop)

@@ -52,10 +52,11 @@ type server struct {
 }
 
 type queuedCheck struct {
-	conn     event.Conn
-	callID   uint64
-	deadline time.Duration
-	request  wire.CheckRequest
+	conn      event.Conn
+	callID    uint64
+	mayBeLost bool
+	deadline  time.Duration
+	request   wire.CheckRequest
 	// reply is set once the tables have been read, to a refusal or to &answer.
 	reply *wire.Message
 	// answer has response as its body.
@@ -186,6 +187,7 @@ func (s *server) enqueueCheck(conn event.Conn, message *wire.Message) (refusal *
 	}
 	check := s.takeCheck()
 	check.conn, check.callID, check.deadline = conn, message.CallId, s.loop.Now()+rpc.GetTimeout(message)
+	check.mayBeLost = message.MayBeLost
 	check.request.WitnessId, check.request.RegistrationId = request.WitnessId, request.RegistrationId
 	check.request.RangeIds = append(check.request.RangeIds[:0], request.RangeIds...)
 	check.request.WitnessEpochs = append(check.request.WitnessEpochs[:0], request.WitnessEpochs...)
@@ -240,7 +242,7 @@ func (s *server) answerChecks() {
 			s.metrics.refusedChecks.Inc()
 		}
 		if check.reply != nil && check.callID != 0 {
-			check.reply.CallId = check.callID
+			check.reply.CallId, check.reply.MayBeLost = check.callID, check.mayBeLost
 			check.conn.Send(check.reply)
 		}
 		s.releaseCheck(check)

@@ -50,7 +50,7 @@ func (a *portAllocator) allocate() (string, error) {
 	}
 }
 
-// isFree checks UDP too, which a cache binds beside TCP.
+// isFree checks UDP too, which a cache or witness binds beside TCP.
 func isFree(address string) bool {
 	tcp, err := net.Listen("tcp", address)
 	if err != nil {

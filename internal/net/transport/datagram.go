@@ -33,7 +33,7 @@ const (
 	datagramProtocol = "zephyr-datagrams/1"
 	datagramKeyLabel = "EXPORTER-zephyr-datagrams"
 
-	// maxDatagramBytes fits the smallest MTU of IPv6. Replies to a dialer of version 5 may instead be as large as a
+	// maxDatagramBytes fits the smallest MTU of IPv6. A datagram to a peer of version 5 may instead be as large as a
 	// segment of the stream, up to maxLargeDatagramBytes.
 	maxDatagramBytes, maxLargeDatagramBytes = 1232, 4096
 	datagramHeaderBytes                     = 8
@@ -76,7 +76,7 @@ type datagramPath struct {
 	// socket is a dialer's own, from its first probe on. It is 0 until then, and for an acceptor.
 	socket socket
 
-	// segmentBytes is the maximum segment size of an acceptor's stream, and 0 for a dialer.
+	// segmentBytes is the maximum segment size of the stream.
 	segmentBytes int
 
 	penaltyEnd time.Duration
@@ -227,11 +227,10 @@ func (c *conn) sendDatagram(frames []byte) {
 	if !c.isInbound {
 		source = path.socket
 	}
-	length := datagramHeaderBytes + len(frames) + datagramTagBytes
-	if !set.outgoing.hasSpace(source, length) {
+	if !set.outgoing.hasSpace(source) {
 		set.outgoing.send()
 	}
-	header := set.outgoing.add(source, &path.peer, length)[:0]
+	header := set.outgoing.add(source, &path.peer, datagramHeaderBytes+len(frames)+datagramTagBytes)[:0]
 	header = binary.BigEndian.AppendUint32(header, uint32(path.id))
 	header = binary.BigEndian.AppendUint32(header, path.sentNumber)
 	// The nonce contains the header, and so authenticates it.
@@ -274,12 +273,8 @@ func (c *conn) receiveDatagram(datagram []byte, source *socketAddress) {
 // receiveDatagrams reads source. owner is the connection that dialed it, or nil for the socket that
 // the inbound connections share.
 func (s *connSet) receiveDatagrams(source socket, owner *conn) {
-	slotBytes := maxDatagramBytes
-	if owner != nil {
-		slotBytes = maxLargeDatagramBytes
-	}
 	for range maxDatagramsPerIteration / datagramBatchSize {
-		count, isFull := s.incoming.receive(source, slotBytes)
+		count := s.incoming.receive(source)
 		for index := range count {
 			datagram, address := s.incoming.get(index)
 			s.counts.receivedBytes += len(datagram)
@@ -294,7 +289,7 @@ func (s *connSet) receiveDatagrams(source socket, owner *conn) {
 				c.receiveDatagram(datagram, address)
 			}
 		}
-		if !isFull || owner != nil && owner.isClosed || owner == nil && !s.hasClientWorkLeft() {
+		if count < datagramBatchSize || owner != nil && owner.isClosed || owner == nil && !s.hasClientWorkLeft() {
 			return
 		}
 	}

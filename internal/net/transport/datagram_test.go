@@ -75,6 +75,7 @@ func dialThroughRelay(t *testing.T) (*datagramClient, *relay, *datagramServer) {
 	server := startDatagramServer(t, "127.0.0.1", 1)
 	network := startRelay(t, server.address)
 	client := dialEchoServer(t, network.address, server.clientCredentials)
+	client.loop.Run(func() { client.conn.datagrams.segmentBytes = maxDatagramBytes }) // the smallest MTU
 	receiveValue(t, server.messages)
 	client.waitForPath(true)
 	return client, network, server

@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	datagramBatchSize = 64
+	datagramBatchSize = 32
+	// slotBytes is no multiple of a page, so that the starts of received datagrams use different sets of the CPU's cache.
+	slotBytes = maxLargeDatagramBytes + 256
 	// maxDatagramsPerIteration is about what a socket's buffer holds, so that an overloaded cache
 	// refuses requests instead of the kernel dropping them.
 	maxDatagramsPerIteration = 4096
@@ -37,11 +39,9 @@ type datagramBatch struct {
 	headers   [datagramBatchSize]messageHeader
 	vectors   [datagramBatchSize]unix.Iovec
 	addresses [datagramBatchSize]socketAddress
-	buffer    [datagramBatchSize * maxDatagramBytes]byte
+	buffer    [datagramBatchSize * slotBytes]byte
 
 	count int
-	// A batch to receive divides buffer into slots of slotBytes.
-	slotBytes int
 	// A batch to send belongs to one socket, and fills usedBytes of buffer.
 	socket    socket
 	usedBytes int
@@ -52,6 +52,7 @@ func newDatagramBatch() *datagramBatch {
 	for index := range b.headers {
 		b.headers[index].Iov = &b.vectors[index]
 		b.headers[index].SetIovlen(1)
+		b.prepareSlot(index, index*slotBytes, maxLargeDatagramBytes, unix.SizeofSockaddrInet6)
 	}
 	return b
 }
@@ -65,26 +66,22 @@ func (b *datagramBatch) prepareSlot(index, offset, length int, addressLength uin
 
 // receive replaces the batch with what has arrived at source. An error, which is the report of an
 // earlier loss, counts as no datagram.
-func (b *datagramBatch) receive(source socket, slotBytes int) (count int, isFull bool) {
-	slotCount := len(b.buffer) / slotBytes
-	if slotBytes != b.slotBytes {
-		b.slotBytes, b.count = slotBytes, slotCount
-	}
+func (b *datagramBatch) receive(source socket) (count int) {
 	for index := range b.count {
-		b.prepareSlot(index, index*slotBytes, slotBytes, unix.SizeofSockaddrInet6)
+		b.headers[index].Namelen = unix.SizeofSockaddrInet6
 	}
-	b.count = b.transfer(unix.SYS_RECVMMSG, source, b.headers[:slotCount])
-	return b.count, b.count == slotCount
+	b.count = b.transfer(unix.SYS_RECVMMSG, source, b.headers[:])
+	return b.count
 }
 
 // get returns a received datagram and its source.
 func (b *datagramBatch) get(index int) ([]byte, *socketAddress) {
 	b.addresses[index].length = b.headers[index].Namelen
-	return b.buffer[index*b.slotBytes:][:b.headers[index].length], &b.addresses[index]
+	return b.buffer[index*slotBytes:][:b.headers[index].length], &b.addresses[index]
 }
 
-func (b *datagramBatch) hasSpace(source socket, length int) bool {
-	return b.count == 0 || b.socket == source && b.count < datagramBatchSize && b.usedBytes+length <= len(b.buffer)
+func (b *datagramBatch) hasSpace(source socket) bool {
+	return b.count == 0 || b.socket == source && b.count < datagramBatchSize
 }
 
 // add returns the buffer for a datagram of length bytes. destination is empty for a connected socket.

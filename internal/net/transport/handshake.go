@@ -120,8 +120,6 @@ func (h handshake) agreeOnPath(result *handshakeResult) (_ datagramPath, err err
 		return datagramPath{}, err
 	}
 	path, err := newDatagramPath(&state, id)
-	if !h.isDialer {
-		path.segmentBytes = result.socket.getSegmentBytes()
-	}
+	path.segmentBytes = result.socket.getSegmentBytes()
 	return path, err
 }

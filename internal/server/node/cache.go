@@ -24,6 +24,7 @@ func openCacheService(env *environment) (service, error) {
 		Node: env.description, JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID,
 		MemoryBytes: env.config.getTableBytes(), MaxEntries: env.config.Cache.MaxEntries,
 		MaxInFlightCost: env.config.Cache.MaxInFlightCost, PoolBytes: poolBytes, Logger: env.logger, Metrics: env.metrics,
+		DisableDatagrams: env.config.Cache.DisableDatagrams,
 	})
 	if err != nil {
 		return nil, err

@@ -100,7 +100,7 @@ type CacheConfig struct {
 	MaxEntries int64
 	// MaxInFlightCost bounds the admitted requests of each loop. A Get costs 1.
 	MaxInFlightCost int
-	// DisableDatagrams keeps all client traffic on TCP.
+	// DisableDatagrams keeps all traffic of the cache on TCP.
 	DisableDatagrams bool
 }
 

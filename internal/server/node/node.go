@@ -167,13 +167,19 @@ func (n *node) startLoops() error {
 }
 
 func (n *node) offerDatagrams() error {
-	if n.config.Role != wire.NodeRole_NODE_ROLE_CACHE || n.config.Cache.DisableDatagrams {
+	isCache := n.config.Role == wire.NodeRole_NODE_ROLE_CACHE
+	if !isCache && n.config.Role != wire.NodeRole_NODE_ROLE_WITNESS || n.config.Cache.DisableDatagrams {
 		return nil
 	}
-	if err := n.listener.OfferDatagrams(n.loops); err != nil {
+	err := n.listener.OfferDatagrams(n.loops)
+	switch {
+	case err == nil:
+		return nil
+	case isCache:
 		return fmt.Errorf("open the native port for UDP, which --no-datagrams turns off: %w", err)
+	default:
+		return fmt.Errorf("open the native port for UDP: %w", err)
 	}
-	return nil
 }
 
 func (n *node) openService() (err error) {
