@@ -37,7 +37,7 @@ var mutants = []struct {
 		Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
 	}},
 	{"local reads pass any barrier", []promise{promiseLinearizability}, mutation.Mutation{
-		Location: "internal/cache", Original: "\t\tf.worker.stats.localReads.Add(1)", Replacement: "result.position += 1 << 20",
+		Location: "internal/cache", Original: "r.handleFetchResult(result)", Replacement: "result.position += 1 << 20\nr.handleFetchResult(result)",
 	}},
 	{"requests are not looked up", []promise{promiseAtMostOnce}, mutation.Mutation{
 		Location: "internal/store/dedup", Original: "\tcase r == nil:\n", Replacement: "case true:\n",
