@@ -50,6 +50,10 @@ A get of a key whose write is in flight can still wait as long as that write, on
 
 No store handed off a range in two runs of 17 s that saturated those CPUs, one of the main job and one of an ascending flood. The stores shared one disk, so the thresholds are untested on separate disks under compaction.
 
+## Open: slow gets when a colocated cache returns
+
+The kill of a colocated node delays gets by about 40 ms, which is one hedge. Its return gave a slowest get of 39 to 133 ms in 12 runs at 150,000 to 170,000 arrivals/s. No cache logged such a get, so the time passes before a cache has read it. The three that were traced came 100 to 230 ms after the restart. Two had waited 60 ms in the client before their first attempt, and one was hedged only after 60 ms. The guess is that the new cache is busy with every client's handshake. It was not tested.
+
 ## Tests
 
 `TestLeaderWithSlowDiskHandsOffItsRanges`, `TestLeadersStayIfAllDisksAreSlow`, `TestStoreWithFlappingDiskIsExcludedForLongerEachTime` and those of package `health`. Scenarios that need a leader which stays with a slow disk now call `hideSyncLatencies`.

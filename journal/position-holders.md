@@ -81,19 +81,28 @@ because smaller cells and clusters of version 4 need it.
 
 ## On real processes
 
-All 16 events of that test recovered alone on six machines, in ten trials each. The longest outage was 2.5 s. After a power
-loss, caches get their routes only once the new controller has stopped waiting for the missing stores' reports.
+All 16 events of that test recovered alone on six machines with colocated caches, in ten trials each. The longest outage was 1.6 s.
+On three machines, seven of them need an operator. Each is one of the [necessary waits](../docs/guarantees.md#waits-that-are-necessary).
+
+The main workload ran on six stores and 12 cores at 270,000 arrivals/s, with a leader killed for 3 s in each run of 17 s. There were two runs each way, and no errors.
+
+| | Server µs per operation | Slowest get, ms | Slowest write, ms |
+| --- | --- | --- | --- |
+| With holders | 34.7, 35.1 | 339, 84 | 356, 248 |
+| Without, by `--node-flag store:--machine=m` | 34.6, 34.4 | 56, 52 | 166, 410 |
+
+So holders cost about 1% of the CPU. Two runs do not tell what they add to a failover. The run with 339 ms had 3.4% steal, and the others under 1.5%.
 
 With six stores on two saturated CPUs at 6,000 operations/s, an operation took 267 to 273 µs of server CPU with holders, and 265 to
 268 without. The write p99 was 22 to 34 ms against 20 to 23, in three alternating runs each. A second series with a separate cache had 317 to 325 µs
-against 304 to 328, and 42 to 45 ms against 31 to 40. Two CPUs say little about a real cell, so the cost at peak load is unmeasured. A cell
+against 304 to 328, and 42 to 45 ms against 31 to 40. The cost at peak load is unmeasured. A cell
 of three stores has no holders.
 
 Afterwards, the position of each sync went to three witnesses instead of all. With six witnesses, that is 9 messages per lone write instead of 18.
 
 ## An old disk on real processes
 
-Each of 16 events of machines, zones and power ran on six machines, in each case with one more machine's disks rolled back or wiped. In half of the
+Each of 16 events of machines, zones and power ran on six machines, in each case with one more machine's disks rolled back or wiped. In a second
 series a third store had been stopped for 3 s before, so that the latest writes were only on the old disk and a silent one. No trial lost a write or
 read stale data. The ranges with both of those voters waited for the silent one, and the others served unless the controller had to wait too.
 
