@@ -93,9 +93,12 @@ func TestLeaderSurvivesAnEntryOfAnUnknownKind(t *testing.T) {
 		}
 		return isModified
 	})
+	acknowledgements := s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.isTo(leader) })
 	s.startWrite(s.writer, s.newWrite(leftKey))
 	s.waitUntil("the modified entry", appends.hasMatched)
+	s.RunFor(50 * time.Millisecond) // The leader syncs the only readable copy, from which checkOutcome recovers the range.
 	leader.CutPower()
+	acknowledgements.stop()
 	s.RunFor(10 * time.Millisecond)
 	appends.stop()
 	announcements := s.observeMessages(func(packet *simloop.Packet) bool {
