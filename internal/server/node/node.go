@@ -153,7 +153,7 @@ func (n *node) startLoops() error {
 		config.PoolBytes, _ = n.config.getPoolBytes()
 	}
 	if n.config.isProxy() { // It dials as a client does.
-		config.Address, config.IsClientOnly = "", true
+		config.Address, config.IsClientOnly, config.Intake = "", true, batching.CacheIntake
 		loopCount = cmp.Or(n.config.Proxy.ThreadCount, proxy.GetDefaultLoopCount())
 	}
 	for range loopCount {
