@@ -91,3 +91,39 @@ The hot prefix took 200,000 ascending keys per second. Its fifth second had 37,1
 ## Run 5: machines of one core, and five machines again
 
 **Question.** Do 20 cells of one-core machines serve 15,000 operations per second each from a cold start, and the loss of a zone at 60%? That decides whether to try 1,000 machines. Does one cell meet `loaded-fleet` behind five proxies, now that each has two loops?
+
+The results of the small generators exceeded a transfer limit and were lost. The five large ones had hosts that took up to 4 of 8 cores, and the servers' up to 2.3 of 4. Three runs behind proxies had 0, 7.8% and 0.6% errors, with a get p99 of 154, 1,704 and 1,245 ms, and at 360,000 they had 40%. Direct clients had none, at 116 / 336 ms. At 240,000, all errors were those of one generator whose host took over 3 cores, so that both loops of its proxy were saturated. Generators that lost under 1 core had a p99 of 30 to 130 ms per second in the third run.
+
+## Run 6: the same again
+
+**Question.** That of run 5. Also: does a proxy that paces its intake and holds its replies carry a large front end?
+
+A cell of small machines is nine with one role each. Twenty cells had 20 million keys and 60 generators of one core. A cold start has the whole rate from its first second, which counts. No run had a violation.
+
+| Clients | Arrivals/s per cell | Seconds | Errors | Get p50 / p99, ms | Echo p50 / p99, ms | Steal of a cache |
+| --- | --- | --- | --- | --- | --- | --- |
+| [492 behind proxies](fleet-results/240x1-cold-proxy.json), cold caches | 15,000 | 14 | 0 | 59 / 348 | 3 / 58 | 0.21 |
+| [492 direct](fleet-results/240x1-cold-direct.json) | 15,000 | 14 | 1.1%, nearly all in the first 5 s | 106 / 2,851 | 3 / 66 | 0.22 |
+| [60 direct](fleet-results/240x1-cold-600.json) | 30,000 | 14 | 0 | 57 / 270 | 4 / 63 | 0.22 |
+| [492 behind proxies, a zone paused for 12 s](fleet-results/240x1-zone.json) | 9,000 | 20 | 20 calls, from 2 s after its return | 37 / 311 | 3 / 49 | 0.20 |
+
+The generators had no idle time in the first three rows. The five large generators ran both proxies alternately, 10 s each and without errors:
+
+| Proxy | Get p50 / p99, ms | Proxy µs per call | Most steal of a cache | `loaded-fleet` |
+| --- | --- | --- | --- | --- |
+| Paced | 19 / 89; 12 / 51; 13 / 70 | 25.1; 26.5; 25.7 | 1.7; 2.6; 0.9 | Missed |
+| Not paced | 11 / 47; 14 / 84; 22 / 80 | 28.4; 27.4; 27.1 | 0.3; 2.3; 1.5 | Met in the first |
+
+The one run that met the limits is the one with quiet hosts. On loopback, at 48,000 calls per second, single runs separated the two changes:
+
+| Proxy | 16 clients: µs per call, get p50 in ms | 400 clients |
+| --- | --- | --- |
+| Not paced | 24.4, 0.6 | 26.0, 0.6 |
+| A paced intake | 17.4, 1.4 | 22.1, 1.9 |
+| That and held replies | 16.3, 2.2 | 22.0, 3.4 |
+
+Only the paced intake was kept.
+
+## Run 7: 1,000 machines of one core
+
+**Question.** Do the results of 20 cells hold for 76, where each proxy has 228 caches and nearly each request a packet of its own?

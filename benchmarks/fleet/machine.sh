@@ -6,7 +6,7 @@ set -euo pipefail
 : "${HOST:?}" "${SERVERS:?}" "${GENERATORS:?}" "${DATA_DIRECTORY:?}" "${RESULT_DIRECTORY:?}" "${CERTS_DIRECTORY:?}"
 : "${ZEPHYR:=bin/zephyr}" "${FLEET:=bin/fleet}" "${WORKLOAD:=workloads/main.json}" "${LISTEN_HOST:=0.0.0.0}"
 : "${LAYOUT:=store store store cache+witness cache+witness cache+witness}" "${KEY_SCALE:=0.25}" "${LEAD_SECONDS:=8}"
-: "${STORE_FLAGS:=}" "${CACHE_FLAGS:=}" "${WITNESS_FLAGS:=}" "${COLOCATED_FLAGS:=}" "${FAULTS:=}"
+: "${STORE_FLAGS:=}" "${CACHE_FLAGS:=}" "${WITNESS_FLAGS:=}" "${COLOCATED_FLAGS:=}" "${FAULTS:=}" "${WAIT_SECONDS:=180}"
 read -ra servers <<<"$SERVERS"
 read -ra generators <<<"$GENERATORS"
 read -ra layout <<<"$LAYOUT"
@@ -104,9 +104,9 @@ inject_faults() {
   done
 }
 
-# wait_until COMMAND... repeats the command for up to 3 minutes.
+# wait_until COMMAND... repeats the command for up to WAIT_SECONDS.
 wait_until() {
-  local deadline=$((SECONDS + 180))
+  local deadline=$((SECONDS + WAIT_SECONDS))
   until "$@" 2>"$RESULT_DIRECTORY/last-error.txt"; do
     ((SECONDS < deadline)) || { cat "$RESULT_DIRECTORY/last-error.txt" >&2 && exit 1; }
     sleep 0.5
