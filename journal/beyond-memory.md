@@ -101,3 +101,36 @@ The CPUs were nearly saturated, so the times per operation mostly show the CPU t
 - **Local reads cost about a quarter more disk reads here.** The likely cause is that each store now reads keys of every range, so the three stores cache the same pages,
   where leaders cached different ranges. That was not tested. It should matter less as the data grows against the memory.
 - **The profile** of a store: 21% sending, 19% receiving, 12% for lookups on the disk (4.7% of it in `io_submit`), 5% the log, 4% scans, 4% cached lookups, 4% apply, and 3% flushes and merges.
+
+## On six cores of their own
+Single runs with all 20 million keys and colocated caches, on an EPYC guest with at most 1.1% steal. Server CPU includes the three polling loops.
+
+| Build | Arrivals/s | Get p99 of the worst class, ms | Disk reads per operation | Server µs per operation |
+| --- | --- | --- | --- | --- |
+| Before [the work on garbage](garbage.md#with-little-memory), and on LIST | 120,000 for 30 s | 197, with a collection in every second | 0.58 | 44.7 |
+| After | 100,000 for 35 s | 5.2; the other classes had 3.9 to 4.6 | 0.52 | 47.6 |
+| After | 120,000 for 45 s | 3,572: from second 13 on it served about 80,000 per second | 0.51 | 60.0 |
+
+At 100,000 the CPU that a store, its workers and its witness share was 62% busy. At 120,000 the run entered a state that it did not leave: collections of 100 ms followed each other, with the heap at its limit.
+A profile of a similar state on another machine showed that [the caches avoided their own stores](bugs/local-store-penalty-never-decayed.md), which was fixed after these runs.
+
+On a Xeon with 8 million keys, 120,000 arrivals/s left that CPU 44% busy, and the seconds' get p99 was 2.8 to 5.7 ms after the first. Two fifths of it were the messages and wake-ups of the store's and the witness's loops, whose number
+hardly depends on the load. A cache's loop spent 3.4 µs to submit a disk read, and 2.6 to verify, cache and search the page.
+
+**Fewer processors during a collection** gained nothing there either. With one forced every second, the get p99 of the seconds was 4 to 12 ms with 10, 7 and 5 processors, and worse with 4.
+
+Colocation's extra disk reads are small at this size: 0.52 against 0.46 to 0.52 for the previous release.
+
+## Memory in a flood
+Three colocated stores with `--memory 263MiB` shared one CPU for 40 s, under about ten times their capacity. A tenth of the requests were for objects of 8 KB, with pages of up to 1,000. Their resident memory peaked at 233 to 237 MiB.
+
+## What one store can use
+A store of 16 cores at 50,000 operations per second each would apply 384,000 writes per second. No machine at hand can drive three such stores, so this is only a profile of its serial stages, with 280,000 writes per second on three Xeon CPUs per store.
+
+| Serial stage | Share of one CPU | At 384,000 |
+| --- | --- | --- |
+| The store's loop, apart from applying, which workers take over | 29% | 40% |
+| The engine's commit lock | 22% | 30% |
+| The flusher | 19% | 26% |
+
+A write then took 18.8 µs on all nodes together, without polling: 5.1 to apply it three times, 3.2 for flushes and merges, 5.3 in the cache, 1.1 in the witnesses and 4.1 for Raft, its messages and the log.
