@@ -109,7 +109,7 @@ Single runs with all 20 million keys and colocated caches, on an EPYC guest with
 | --- | --- | --- | --- | --- |
 | Before [the work on garbage](garbage.md#with-little-memory), and on LIST | 120,000 for 30 s | 197, with a collection in every second | 0.58 | 44.7 |
 | After | 100,000 for 35 s | 5.2; the other classes had 3.9 to 4.6 | 0.52 | 47.6 |
-| After | 120,000 for 45 s | 3,572: from second 13 on it served about 80,000 per second | 0.51 | 60.0 |
+| After | 120,000 for 45 s | 3,572: from second 13 on it served about 76,000 per second | 0.51 | 60.0 |
 
 At 100,000 the CPU that a store, its workers and its witness share was 62% busy. At 120,000 the run entered a state that it did not leave: collections of 100 ms followed each other, with the heap at its limit.
 A profile of a similar state on another machine showed that [the caches avoided their own stores](bugs/local-store-penalty-never-decayed.md), which was fixed after these runs.
@@ -119,7 +119,7 @@ hardly depends on the load. A cache's loop spent 3.4 µs to submit a disk read, 
 
 **Fewer processors during a collection** gained nothing there either. With one forced every second, the get p99 of the seconds was 4 to 12 ms with 10, 7 and 5 processors, and worse with 4.
 
-Colocation's extra disk reads are small at this size: 0.52 against 0.46 to 0.52 for the previous release.
+Colocation's extra disk reads are small at this size: 0.52 against 0.46 to 0.52 for an earlier release.
 
 ## Memory in a flood
 Three colocated stores with `--memory 263MiB` shared one CPU for 40 s, under about ten times their capacity. A tenth of the requests were for objects of 8 KB, with pages of up to 1,000. Their resident memory peaked at 233 to 237 MiB.

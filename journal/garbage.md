@@ -54,5 +54,11 @@ At 1,400 MiB for all nodes and 90,000 arrivals/s, a store allocated 40 MB/s and 
 Garbage may also take a quarter of a node's memory instead of an eighth, while the budgets leave that unused. The runtime's limit is unchanged.
 At 120,000 arrivals/s, without the change to table writers, the store then allocated 11 MB/s and collected every 7 s. Its resident memory rose from 320 to 350 of 410 MiB.
 
+## Result
+One run of 300 s at 590,000 arrivals/s on 12 EPYC cores, with 4.9% steal, was near saturation. A store collected about every 33 s, where the earlier build would have every 13 s. The cycles took 20 to 63 ms.
+
+That run missed the limits for another reason: the get p99 of the median second rose from 6.2 ms in the first 50 s to 16.6 in the last. Seconds with a flush had 11.0 ms, and the others 9.6.
+The merges kept up: the debt beyond the allowance was at most 0.36 GB on all stores together, and 0.13 GB at the end.
+
 ## What remains
 A cycle still stalls the loops. In an overload the cache allocates an operation for each waiting request, so collections come when they hurt most. The runtime also forces one every two minutes.
