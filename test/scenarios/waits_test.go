@@ -94,6 +94,7 @@ func TestCellWithoutWitnessesSurvivesTheLossOfAStore(t *testing.T) {
 		witness.Kill()
 	}
 	s.RunFor(member.DefaultDeadTimeout)
+	require.Empty(t, s.getRoute(leftKey).Range.Witnesses)
 	s.getLeader(leftKey).Kill()
 	s.requireWriteWithin(rightKey, maxRecoveryDuration)
 	require.Equal(t, latest, s.getValue(leftKey))
