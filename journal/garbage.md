@@ -58,6 +58,7 @@ At 120,000 arrivals/s, without the change to table writers, the store then alloc
 One run of 300 s at 590,000 arrivals/s on 12 EPYC cores, with 4.9% steal, was near saturation. A store collected about every 33 s, where the earlier build would have every 13 s. The cycles took 20 to 63 ms.
 
 That run missed the limits for another reason: the get p99 of the median second rose from 6.2 ms in the first 50 s to 16.6 in the last. Seconds with a flush had 11.0 ms, and the others 9.6.
+The cause of the rise is not known. On a Xeon at half the scale it did not occur within 120 s, and profiles of its seconds 12 and 108 differed in the merges, and otherwise by a uniform 20% in the cache's loops, system calls included.
 The merges kept up: the debt beyond the allowance was at most 0.36 GB on all stores together, and 0.13 GB at the end.
 
 ## What remains

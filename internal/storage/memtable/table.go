@@ -65,6 +65,8 @@ type Table struct {
 	// mutex guards the fields below, and the tree's nodes.
 	mutex sync.RWMutex
 	tree  tree
+	// insertions is memory for applyWrites.
+	insertions [writeGroupSize]insertion
 	// size is the sum of the sizes of all batches. GetSize reads it without the mutex.
 	size atomic.Int64
 }
@@ -160,7 +162,7 @@ func (t *Table) applyWrites(writes []storage.Write) {
 			t.tree.prefetchRecord(uint32(content))
 		}
 	}
-	insertions := make([]insertion, 0, writeGroupSize)
+	insertions := t.insertions[:0]
 	for index, hash := range hashes[:len(writes)] {
 		slot, record := t.findSlot(writes[index].Key, hash)
 		if record != 0 {

@@ -181,3 +181,11 @@ func TestNearlyAscendingKeysOfManyDirectoriesAreSorted(t *testing.T) {
 	}
 	expected.requireEqual(t, table.GetView(), random)
 }
+
+func TestWritesAllocateNothing(t *testing.T) {
+	table, writes := newTable(t, 8<<20), generateWrites(10_000)
+	require.Zero(t, testing.AllocsPerRun(90, func() {
+		require.True(t, table.TryApply(storage.Batch{Writes: writes[:100]}))
+		writes = writes[100:]
+	}))
+}
