@@ -158,7 +158,22 @@ type View interface {
 	// engine. The chunk may exceed targetBytes by a page or a record, and may be empty. The next
 	// chunk starts at resumeKey, which is above span.Start, or nil if the span is exhausted.
 	Export(span Span, targetBytes int) (chunk, resumeKey []byte, err error)
+	// GetChangeMark returns the point in the engine's history that the view shows.
+	GetChangeMark() ChangeMark
+	// NewChangeIterator returns an iterator over every key of span that has been set or deleted between since
+	// and the view, and possibly over others. Each has its value in the view, which is nil for a deleted key, and
+	// moves may follow that. It reads only the memtables and files that are newer than since. It returns nil if those
+	// no longer tell the changes, because of a merge into the base, a deleted span or an ingestion.
+	NewChangeIterator(span Span, since ChangeMark, options IteratorOptions) Iterator
 	Close()
+}
+
+// ChangeMark is a point in the history of an engine. It is valid until the engine is closed.
+type ChangeMark struct {
+	// Sequence rises with every change of the content.
+	Sequence uint64
+	// MemTableOffset is the size of the newest memtable.
+	MemTableOffset uint32
 }
 
 // IteratorOptions describes the use of an iterator. The zero value is for a scan of the whole span.

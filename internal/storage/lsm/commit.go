@@ -57,8 +57,12 @@ func (e *Engine) TryCommit(batch storage.Batch) error {
 
 // tryApply returns false if batch does not fit the newest memtable. It requires commitMutex.
 func (e *Engine) tryApply(batch storage.Batch) bool {
-	isApplied := e.versions.current.Load().memTables[0].TryApply(batch)
+	t := e.versions.current.Load().memTables[0]
+	isApplied := t.TryApply(batch)
 	if isApplied {
+		e.sequence++
+		t.lastSequence = e.sequence
+		e.addUntrackedSpans(e.sequence, batch.DeletedSpans...)
 		e.emptySpans.recordWrites(batch.Writes)
 		e.prefixWatches.RecordBatch(batch)
 	}
@@ -103,6 +107,8 @@ func (e *Engine) startMemTable(minCapacity int) error {
 	if err != nil {
 		return err
 	}
+	e.sequence++
+	t.startSequence = e.sequence
 	v := e.versions.current.Load()
 	t.number = v.memTables[0].number + 1
 	e.versions.publish(slices.Concat([]*memTable{t}, v.memTables), v.tree, v.directory, nil, nil)

@@ -89,7 +89,7 @@ func (e *Engine) newCursor(memTables []memtable.View, t tree, span storage.Span,
 	}
 	for _, view := range memTables {
 		s := c.addSource(true)
-		s.memTable.View, s.memTable.End = view.LimitTo(span), span.End
+		s.memTable.View, s.memTable.End, s.memTable.StartOffset = view.LimitTo(span), span.End, 0
 		for deleted := range view.SelectDeletedSpans(span) {
 			t, c.hasDeletedSpans = t.cutSpan(deleted, allRuns), true
 		}

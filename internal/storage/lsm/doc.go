@@ -42,6 +42,11 @@
 // A step writes one file, so it needs little free space and frees its input at once. It passes on the
 // pages that no other run touches without decoding their values, and so does an export.
 //
+// # Changes since a mark
+//
+// Each memtable and file has the sequence number of its newest batch, in memory only. So a view can list the keys
+// that have changed since an earlier view without reading older files. changes.go has the exceptions.
+//
 // policy.go and scheduler.go decide, and merger.go and mergestep.go act. journal/merge-policy.md has the measurements,
 // and FORMAT.md the files.
 package lsm

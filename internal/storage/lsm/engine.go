@@ -42,6 +42,9 @@ type Engine struct {
 	emptySpans     emptySpanSet
 	prefixWatches  *storage.PrefixWatches
 	committedBytes atomic.Int64
+	// sequence counts batches, installations and memtables. commitMutex guards it.
+	sequence       uint64
+	untrackedSpans untrackedSpanSet
 	// delayMutex guards pendingDelay, which commits have incurred and not slept yet.
 	delayMutex   sync.Mutex
 	pendingDelay time.Duration

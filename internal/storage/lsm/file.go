@@ -18,6 +18,8 @@ type file struct {
 	// span is the smallest one with all records.
 	span      storage.Span
 	isDamaged atomic.Bool
+	// sequence is at least that of the file's newest record, or 0 if the file is older than the engine's opening.
+	sequence uint64
 	// extentCount counts the file's extents in the current tree. The versions with numbers in
 	// [addedAt, removedAt) have any. The mutex of the versionSet guards all three.
 	extentCount        int

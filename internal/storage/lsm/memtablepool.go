@@ -16,6 +16,9 @@ type memTable struct {
 	references atomic.Int32
 	// flushed is closed once the content is durable, and the current version lacks the table.
 	flushed chan struct{}
+	// startSequence is the engine's sequence when the table became the newest, and lastSequence that of
+	// its last batch. They are written under commitMutex.
+	startSequence, lastSequence uint64
 }
 
 // memTablePool allocates memtables, and takes their memory from the cache's share of the budget. It

@@ -59,7 +59,13 @@ func (w *treeWriter) commitChange(change treeChange) error {
 		}
 	}
 	w.lastRunID++
-	if err := w.commitTree(t.addExtents(baseID, base...).addExtents(w.lastRunID, delta...), change.flushed, change.flushed == nil); err != nil {
+	recordChange := func() {
+		if w.engine.recordTreeChange(change, base); change.flushed == nil {
+			w.engine.emptySpans.forgetAll()
+			w.engine.prefixWatches.EndAll()
+		}
+	}
+	if err := w.commitTree(t.addExtents(baseID, base...).addExtents(w.lastRunID, delta...), change.flushed, recordChange); err != nil {
 		return err
 	}
 	for _, step := range w.runningSteps {
@@ -92,7 +98,7 @@ func (w *treeWriter) commitMergeStep(step *mergeStep) (unused []*file, err error
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	t := replaceMerged(w.getTree(), step.span, step.runs, step.outputs, step.replacedSpans)
-	if err := w.commitTree(t, nil, false); err != nil {
+	if err := w.commitTree(t, nil, func() { w.engine.recordMerge(step) }); err != nil {
 		return step.outputs, err
 	}
 	for _, other := range w.runningSteps {
@@ -119,7 +125,8 @@ func replaceMerged(t tree, span storage.Span, runs runRange, outputs []*file, re
 	return t.addExtents(runs.oldest, merged.extents...)
 }
 
-func (w *treeWriter) commitTree(next tree, flushed *memTable, hasNewKeys bool) error {
+// commitTree calls beforePublish under commitMutex, unless it fails.
+func (w *treeWriter) commitTree(next tree, flushed *memTable, beforePublish func()) error {
 	e, previous := w.engine, w.getTree()
 	if err := e.checkWritable(); err != nil {
 		return err
@@ -136,10 +143,7 @@ func (w *treeWriter) commitTree(next tree, flushed *memTable, hasNewKeys bool) e
 	if flushed != nil {
 		memTables = slices.Clone(memTables[:len(memTables)-1])
 	}
-	if hasNewKeys {
-		e.emptySpans.forgetAll()
-		e.prefixWatches.EndAll()
-	}
+	beforePublish()
 	e.versions.publish(memTables, next, directory, added, removed)
 	e.commitMutex.Unlock()
 	e.damage.refresh()

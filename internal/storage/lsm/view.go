@@ -12,6 +12,8 @@ type view struct {
 	engine  *Engine
 	version *version
 	pin     spanPin
+	// sequence is the engine's at the opening of the view.
+	sequence uint64
 	// contents has the views of the version's memtables.
 	contents [maxMemTableCount]memtable.View
 	// watch covers the view's span, if it has only one. The first iterator that may use it takes it.
@@ -34,7 +36,7 @@ func (e *Engine) openView(spans ...storage.Span) *view {
 	}
 	e.commitMutex.RLock()
 	defer e.commitMutex.RUnlock()
-	v.version = e.versions.pinSpans(&v.pin)
+	v.version, v.sequence = e.versions.pinSpans(&v.pin), e.sequence
 	for index, t := range v.version.memTables {
 		t.references.Add(1)
 		v.contents[index] = t.GetView()
@@ -64,6 +66,10 @@ func (v *view) NewIterator(span storage.Span, options storage.IteratorOptions) s
 	if v.watch != nil && !v.isWatchUsed && options.ExpectedKeyCount > 0 && bytes.Equal(span.End, v.watch.end) {
 		c.watch, v.isWatchUsed = v.watch, true
 	}
+	return v.applyPacing(c, options)
+}
+
+func (v *view) applyPacing(c *cursor, options storage.IteratorOptions) storage.Iterator {
 	if options.IsPaced {
 		return v.engine.newPacedCursor(c)
 	}

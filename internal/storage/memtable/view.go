@@ -26,6 +26,9 @@ func (t *Table) GetView() View {
 	return View{table: t, endOffset: t.tree.usedBytes, deletedSpans: *t.deletedSpans.Load()}
 }
 
+// GetEndOffset returns a value for Iterator.StartOffset that hides the content of v.
+func (v View) GetEndOffset() uint32 { return v.endOffset }
+
 // Get is like Table.Get.
 func (v View) Get(key []byte) (value []byte, exists bool) { return v.getHashed(HashKey(key)) }
 
@@ -97,6 +100,8 @@ type Iterator struct {
 	// End, unless it is nil, is the first key that the iterator does not examine. Without it, a move
 	// would pass every hidden key of a large deleted span that follows the caller's keys.
 	End []byte
+	// StartOffset hides the keys that have not been written since the view with this GetEndOffset.
+	StartOffset uint32
 	// Key is nil at the end, and Value is nil for a deletion.
 	Key, Value []byte
 	// records[index:count] follow the current one. They are copied from a leaf, which may change.
@@ -146,7 +151,7 @@ func (i *Iterator) Next() {
 			break
 		}
 		i.index++
-		if version := i.findVersion(record, i.Key); version != 0 {
+		if version := i.findVersion(record, i.Key); version != 0 && version >= i.StartOffset {
 			i.Value = tree.getData(version)
 			return
 		}
