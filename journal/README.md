@@ -113,6 +113,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 
 - [Import](import.md)
 - [Backup, restore and salvage](backup.md)
+- [Backups that cost what has changed](incremental-backups.md)
 - [An exact salvage](exact-salvage.md)
 - [Status without a controller, drain orders, and the removal of a cell](operations-in-outages.md)
 - [Rolling upgrades, and cluster-wide settings](rolling-upgrades.md)

@@ -26,8 +26,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Back up a running cluster",
 		Long: `Back up all objects and both queues while the cluster serves. The backup has
 every write that was acknowledged before the command started. Another backup to the
-same URL writes only the changes. Each store writes its own files, so all stores and
-this command must reach the URL.` + backupURLHelp,
+same URL writes only the changes. Repeat the command to resume an interrupted run.
+Each store writes its own files, so all stores and this command must reach the URL.` + backupURLHelp,
 		Args: cobra.NoArgs,
 	}
 	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
@@ -122,6 +122,9 @@ func printBackupSummary(command *cobra.Command, verb string, summary *backupclie
 	fmt.Fprintf(writer, "%s %s %d of cluster %s, started at %s\n", verb, kind, summary.Number, summary.ClusterID, summary.StartedAt.Format(time.RFC3339))
 	fmt.Fprintf(writer, "%d objects, %d garbage records and %d changes in %s, of which this backup added %s\n",
 		summary.ObjectCount, summary.GarbageCount, summary.ChangeCount, formatByteCount(summary.TotalBytes), formatByteCount(summary.WrittenBytes))
+	if summary.PatchRecordCount > 0 {
+		fmt.Fprintf(writer, "those counts may exclude %d later writes and deletions, which the backup has too\n", summary.PatchRecordCount)
+	}
 	for _, span := range summary.OlderSpans {
 		fmt.Fprintln(writer, "from an earlier backup:", span)
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -94,4 +96,11 @@ func FormatBounds(bounds storage.Span) string {
 // GetBounds returns the bounds of part.
 func GetBounds(part *zephyrv1.BackupPart) storage.Span {
 	return storage.Span{Start: part.StartBound, End: part.EndBound}
+}
+
+// NarrowPart returns a copy of part without the records outside bounds. Its counts still include them.
+func NarrowPart(part *zephyrv1.BackupPart, bounds storage.Span) *zephyrv1.BackupPart {
+	part, bounds = proto.CloneOf(part), GetBounds(part).Intersect(bounds)
+	part.StartBound, part.EndBound = bounds.Start, bounds.End
+	return part
 }

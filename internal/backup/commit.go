@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -28,7 +27,7 @@ var ErrConflict = errors.New("another backup to the same URL has finished meanwh
 //
 // After a success, every later backup therefore builds on this one, and [Prune] is safe.
 func (j *Job) Commit(ctx context.Context) (*zephyrv1.BackupManifest, error) {
-	slices.SortFunc(j.manifest.Parts, func(a, b *zephyrv1.BackupPart) int { return bytes.Compare(a.StartBound, b.StartBound) })
+	slices.SortFunc(j.manifest.Parts, compareParts)
 	for _, part := range j.narrowedParts {
 		if err := updateRecordCounts(ctx, j.files, part); err != nil {
 			return nil, j.ExplainFailure(ctx, err)

@@ -5,10 +5,13 @@
 // memory, and a split, merge, move or failover costs at most the part in progress.
 //
 // A part has a base file, with the storage engine's pages and a fingerprint of each record. A later
-// backup verifies the file, and writes the records with other fingerprints to a delta file. That works
-// on any replica, whatever files its engine has. A delta holds all changes since its base, so a
-// restore reads two files per part, however many backups there have been.
+// backup asks the engine for the keys that have changed since, and writes them to a patch file. Patch
+// files are merged so that their number is logarithmic.
+//
+// If the engine cannot tell, the backup scans the span, and writes the records with other fingerprints to
+// a delta file. That works on any replica, whatever files its engine has. A delta holds all changes since
+// its base, so it replaces the previous delta and the patch files.
 //
 // [Job] plans a backup and commits its manifest, [Export] writes one part, and [VisitParts] reads them.
-// FORMAT.md has the layout, and journal/backup.md the alternatives.
+// FORMAT.md has the layout, and journal/backup.md and journal/incremental-backups.md the alternatives.
 package backup

@@ -13,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -20,7 +21,7 @@ import (
 const MaxExportsPerStore = 2
 
 // Export writes one part, in three steps, so that no view need be open while the repository is waited for:
-// Prepare, Read and Write.
+// Prepare, Read and Write. Those scan the span. VerifyPrevious, ReadPatch and MergePatches may replace the first two.
 type Export struct {
 	Request    *zephyrv1.ExportPartRequest
 	Repository repository.Repository
@@ -35,7 +36,9 @@ type Export struct {
 	fingerprints []byte
 	// previousDelta is the content of the previous delta file, or nil if there is none to reuse.
 	previousDelta []byte
-	part          *zephyrv1.BackupPart
+	// hasIntactPatches is set if the previous patch files can be reused.
+	hasIntactPatches bool
+	part             *zephyrv1.BackupPart
 	// newFile describes Buffer, or is nil if the part needs no new file.
 	newFile *zephyrv1.BackupFile
 }
@@ -55,6 +58,7 @@ func (e *Export) Prepare(ctx context.Context) {
 	if delta != nil {
 		e.previousDelta, _ = readFile(ctx, e.Repository, getFileName(delta), nil) // It is nil after an error.
 	}
+	e.hasIntactPatches = e.verifyFiles(ctx, e.Request.Previous.GetPatches(), 0)
 }
 
 // reserveBuffer allocates a whole part, because growing by steps would allocate five times as much.
@@ -80,22 +84,35 @@ func GetIncludedVersion(state *wire.RangeState) uint64 {
 	return state.LastVersion
 }
 
-// isUnchanged reports whether the previous part has the same state as part, in intact files.
-func (e *Export) isUnchanged(part *zephyrv1.BackupPart) bool {
+// continuesPrevious reports whether the previous part has the bounds of e.part, in an exact state that precedes or equals
+// that of e.part. A recovery may have discarded that state.
+func (e *Export) continuesPrevious() bool {
 	previous := e.Request.Previous
-	return previous != nil && previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position && previous.GetIncompleteUntil() == nil &&
-		bytes.Equal(previous.StartBound, part.StartBound) && bytes.Equal(previous.EndBound, part.EndBound) &&
-		(previous.Base == nil || e.fingerprints != nil) && (previous.Delta == nil || e.previousDelta != nil)
+	return previous != nil && previous.IncompleteUntil == nil && routing.CountRecoveries(previous.Generation) == routing.CountRecoveries(e.part.Generation) &&
+		bytes.Equal(previous.StartBound, e.part.StartBound) && bytes.Equal(previous.EndBound, e.part.EndBound)
+}
+
+// isUnchanged reports whether the previous part has the same state as e.part.
+func (e *Export) isUnchanged() bool {
+	previous, part := e.Request.Previous, e.part
+	return e.continuesPrevious() && previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position
+}
+
+// reusePrevious gives e.part the files and the counts of the previous part.
+func (e *Export) reusePrevious() {
+	previous := e.Request.Previous
+	e.part.Base, e.part.Delta, e.part.Patches = previous.Base, previous.Delta, slices.Clone(previous.Patches)
+	for _, keyspace := range keys.Keyspaces {
+		*getRecordCount(e.part, keyspace) = *getRecordCount(previous, keyspace)
+	}
 }
 
 // Read encodes the part from view, in which the range that contains the request's start has state.
 func (e *Export) Read(view storage.View, state *wire.RangeState) error {
 	previous := e.Request.Previous
-	if e.part = e.newPart(state); e.isUnchanged(e.part) {
-		e.part.Base, e.part.Delta = previous.Base, previous.Delta
-		for _, keyspace := range keys.Keyspaces {
-			*getRecordCount(e.part, keyspace) = *getRecordCount(previous, keyspace)
-		}
+	isIntact := (previous.GetBase() == nil || e.fingerprints != nil) && (previous.GetDelta() == nil || e.previousDelta != nil) && e.hasIntactPatches
+	if e.part, e.newFile = e.newPart(state), nil; isIntact && e.isUnchanged() {
+		e.reusePrevious()
 		return nil
 	}
 	if e.IsPaced {

@@ -15,7 +15,7 @@ import (
 )
 
 // Every file is named DIRECTORY/BACKUP_NUMBER/CHECKSUM, so no write can change what a manifest refers to.
-const dataDirectory, manifestDirectory = "data", "manifests"
+const dataDirectory, manifestDirectory, progressDirectory = "data", "manifests", "progress"
 
 // namePattern also matches a temporary file, a claim or a revocation, whose suffix is its second group.
 var namePattern = regexp.MustCompile(`^[a-z]+/([0-9]{8})/[0-9a-f]{32}(\.\w+)?$`)
@@ -55,7 +55,7 @@ func ListFiles(part *zephyrv1.BackupPart) (files []*zephyrv1.BackupFile) {
 			files = append(files, file)
 		}
 	}
-	return files
+	return append(files, part.GetPatches()...)
 }
 
 // checkFiles returns an error unless sizes, a listing of the data directory, has the files of part.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -58,16 +57,22 @@ type Job struct {
 	followsUnknownCluster bool
 	// isOnline is set if the source changes between two requests.
 	isOnline bool
+	mode     Mode
+	// savedCount is the number of the manifest's parts that TakeProgress has returned.
+	savedCount int
+	// verification selects the previous files that an online job has read.
+	verification verificationPolicy
 	// dividedKeys is indexed by the bound before each key.
 	dividedKeys map[string]*dividedKey
 }
 
 // NewJob starts the next backup in files, which stores find at location.
 func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1.BackupLocation, mode Mode, now time.Time) (*Job, error) {
-	j := &Job{files: files, location: location, dividedKeys: map[string]*dividedKey{}, manifest: &zephyrv1.BackupManifest{
+	j := &Job{files: files, location: location, mode: mode, dividedKeys: map[string]*dividedKey{}, manifest: &zephyrv1.BackupManifest{
 		FormatVersion: formatVersionWithoutRevisions, StartedAt: timestamppb.New(now), IsPartial: mode == Partial,
 	}}
 	c, err := readCatalog(ctx, files)
+	j.verification = verificationPolicy{numbers: c.listNumbers(), previousStart: now, start: now}
 	if j.manifest.Number = c.lastNumber + 1; err != nil || len(c.manifests) == 0 {
 		return j, err
 	}
@@ -88,6 +93,7 @@ func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1
 	if j.manifest.ClusterId, j.followsUnknownCluster = previous.ClusterId, previous.ClusterId == 0; mode == Full {
 		return j, nil
 	}
+	j.verification.previousStart = previous.StartedAt.AsTime()
 	sizes, err := files.List(ctx, dataDirectory)
 	j.previous = slices.DeleteFunc(previous.Parts, func(part *zephyrv1.BackupPart) bool { return checkFiles(part, sizes) != nil })
 	if err == nil && mode == Partial {
@@ -171,6 +177,10 @@ func (j *Job) newRequest(span storage.Span) *zephyrv1.ExportPartRequest {
 	if parts := j.selectPrevious(span); len(parts) > 0 {
 		request.Previous = parts[0]
 	}
+	// A range reaches version 5 only after every node has, and neither goes back.
+	if j.isOnline && request.Previous.GetMayHaveRevisions() {
+		request.AcceptsPatches, request.TrustedBackupNumber = true, j.verification.getTrustedNumber(request.Previous)
+	}
 	return request
 }
 
@@ -228,8 +238,7 @@ func (j *Job) Skip(request *zephyrv1.ExportPartRequest, cause UnavailableError) 
 	}
 	skipped := storage.Span{Start: request.StartBound, End: storage.GetMinKey(cause.EndBound, request.EndBound)}
 	for _, previous := range j.selectPrevious(skipped) {
-		part, span := proto.CloneOf(previous), GetBounds(previous).Intersect(skipped)
-		part.StartBound, part.EndBound = span.Start, span.End
+		part := NarrowPart(previous, skipped)
 		j.manifest.Parts = append(j.manifest.Parts, part)
 		if !bytes.Equal(part.StartBound, previous.StartBound) || !bytes.Equal(part.EndBound, previous.EndBound) {
 			j.narrowedParts = append(j.narrowedParts, part)

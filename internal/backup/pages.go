@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -10,7 +13,10 @@ import (
 
 const pageBytes = 4 << 10
 
-var errTruncated = errors.New("a field is truncated")
+var (
+	errTruncated     = errors.New("a field is truncated")
+	errMalformedPage = errors.New("a page is malformed")
+)
 
 // pageWriter appends ascending records to content as pages, each after its length.
 type pageWriter struct {
@@ -25,10 +31,11 @@ func newPageWriter(buffer []byte) *pageWriter {
 	return w
 }
 
+// addRecord takes a nil value for a deletion.
 func (w *pageWriter) addRecord(key, value []byte) {
-	if !w.builder.Add(key, value, false) {
+	if !w.builder.Add(key, value, value == nil) {
 		w.finishPage()
-		w.builder.Add(key, value, false)
+		w.builder.Add(key, value, value == nil)
 	}
 }
 
@@ -49,12 +56,22 @@ func (w *pageWriter) finishPage() {
 type pageCursor struct {
 	remaining []byte
 	reader    page.Reader
-	// key is nil before the first record and after the last. Both fields are valid until advance.
-	key, value []byte
-	err        error
+	// key is nil before the first record and after the last, and value is nil for a deletion. Both are valid until advance.
+	key, value  []byte
+	valueBuffer []byte
+	// removedIndexes has the ascending indexes of the remaining records that the cursor skips.
+	removedIndexes []uint64
+	nextIndex      uint64
+	err            error
 }
 
 func (c *pageCursor) advance() {
+	for c.readRecord(); c.key != nil && len(c.removedIndexes) > 0 && c.removedIndexes[0] == c.nextIndex-1; c.readRecord() {
+		c.removedIndexes = c.removedIndexes[1:]
+	}
+}
+
+func (c *pageCursor) readRecord() {
 	hasRecord := c.key != nil && c.reader.Next()
 	for !hasRecord {
 		if c.key, c.err = nil, c.reader.Err(); c.err != nil || len(c.remaining) == 0 {
@@ -70,5 +87,37 @@ func (c *pageCursor) advance() {
 		}
 		hasRecord = c.reader.Next()
 	}
-	c.key, c.value = c.reader.Key(), c.reader.AppendValue(c.value[:0])
+	c.nextIndex++
+	if c.key, c.value = c.reader.Key(), nil; !c.reader.IsDelete() {
+		c.valueBuffer = c.reader.AppendValue(slices.Grow(c.valueBuffer[:0], 1)) // An empty value must not be nil.
+		c.value = c.valueBuffer
+	}
+}
+
+// mergeRecords calls visit for each key of cursors, which are oldest first, with its newest value, until visit fails.
+func mergeRecords(cursors []*pageCursor, visit func(key, value []byte) error) error {
+	for _, c := range cursors {
+		c.advance()
+	}
+	for {
+		var next *pageCursor
+		for _, c := range slices.Backward(cursors) {
+			if next != nil && bytes.Equal(c.key, next.key) {
+				c.advance()
+			}
+			if c.err != nil {
+				return fmt.Errorf("%w: %w", errMalformedPage, c.err)
+			}
+			if c.key != nil && (next == nil || bytes.Compare(c.key, next.key) < 0) {
+				next = c
+			}
+		}
+		if next == nil {
+			return nil
+		}
+		if err := visit(next.key, next.value); err != nil {
+			return err
+		}
+		next.advance()
+	}
 }

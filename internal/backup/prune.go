@@ -40,7 +40,11 @@ func Prune(ctx context.Context, files repository.Repository, newest *zephyrv1.Ba
 	for _, name := range selectNames(c.claimed, 0, newest.Number) {
 		obsoleteNames = append(obsoleteNames, name+claimSuffix)
 	}
-	if err := deleteFiles(ctx, files, obsoleteNames); err != nil {
+	progressNames, err := listProgress(ctx, files, 0, newest.Number+1)
+	if err != nil {
+		return err
+	}
+	if err := deleteFiles(ctx, files, append(obsoleteNames, progressNames...)); err != nil {
 		return err
 	}
 	sizes, err := files.List(ctx, dataDirectory)

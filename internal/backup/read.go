@@ -1,9 +1,8 @@
 package backup
 
 import (
-	"bytes"
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -26,19 +25,29 @@ func VerifyPart(ctx context.Context, files repository.Repository, part *zephyrv1
 // only during the call.
 func VisitParts(ctx context.Context, files repository.Repository, parts []*zephyrv1.BackupPart, start []byte, visit func(key, value []byte) error) error {
 	for _, keyspace := range keys.Keyspaces {
-		for _, part := range parts {
-			span := GetEngineSpan(part, keyspace)
-			span.Start = storage.GetMaxKey(span.Start, start)
-			if *getRecordCount(part, keyspace) == 0 || span.IsEmpty() {
-				continue
-			}
-			content, err := readPart(ctx, files, part)
-			if err != nil {
-				return err
-			}
-			if err := content.visitRecords(span, visit); err != nil {
-				return err
-			}
+		if err := VisitKeyspace(ctx, files, parts, keyspace, start, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VisitKeyspace is VisitParts for the records of one keyspace.
+func VisitKeyspace(
+	ctx context.Context, files repository.Repository, parts []*zephyrv1.BackupPart, keyspace *keys.Keyspace, start []byte, visit func(key, value []byte) error,
+) error {
+	for _, part := range parts {
+		span := GetEngineSpan(part, keyspace)
+		span.Start = storage.GetMaxKey(span.Start, start)
+		if *getRecordCount(part, keyspace) == 0 && !hasPatches(part) || span.IsEmpty() {
+			continue
+		}
+		content, err := readPart(ctx, files, part)
+		if err != nil {
+			return err
+		}
+		if err := content.visitRecords(span, visit); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -65,6 +74,8 @@ type partContent struct {
 	part                  *zephyrv1.BackupPart
 	basePages, addedPages []byte
 	removedIndexes        []uint64
+	// patchPages has the content of each patch file.
+	patchPages [][]byte
 }
 
 func readPart(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) (*partContent, error) {
@@ -85,6 +96,13 @@ func readPart(ctx context.Context, files repository.Repository, part *zephyrv1.B
 			return nil, fmt.Errorf("decode backup file %s: %w", getFileName(part.Delta), err)
 		}
 	}
+	for _, file := range part.Patches {
+		content, err := readFile(ctx, files, getFileName(file), nil)
+		if err != nil {
+			return nil, err
+		}
+		c.patchPages = append(c.patchPages, content)
+	}
 	return c, nil
 }
 
@@ -97,27 +115,18 @@ func (c *partContent) countRecords(span storage.Span) (recordCount uint64, err e
 }
 
 func (c *partContent) visitRecords(span storage.Span, visit func(key, value []byte) error) error {
-	base, added := &pageCursor{remaining: c.basePages}, &pageCursor{remaining: c.addedPages}
-	base.advance()
-	added.advance()
-	removedIndexes := c.removedIndexes
-	for baseIndex := uint64(0); base.key != nil || added.key != nil; {
-		next, isRemoved := added, false
-		if added.key == nil || base.key != nil && bytes.Compare(base.key, added.key) <= 0 {
-			if next, isRemoved = base, len(removedIndexes) > 0 && removedIndexes[0] == baseIndex; isRemoved {
-				removedIndexes = removedIndexes[1:]
-			}
-			baseIndex++
-		}
-		if !isRemoved && span.Contains(next.key) {
-			if err := visit(next.key, next.value); err != nil {
-				return err
-			}
-		}
-		next.advance()
+	cursors := []*pageCursor{{remaining: c.basePages, removedIndexes: c.removedIndexes}, {remaining: c.addedPages}}
+	for _, pages := range c.patchPages {
+		cursors = append(cursors, &pageCursor{remaining: pages})
 	}
-	if err := cmp.Or(base.err, added.err); err != nil {
-		return fmt.Errorf("decode backup file %s or its delta: %w", getFileName(c.part.Base), err)
+	err := mergeRecords(cursors, func(key, value []byte) error {
+		if value != nil && span.Contains(key) {
+			return visit(key, value)
+		}
+		return nil
+	})
+	if errors.Is(err, errMalformedPage) {
+		return fmt.Errorf("decode backup file %s or a later file of its part: %w", getFileName(c.part.Base), err)
 	}
-	return nil
+	return err
 }

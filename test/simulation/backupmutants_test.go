@@ -2,18 +2,18 @@ package simulation
 
 func init() { mutants = append(mutants, backupMutants...) }
 
-const backupPackage = "internal/backup"
+const backupPackage, exporterPackage = "internal/backup", "internal/store/exporter"
 
 // backupMutants remove the rules of backups.
 var backupMutants = []mutant{
 	{"export-without-read-index", scenariosPackage, replace("store", "!round.isConfirmed() || ", "")},
 	{"export-of-frozen-range", scenariosPackage, replace("store/exporter", "d.FrozenFor != nil || ", "")},
-	{"export-of-stopped-replica", "internal/store/exporter", replace("store/exporter", "if source.IsStopped() {", "if false {")},
+	{"export-of-stopped-replica", exporterPackage, replace("store/exporter", "if source.IsStopped() {", "if false {")},
 	{"export-before-apply", scenariosPackage, replace("store", "r.GetApplied().Index() >= round.CommitIndex", "true")},
 	{"export-beyond-range", simulationPackage, replace("backup", "storage.GetMinKey(e.Request.EndBound, EncodeBound(state.Range.EndKey))", "e.Request.EndBound")},
 	{"export-ignores-position", simulationPackage, replace("backup", " && previous.GetPosition() == part.Position", "")},
-	{"delta-keeps-removed-records", backupPackage, replace("backup", "if !isRemoved && ", "if ")},
-	{"part-ignores-bounds", backupPackage, replace("backup", " && span.Contains(next.key)", "")},
+	{"delta-keeps-removed-records", backupPackage, replace("backup", ", removedIndexes: c.removedIndexes}", "}")},
+	{"part-ignores-bounds", backupPackage, replace("backup", " && span.Contains(key)", "")},
 	{"backup-with-gap", backupPackage, replace("backup", "len(gaps) > 0 && ", "len(gaps) > 1 && ")},
 	{"backup-without-checksums", backupPackage, replace("backup", "if !bytes.HasSuffix(", "if false && !bytes.HasSuffix(")},
 	{"concurrent-backups-commit", backupPackage, replace("backup", "j.manifest.Number-1", "j.manifest.Number")},
@@ -21,4 +21,8 @@ var backupMutants = []mutant{
 	{"revoked-backup-succeeds", backupPackage, replace("backup", "c.lastNumber > j.manifest.Number", "false")},
 	{"backup-skips-its-predecessor", backupPackage, replace("backup", "c.manifests, j.previousNumber", "c.manifests, j.manifest.Number")},
 	{"prune-ignores-oldest-backup", backupPackage, replace("backup", "oldest.GetParts(), ", "")},
+	{"patch-since-later-position", exporterPackage, replace("store/exporter", "m.position <= part.Position && ", "")},
+	{"patch-across-recovery", exporterPackage, replace("backup", "routing.CountRecoveries(previous.Generation) == ", "routing.CountRecoveries(previous.Generation) <= ")},
+	{"prune-trusts-newer-files", exporterPackage, replace("backup", "policy.trustedNumber = policy.numbers[0]", "policy.trustedNumber = j.previousNumber")},
+	{"patch-ignores-base-merges", "internal/storage/lsm", replace("storage/lsm", "step.runs.oldest == baseID && sequence > 0", "false")},
 }

@@ -39,9 +39,13 @@ type ExportPartRequest struct {
 	// The caller will set retained_view in its next request if the response has is_view_retained.
 	MayRetainView bool `protobuf:"varint,8,opt,name=may_retain_view,json=mayRetainView,proto3" json:"may_retain_view,omitempty"`
 	// The range ID and position of the preceding part. A store without a view of that state uses a new one.
-	RetainedView  *RangePosition `protobuf:"bytes,9,opt,name=retained_view,json=retainedView,proto3" json:"retained_view,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetainedView *RangePosition `protobuf:"bytes,9,opt,name=retained_view,json=retainedView,proto3" json:"retained_view,omitempty"`
+	// The part may have patch files. This field and the next need cluster version 5.
+	AcceptsPatches bool `protobuf:"varint,10,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
+	// With accepts_patches, files of previous that backups up to this one have written are reused without being read.
+	TrustedBackupNumber uint32 `protobuf:"varint,11,opt,name=trusted_backup_number,json=trustedBackupNumber,proto3" json:"trusted_backup_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExportPartRequest) Reset() {
@@ -135,6 +139,20 @@ func (x *ExportPartRequest) GetRetainedView() *RangePosition {
 		return x.RetainedView
 	}
 	return nil
+}
+
+func (x *ExportPartRequest) GetAcceptsPatches() bool {
+	if x != nil {
+		return x.AcceptsPatches
+	}
+	return false
+}
+
+func (x *ExportPartRequest) GetTrustedBackupNumber() uint32 {
+	if x != nil {
+		return x.TrustedBackupNumber
+	}
+	return 0
 }
 
 type ExportPartResponse struct {
@@ -371,6 +389,61 @@ func (x *BackupManifest) GetIsPartial() bool {
 	return false
 }
 
+// BackupProgress is the content of a progress file, which has some finished parts of an uncommitted backup.
+type BackupProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is partial.
+	Manifest *BackupManifest `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The backup whose files the parts may use, or 0.
+	PreviousNumber uint32 `protobuf:"varint,2,opt,name=previous_number,json=previousNumber,proto3" json:"previous_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BackupProgress) Reset() {
+	*x = BackupProgress{}
+	mi := &file_zephyr_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupProgress) ProtoMessage() {}
+
+func (x *BackupProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupProgress.ProtoReflect.Descriptor instead.
+func (*BackupProgress) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackupProgress) GetManifest() *BackupManifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *BackupProgress) GetPreviousNumber() uint32 {
+	if x != nil {
+		return x.PreviousNumber
+	}
+	return 0
+}
+
 // BackupPart is the content of a span in one state of one range. Its files may also have records
 // outside the span, which do not count.
 type BackupPart struct {
@@ -384,14 +457,17 @@ type BackupPart struct {
 	Generation  uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	Position    uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	LastVersion uint64 `protobuf:"varint,7,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// In format versions 1 and 2, the counts are too high if a partial backup has kept only some of the span.
+	// The counts may exclude the effects of patches.
+	// In format versions 1 and 2, they are too high if a partial backup has kept only some of the span.
 	ObjectCount  uint64 `protobuf:"varint,8,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	GarbageCount uint64 `protobuf:"varint,11,opt,name=garbage_count,json=garbageCount,proto3" json:"garbage_count,omitempty"`
 	ChangeCount  uint64 `protobuf:"varint,30,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	// Absent if the span is empty.
 	Base *BackupFile `protobuf:"bytes,9,opt,name=base,proto3" json:"base,omitempty"`
-	// All changes since base was written. Absent if there are none.
+	// The differences from base at the last scan of the span. Absent if there were none.
 	Delta *BackupFile `protobuf:"bytes,10,opt,name=delta,proto3" json:"delta,omitempty"`
+	// What has been written since that scan, oldest first. Only format version 4 has these files.
+	Patches []*BackupFile `protobuf:"bytes,19,rep,name=patches,proto3" json:"patches,omitempty"`
 	// Set if a salvage could not prove that the range has acknowledged nothing after the part's state. It is the
 	// last position of the range on the salvaged disks.
 	IncompleteUntil *RangePosition `protobuf:"bytes,12,opt,name=incomplete_until,json=incompleteUntil,proto3" json:"incomplete_until,omitempty"`
@@ -413,7 +489,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[4]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +501,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[4]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +514,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupPart) GetStartBound() []byte {
@@ -525,6 +601,13 @@ func (x *BackupPart) GetDelta() *BackupFile {
 	return nil
 }
 
+func (x *BackupPart) GetPatches() []*BackupFile {
+	if x != nil {
+		return x.Patches
+	}
+	return nil
+}
+
 func (x *BackupPart) GetIncompleteUntil() *RangePosition {
 	if x != nil {
 		return x.IncompleteUntil
@@ -586,7 +669,7 @@ type RangePosition struct {
 
 func (x *RangePosition) Reset() {
 	*x = RangePosition{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +681,7 @@ func (x *RangePosition) String() string {
 func (*RangePosition) ProtoMessage() {}
 
 func (x *RangePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +694,7 @@ func (x *RangePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangePosition.ProtoReflect.Descriptor instead.
 func (*RangePosition) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangePosition) GetRangeId() uint64 {
@@ -645,13 +728,15 @@ type BackupFile struct {
 	// A base file ends with this many fingerprints, whose XXH3 hash is fingerprint_checksum.
 	FingerprintCount    uint64 `protobuf:"varint,4,opt,name=fingerprint_count,json=fingerprintCount,proto3" json:"fingerprint_count,omitempty"`
 	FingerprintChecksum uint64 `protobuf:"fixed64,5,opt,name=fingerprint_checksum,json=fingerprintChecksum,proto3" json:"fingerprint_checksum,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The number of records of a patch file, with its deletions.
+	RecordCount   uint64 `protobuf:"varint,6,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +748,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +761,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupFile) GetBackupNumber() uint32 {
@@ -714,11 +799,18 @@ func (x *BackupFile) GetFingerprintChecksum() uint64 {
 	return 0
 }
 
+func (x *BackupFile) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 var File_zephyr_v1_backup_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x16zephyr/v1/backup.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfa\x02\n" +
+	"\x16zephyr/v1/backup.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd7\x03\n" +
 	"\x11ExportPartRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.zephyr.v1.BackupLocationR\blocation\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x1d\n" +
@@ -730,7 +822,10 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\bprevious\x18\x06 \x01(\v2\x15.zephyr.v1.BackupPartR\bprevious\x12\x12\n" +
 	"\x04cell\x18\a \x01(\rR\x04cell\x12&\n" +
 	"\x0fmay_retain_view\x18\b \x01(\bR\rmayRetainView\x12=\n" +
-	"\rretained_view\x18\t \x01(\v2\x18.zephyr.v1.RangePositionR\fretainedView\"\x88\x01\n" +
+	"\rretained_view\x18\t \x01(\v2\x18.zephyr.v1.RangePositionR\fretainedView\x12'\n" +
+	"\x0faccepts_patches\x18\n" +
+	" \x01(\bR\x0eacceptsPatches\x122\n" +
+	"\x15trusted_backup_number\x18\v \x01(\rR\x13trustedBackupNumber\"\x88\x01\n" +
 	"\x12ExportPartResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12)\n" +
@@ -752,7 +847,10 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xfa\x05\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"p\n" +
+	"\x0eBackupProgress\x125\n" +
+	"\bmanifest\x18\x01 \x01(\v2\x19.zephyr.v1.BackupManifestR\bmanifest\x12'\n" +
+	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\xab\x06\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -770,7 +868,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\fchange_count\x18\x1e \x01(\x04R\vchangeCount\x12)\n" +
 	"\x04base\x18\t \x01(\v2\x15.zephyr.v1.BackupFileR\x04base\x12+\n" +
 	"\x05delta\x18\n" +
-	" \x01(\v2\x15.zephyr.v1.BackupFileR\x05delta\x12C\n" +
+	" \x01(\v2\x15.zephyr.v1.BackupFileR\x05delta\x12/\n" +
+	"\apatches\x18\x13 \x03(\v2\x15.zephyr.v1.BackupFileR\apatches\x12C\n" +
 	"\x10incomplete_until\x18\f \x01(\v2\x18.zephyr.v1.RangePositionR\x0fincompleteUntil\x12:\n" +
 	"\rlogged_writes\x18\r \x01(\v2\x15.zephyr.v1.BackupFileR\floggedWrites\x12\x1f\n" +
 	"\vlacks_state\x18\x0e \x01(\bR\n" +
@@ -784,14 +883,15 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bpositionJ\x04\b\x04\x10\x05R\flast_version\"\xc1\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bpositionJ\x04\b\x04\x10\x05R\flast_version\"\xe4\x01\n" +
 	"\n" +
 	"BackupFile\x12#\n" +
 	"\rbackup_number\x18\x01 \x01(\rR\fbackupNumber\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12+\n" +
 	"\x11fingerprint_count\x18\x04 \x01(\x04R\x10fingerprintCount\x121\n" +
-	"\x14fingerprint_checksum\x18\x05 \x01(\x06R\x13fingerprintChecksumB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
+	"\x14fingerprint_checksum\x18\x05 \x01(\x06R\x13fingerprintChecksum\x12!\n" +
+	"\frecord_count\x18\x06 \x01(\x04R\vrecordCountB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
 var (
 	file_zephyr_v1_backup_proto_rawDescOnce sync.Once
@@ -805,33 +905,36 @@ func file_zephyr_v1_backup_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_backup_proto_rawDescData
 }
 
-var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_zephyr_v1_backup_proto_goTypes = []any{
 	(*ExportPartRequest)(nil),     // 0: zephyr.v1.ExportPartRequest
 	(*ExportPartResponse)(nil),    // 1: zephyr.v1.ExportPartResponse
 	(*BackupLocation)(nil),        // 2: zephyr.v1.BackupLocation
 	(*BackupManifest)(nil),        // 3: zephyr.v1.BackupManifest
-	(*BackupPart)(nil),            // 4: zephyr.v1.BackupPart
-	(*RangePosition)(nil),         // 5: zephyr.v1.RangePosition
-	(*BackupFile)(nil),            // 6: zephyr.v1.BackupFile
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(*BackupProgress)(nil),        // 4: zephyr.v1.BackupProgress
+	(*BackupPart)(nil),            // 5: zephyr.v1.BackupPart
+	(*RangePosition)(nil),         // 6: zephyr.v1.RangePosition
+	(*BackupFile)(nil),            // 7: zephyr.v1.BackupFile
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
 }
 var file_zephyr_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.ExportPartRequest.location:type_name -> zephyr.v1.BackupLocation
-	4,  // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
-	5,  // 2: zephyr.v1.ExportPartRequest.retained_view:type_name -> zephyr.v1.RangePosition
-	4,  // 3: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
-	7,  // 4: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
-	4,  // 5: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
-	6,  // 6: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
-	6,  // 7: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
-	5,  // 8: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
-	6,  // 9: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
+	6,  // 2: zephyr.v1.ExportPartRequest.retained_view:type_name -> zephyr.v1.RangePosition
+	5,  // 3: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
+	8,  // 4: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
+	5,  // 5: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
+	3,  // 6: zephyr.v1.BackupProgress.manifest:type_name -> zephyr.v1.BackupManifest
+	7,  // 7: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
+	7,  // 8: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
+	7,  // 9: zephyr.v1.BackupPart.patches:type_name -> zephyr.v1.BackupFile
+	6,  // 10: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
+	7,  // 11: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_backup_proto_init() }
@@ -845,7 +948,7 @@ func file_zephyr_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_backup_proto_rawDesc), len(file_zephyr_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,6 +76,22 @@ func (m *BackupManifest) CheckKnownFields() error {
 }
 
 // CheckKnownFields implements knownfields.Checker.
+func (m *BackupProgress) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetManifest().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
 func (m *BackupPart) CheckKnownFields() error {
 	if m == nil {
 		return nil
@@ -90,6 +106,11 @@ func (m *BackupPart) CheckKnownFields() error {
 	}
 	if err := m.GetDelta().CheckKnownFields(); err != nil {
 		return err
+	}
+	for _, element := range m.Patches {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
 	}
 	if err := m.GetIncompleteUntil().CheckKnownFields(); err != nil {
 		return err

@@ -19,6 +19,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
 )
 
+// progressInterval is about how much work a killed backup loses.
+const progressInterval = 2 * time.Second
+
 // Source is a running cluster, or the disks of stopped stores.
 type Source interface {
 	// ListRanges returns the user ranges in key order. It may be out of date, and have gaps and overlaps.
@@ -49,7 +52,9 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 	}
 	job, err := backup.NewJob(ctx, files, options.Location, options.Mode, time.Now())
 	if _, isCluster := source.(Cluster); err == nil && isCluster {
-		err = job.CheckPreviousCluster()
+		if err = job.CheckPreviousCluster(); err == nil {
+			err = job.Resume(ctx)
+		}
 	}
 	if disks, hasClusterID := source.(interface{ GetClusterID() uint64 }); err == nil && hasClusterID {
 		err = job.SetClusterID(disks.GetClusterID()) // They may supply no part.
@@ -57,8 +62,10 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 	if err != nil {
 		return nil, err
 	}
-	r := &runner{source: source, options: options, job: job}
+	job.LimitVerification(options.KeepCount)
+	r := &runner{source: source, files: files, options: options, job: job}
 	if err := bulkjob.ReportProgress(options.Progress, r.formatProgress, func() error { return r.run(ctx, ranges) }); err != nil {
+		r.saveProgress(ctx)
 		return nil, job.ExplainFailure(ctx, err)
 	}
 	manifest, err := job.Commit(ctx)
@@ -79,6 +86,7 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 // runner executes the requests of a job, as many at a time as each store takes.
 type runner struct {
 	source  Source
+	files   repository.Repository
 	options Options
 
 	mutex                     sync.Mutex // guards the fields below
@@ -107,15 +115,24 @@ func (r *runner) run(ctx context.Context, ranges []*zephyrv1.RangeStatus) error 
 	}
 	r.mutex.Unlock()
 
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	for _, requests := range requestsByStore {
 		group.Go(func() error {
-			return bulkjob.ForEach(ctx, requests, backup.MaxExportsPerStore, func(ctx context.Context, request *zephyrv1.ExportPartRequest) error {
+			return bulkjob.ForEach(groupContext, requests, backup.MaxExportsPerStore, func(ctx context.Context, request *zephyrv1.ExportPartRequest) error {
 				return r.exportSpan(ctx, request, rangesByRequest[request])
 			})
 		})
 	}
-	return group.Wait()
+	result := make(chan error)
+	go func() { result <- group.Wait() }()
+	for ticks := time.Tick(progressInterval); ; {
+		select {
+		case <-ticks:
+			r.saveProgress(ctx)
+		case err := <-result:
+			return err
+		}
+	}
 }
 
 // assignRanges returns the newest of ranges that has the start of each request. requests are in key order.
@@ -147,6 +164,16 @@ func (r *runner) exportSpan(ctx context.Context, request *zephyrv1.ExportPartReq
 		}
 	}
 	return nil
+}
+
+// saveProgress writes a progress file with the parts that have been finished since the previous one.
+func (r *runner) saveProgress(ctx context.Context) {
+	r.mutex.Lock()
+	progress := r.job.TakeProgress()
+	r.mutex.Unlock()
+	if progress != nil {
+		_ = backup.WriteProgress(ctx, r.files, progress) // Without the file, a repetition exports those parts again.
+	}
 }
 
 // recordResult returns the request for the remaining keys, or nil.

@@ -22,6 +22,8 @@ type Summary struct {
 	// HistoryCount counts the records of version histories, which are more than the versions.
 	HistoryCount uint64 `json:"history_count"`
 	ChangeCount  uint64 `json:"change_count"`
+	// PatchRecordCount is the number of records and deletions in patch files. The counts above may exclude their effects.
+	PatchRecordCount uint64 `json:"patch_record_count"`
 	// TotalBytes is the size of the files that a restore reads, of which this backup added WrittenBytes.
 	TotalBytes   uint64 `json:"total_bytes"`
 	WrittenBytes uint64 `json:"written_bytes"`
@@ -61,6 +63,7 @@ func summarize(manifest *zephyrv1.BackupManifest) *Summary {
 		s.GarbageCount += part.GarbageCount
 		s.HistoryCount += part.HistoryCount
 		s.ChangeCount += part.ChangeCount
+		s.PatchRecordCount += backup.CountPatchRecords(part)
 		s.TotalBytes += countBytes(part, 0)
 		s.WrittenBytes += countBytes(part, manifest.Number)
 		if runStart == nil {

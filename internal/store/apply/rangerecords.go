@@ -113,6 +113,17 @@ func (m *StateMachine) Load() (ranges []*wire.RangeState, tombstones map[uint64]
 	return reader.readRanges()
 }
 
+// ReadMarkedStates returns the state of every range at mark.
+func (m *StateMachine) ReadMarkedStates() (ranges []*wire.RangeState, mark storage.ChangeMark, err error) {
+	reader, err := m.NewReader(localSpan)
+	if err != nil {
+		return nil, mark, err
+	}
+	defer reader.Close()
+	ranges, _, err = reader.readRanges()
+	return ranges, reader.view.GetChangeMark(), err
+}
+
 func (r *Reader) readRanges() (ranges []*wire.RangeState, tombstones map[uint64]uint32, err error) {
 	var rangeIDs []uint64
 	start, end := getLocalSpan(kindDescriptor)

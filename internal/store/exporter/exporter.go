@@ -29,6 +29,7 @@ type Exporter struct {
 	machine        *apply.StateMachine
 	openRepository repository.OpenFunc
 	partBytes      int
+	marks          markHistory
 
 	// lifetime ends the calls to repositories, for which a closing store would otherwise wait.
 	lifetime    context.Context
@@ -50,7 +51,22 @@ type Source struct {
 func New(loop event.Loop, workers *worker.Runner, machine *apply.StateMachine, openRepository repository.OpenFunc, partBytes int) *Exporter {
 	e := &Exporter{loop: loop, workers: workers, machine: machine, openRepository: openRepository, partBytes: partBytes}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
+	_ = e.recordMarks() // An export without a mark scans its span.
+	e.scheduleMarks()
 	return e
+}
+
+func (e *Exporter) scheduleMarks() {
+	e.loop.After(markInterval, func() { e.workers.Run(e.recordMarks, func(error) { e.scheduleMarks() }) })
+}
+
+// recordMarks includes the followers, which may lead at the next backup.
+func (e *Exporter) recordMarks() error {
+	states, mark, err := e.machine.ReadMarkedStates()
+	if err == nil {
+		e.marks.addAll(states, mark)
+	}
+	return err
 }
 
 // Close makes the running exports fail soon.
@@ -100,8 +116,14 @@ func (e *Exporter) takeBuffer() (buffer []byte) {
 
 func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source, s *slot, done func(reply *wire.Message)) {
 	e.workers.Run(func() error {
+		rangeID := source.State.Range.RangeId
+		if s.snapshot == nil && export.VerifyPrevious(ctx) {
+			if isRead, err := e.readPatch(export, rangeID, s); err != nil || isRead && export.MergePatches(ctx) {
+				return err
+			}
+		}
 		export.Prepare(ctx)
-		return e.readReplica(export, source.State.Range.RangeId, s)
+		return e.readReplica(export, rangeID, s)
 	}, func(err error) {
 		if source.IsStopped() {
 			err = errRangeChanged // A view that overlaps the installation of a snapshot may lack any keys.
@@ -127,17 +149,35 @@ func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source
 	})
 }
 
-// readReplica judges by the descriptor in the view, which may be newer than the source's. The keys of
+// openView judges by the descriptor in the view, which may be newer than the source's. The keys of
 // a frozen range may have newer values in the range that has absorbed it.
-func (e *Exporter) readReplica(export *backup.Export, rangeID uint64, s *slot) (err error) {
+func (e *Exporter) openView(export *backup.Export, rangeID uint64, s *slot) (err error) {
 	if s.snapshot == nil {
 		if s.snapshot, err = e.machine.NewSnapshot(rangeID); err != nil {
 			return err
 		}
+		e.marks.add(s.snapshot.GetState(), s.snapshot.GetView().GetChangeMark())
 	}
 	startKey, _ := backup.DecodeBound(export.Request.StartBound)
 	if d := s.snapshot.GetState().Range; d.FrozenFor != nil || !routing.ContainsKey(d, startKey) {
 		return errRangeChanged
+	}
+	return nil
+}
+
+// readPatch returns false if the part needs a scan.
+func (e *Exporter) readPatch(export *backup.Export, rangeID uint64, s *slot) (isRead bool, err error) {
+	defer s.closeView()
+	since := e.marks.find(export.Request.Previous)
+	if err := e.openView(export, rangeID, s); err != nil {
+		return false, err
+	}
+	return export.ReadPatch(s.snapshot.GetView(), s.snapshot.GetState(), since)
+}
+
+func (e *Exporter) readReplica(export *backup.Export, rangeID uint64, s *slot) error {
+	if err := e.openView(export, rangeID, s); err != nil {
+		return err
 	}
 	if err := export.Read(s.snapshot.GetView(), s.snapshot.GetState()); err != nil {
 		return err
