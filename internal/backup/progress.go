@@ -68,7 +68,8 @@ func (j *Job) Resume(ctx context.Context) error {
 
 // readProgress omits the damaged files, and those that build on another backup than the job, whose files [Prune] would not keep.
 func (j *Job) readProgress(ctx context.Context) (attempts []*zephyrv1.BackupManifest, _ error) {
-	names, err := listProgress(ctx, j.files, j.manifest.Number-1, j.manifest.Number+1)
+	number := j.manifest.Number
+	names, err := listProgress(ctx, j.files, number-1, number+1)
 	if err != nil {
 		return nil, err
 	}

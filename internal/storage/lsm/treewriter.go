@@ -60,9 +60,10 @@ func (w *treeWriter) commitChange(change treeChange) error {
 	}
 	w.lastRunID++
 	recordChange := func() {
-		if w.engine.recordTreeChange(change, base); change.flushed == nil {
-			w.engine.emptySpans.forgetAll()
-			w.engine.prefixWatches.EndAll()
+		e := w.engine
+		if e.recordTreeChange(change, base); change.flushed == nil {
+			e.emptySpans.forgetAll()
+			e.prefixWatches.EndAll()
 		}
 	}
 	if err := w.commitTree(t.addExtents(baseID, base...).addExtents(w.lastRunID, delta...), change.flushed, recordChange); err != nil {
