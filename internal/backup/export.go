@@ -92,9 +92,9 @@ func (e *Export) continuesPrevious() bool {
 		bytes.Equal(previous.StartBound, e.part.StartBound) && bytes.Equal(previous.EndBound, e.part.EndBound)
 }
 
-// isUnchanged reports whether the previous part has the same state as e.part.
-func (e *Export) isUnchanged() bool {
-	previous, part := e.Request.Previous, e.part
+// isUnchanged reports whether the previous part has the same state as part, which is e.part.
+func (e *Export) isUnchanged(part *zephyrv1.BackupPart) bool {
+	previous := e.Request.Previous
 	return e.continuesPrevious() && previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position
 }
 
@@ -111,7 +111,7 @@ func (e *Export) reusePrevious() {
 func (e *Export) Read(view storage.View, state *wire.RangeState) error {
 	previous := e.Request.Previous
 	isIntact := (previous.GetBase() == nil || e.fingerprints != nil) && (previous.GetDelta() == nil || e.previousDelta != nil) && e.hasIntactPatches
-	if e.part, e.newFile = e.newPart(state), nil; isIntact && e.isUnchanged() {
+	if e.part, e.newFile = e.newPart(state), nil; isIntact && e.isUnchanged(e.part) {
 		e.reusePrevious()
 		return nil
 	}

@@ -50,8 +50,8 @@ func (e *Export) ReadPatch(view storage.View, state *wire.RangeState, since *sto
 	if e.part = e.newPart(state); !e.continuesPrevious() {
 		return false, nil
 	}
-	if e.reusePrevious(); e.isUnchanged() || since == nil {
-		return e.isUnchanged(), nil
+	if e.reusePrevious(); e.isUnchanged(e.part) || since == nil {
+		return e.isUnchanged(e.part), nil
 	}
 	maxBytes := min(int(e.part.Base.Size)/maxDeltaDivisor, e.PartBytes)
 	for _, file := range e.part.Patches {
