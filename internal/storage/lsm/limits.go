@@ -58,7 +58,8 @@ func computeLimits(options storage.Options) limits {
 		// A short simulation reaches every kind of merge.
 		l.memTableBytes, l.minRunCount, l.manifestSlackBytes = min(l.memTableBytes, 64<<10), 3, 4<<10
 	} else {
-		auxiliaryCount := min(memoryBytes/memoryBytesPerStep, int64(runtime.GOMAXPROCS(0)-1)/2, maxAuxiliaryStepCount)
+		cpuCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU()) // A store raises GOMAXPROCS above its CPUs.
+		auxiliaryCount := min(memoryBytes/memoryBytesPerStep, int64(cpuCount-1)/2, maxAuxiliaryStepCount)
 		l.maxStepCount, l.sharedBytes = 1+int(auxiliaryCount), l.sharedBytes-auxiliaryCount*stepBufferBytes
 	}
 	l.minFileBytes = min(max(l.memTableBytes/4, 4*pageBytes), 8<<20)

@@ -3,6 +3,7 @@ package lsm
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -108,4 +109,9 @@ func TestRunningJobsAreNotChosenAgain(t *testing.T) {
 	}
 	require.Len(t, s.baseMerges, 2)
 	require.False(t, s.baseMerges[0].span.Overlaps(s.baseMerges[1].span))
+}
+
+func TestStepCountFollowsTheCPUsAndNotTheProcessors(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU() + 8))
+	require.LessOrEqual(t, computeLimits(storage.Options{MemoryBytes: 8 << 30}).maxStepCount, (runtime.NumCPU()+1)/2)
 }
