@@ -163,7 +163,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bugs/alarm-is-cleared-by-merge.md)
 - [One replica that awaited a snapshot blocked all checkpoints](bugs/awaited-snapshot-blocks-checkpoints.md)
 - [A backup to a full destination exited with 4](bugs/backup-exit-code.md)
-- [A hung backup directory blocks other backups and delays a store's exit (open)](bugs/backup-hung-directory.md)
+- [A hung backup directory blocks other backups and delays a store's exit](bugs/backup-hung-directory.md)
 - [The garbage records of one key came from several moments of a backup](bugs/backup-keeps-acknowledged-garbage.md)
 - [A power loss removed backups whose URL needed two new directories](bugs/backup-new-directories-not-durable.md)
 - [An incremental backup built on damaged files](bugs/backup-on-damaged-base.md)

@@ -1,4 +1,4 @@
-# A hung backup directory blocks other backups and delays a store's exit (open)
+# A hung backup directory blocks other backups and delays a store's exit
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -6,8 +6,10 @@
 
 **Cause.** A call to a file system cannot be cancelled, so the two export slots of the store stay taken, and closing waits for their workers.
 
-**No fix has been tried.** An abandoned call keeps its part's buffer, which the slots exist to bound, and each retry would add one. A restart of the store, or the return of the file system, frees the slots.
+**First verdict.** No fix was tried at first, because an abandoned call would keep its part's buffer, which the slots exist to bound, and each retry would add one.
 
-**Cost.** None.
+**Fix.** Each call to a directory runs in a goroutine of its own, and the caller returns when its context ends. The goroutine copies through 32 KiB of its own, and loses its access to the part's buffer then. So it holds no part, and cannot write a reused buffer under the name of the old content. A directory with 16 abandoned calls refuses further ones.
 
-**Test.** `TestKnownBugHungDirectoryOutlastsItsContext`.
+**Cost.** One more copy of each file. A slot stays taken until the deadline of its request, 30 s by default.
+
+**Tests.** `TestHungDirectoryEndsWithItsContext` and `TestAbandonedWriteCreatesNoFile`.

@@ -1,25 +1,28 @@
 package repository
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 )
 
 // Stores and operators may be different users of one group.
 const directoryMode, fileMode = 0o770, 0o660
 
-// Directory is the repository at a path.
+// Directory is the repository at a path. Its calls end with their context, even if the file system hangs.
 type Directory string
 
 // Create creates the directory if it is missing. Write does not, so that a store without the
 // shared file system fails instead of filling its own disk.
-func (d Directory) Create() error { return d.createWithParents(Directory.syncDirectory) }
+func (d Directory) Create(ctx context.Context) error {
+	return d.runCancellable(ctx, func() error { return d.createWithParents(Directory.syncDirectory) })
+}
 
 // createWithParents also syncs the parent of each missing ancestor, whose loss would remove the directory.
 func (d Directory) createWithParents(syncDirectory func(d Directory, name string) error) error {
@@ -42,7 +45,13 @@ func (d Directory) createWithParents(syncDirectory func(d Directory, name string
 func (d Directory) getPath(name string) string { return filepath.Join(string(d), name) }
 
 // Write implements Repository.
-func (d Directory) Write(_ context.Context, name string, content []byte) error {
+func (d Directory) Write(ctx context.Context, name string, content []byte) error {
+	source := &revocableBuffer{buffer: bytes.NewBuffer(content)}
+	defer source.revokeAccess()
+	return d.runCancellable(ctx, func() error { return d.writeFile(name, source) })
+}
+
+func (d Directory) writeFile(name string, source io.Reader) error {
 	if err := d.createSubdirectory(path.Dir(name)); err != nil {
 		return err
 	}
@@ -51,7 +60,7 @@ func (d Directory) Write(_ context.Context, name string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	_, err = io.Copy(file, source)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = os.Rename(temporaryPath, d.getPath(name))
 	}
@@ -83,25 +92,39 @@ func (d Directory) syncDirectory(name string) error {
 }
 
 // Read implements Repository.
-func (d Directory) Read(_ context.Context, name string, buffer []byte) ([]byte, error) {
+func (d Directory) Read(ctx context.Context, name string, buffer []byte) ([]byte, error) {
+	destination := &revocableBuffer{buffer: bytes.NewBuffer(buffer[:0])}
+	err := d.runCancellable(ctx, func() error { return d.readFile(name, destination) })
+	return destination.revokeAccess(), err
+}
+
+func (d Directory) readFile(name string, destination *revocableBuffer) error {
 	file, err := os.Open(d.getPath(name))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = destination.reserveBytes(int(info.Size()))
 	}
-	content := slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
-	_, err = file.ReadAt(content, 0)
-	return content, err
+	if err == nil {
+		_, err = io.Copy(destination, file)
+	}
+	return err
 }
 
 // List implements Repository.
-func (d Directory) List(_ context.Context, directory string) (map[string]int64, error) {
+func (d Directory) List(ctx context.Context, directory string) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	return sizes, fs.WalkDir(os.DirFS(string(d)), directory, func(name string, entry fs.DirEntry, err error) error {
+	if err := d.runCancellable(ctx, func() error { return d.collectSizes(directory, sizes) }); err != nil {
+		return nil, err
+	}
+	return sizes, nil
+}
+
+func (d Directory) collectSizes(directory string, sizes map[string]int64) error {
+	return fs.WalkDir(os.DirFS(string(d)), directory, func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
@@ -116,7 +139,11 @@ func (d Directory) List(_ context.Context, directory string) (map[string]int64, 
 }
 
 // Delete implements Repository.
-func (d Directory) Delete(_ context.Context, name string) error {
+func (d Directory) Delete(ctx context.Context, name string) error {
+	return d.runCancellable(ctx, func() error { return d.deleteFile(name) })
+}
+
+func (d Directory) deleteFile(name string) error {
 	if err := os.Remove(d.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

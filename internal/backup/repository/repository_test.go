@@ -1,12 +1,14 @@
 package repository
 
 import (
+	"bytes"
 	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,7 +23,7 @@ func TestInvalidURLIsRefusedWithoutBeingQuoted(t *testing.T) {
 func TestOnlyCreateMakesTheDirectory(t *testing.T) {
 	directory, ctx := Directory(filepath.Join(t.TempDir(), "unmounted")), t.Context()
 	require.ErrorIs(t, directory.Write(ctx, "a/b/c", []byte("content")), fs.ErrNotExist)
-	require.NoError(t, directory.Create())
+	require.NoError(t, directory.Create(t.Context()))
 	require.NoError(t, directory.Write(ctx, "a/b/c", []byte("content")))
 	content, err := directory.Read(ctx, "a/b/c", []byte("former content"))
 	require.NoError(t, err)
@@ -45,19 +47,37 @@ func TestCreateSyncsTheParentOfEachNewDirectory(t *testing.T) {
 	require.Equal(t, []string{root, filepath.Join(root, "a"), filepath.Join(root, "a/b")}, syncedPaths)
 }
 
-// A FIFO blocks open as a hung file system does. journal/bugs/backup-hung-directory.md describes the bug.
-func TestKnownBugHungDirectoryOutlastsItsContext(t *testing.T) {
-	directory := Directory(t.TempDir())
+// A FIFO blocks open as a hung file system does.
+func TestHungDirectoryEndsWithItsContext(t *testing.T) {
+	directory, buffer := Directory(t.TempDir()), make([]byte, 4)
 	require.NoError(t, syscall.Mkfifo(directory.getPath("part"), fileMode))
-	ctx, cancel := context.WithCancel(t.Context())
-	writerResult := make(chan error, 1)
-	go func() {
+	for abandonedCalls.addCount(directory, 0) < maxAbandonedCalls {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		_, err := directory.Read(ctx, "part", buffer)
 		cancel()
-		writerResult <- os.WriteFile(directory.getPath("part"), nil, fileMode)
-	}()
-	_, err := directory.Read(ctx, "part", nil)
-	require.NoError(t, err, "Read waits for the writer, which starts after the cancellation")
-	require.NoError(t, <-writerResult)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
+	require.ErrorContains(t, directory.Write(t.Context(), "other", nil), "has not answered 16 earlier calls")
+	require.NoError(t, Directory(t.TempDir()).Write(t.Context(), "other", nil))
+
+	require.Eventually(t, func() bool {
+		if fifo, err := os.OpenFile(directory.getPath("part"), os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil {
+			_, _ = fifo.WriteString("late") // Its readers may have closed it.
+			_ = fifo.Close()
+		}
+		return abandonedCalls.addCount(directory, 0) == 0
+	}, time.Minute, time.Millisecond)
+	require.Equal(t, make([]byte, 4), buffer, "an abandoned call has written to its caller's buffer")
+	require.NoError(t, directory.Write(t.Context(), "other", nil))
+}
+
+func TestAbandonedWriteCreatesNoFile(t *testing.T) {
+	directory, source := Directory(t.TempDir()), &revocableBuffer{buffer: bytes.NewBufferString("content")}
+	source.revokeAccess()
+	require.ErrorIs(t, directory.writeFile("data/part", source), errBufferRevoked)
+	sizes, err := directory.List(t.Context(), "data")
+	require.NoError(t, err)
+	require.Empty(t, sizes)
 }
 
 func TestCreateLeavesNoUnsyncedDirectory(t *testing.T) {

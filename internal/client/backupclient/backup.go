@@ -45,7 +45,7 @@ type Options struct {
 func BackUp(ctx context.Context, source Source, files repository.Repository, options Options) (*Summary, error) {
 	ranges, err := source.ListRanges(ctx)
 	if directory, isDirectory := files.(repository.Directory); err == nil && isDirectory {
-		err = directory.Create()
+		err = directory.Create(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -65,7 +65,9 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 	job.LimitVerification(options.KeepCount)
 	r := &runner{source: source, files: files, options: options, job: job}
 	if err := bulkjob.ReportProgress(options.Progress, r.formatProgress, func() error { return r.run(ctx, ranges) }); err != nil {
-		r.saveProgress(ctx)
+		saveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), progressInterval)
+		defer cancel()
+		r.saveProgress(saveContext)
 		return nil, job.ExplainFailure(ctx, err)
 	}
 	manifest, err := job.Commit(ctx)
