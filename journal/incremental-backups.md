@@ -51,6 +51,16 @@ once a week, at a phase of its own. Until then, a backup can succeed on a damage
 The command writes its finished parts to `progress/` every 2 s. A repetition uses them as its previous parts. Keeping them as they are would be simpler, but
 the backup would lack writes that were acknowledged before the repetition began.
 
+## One bucket
+
+A restore of one bucket is an import, whose history already keeps it from undoing a client's write. Objects get new versions, because the old ones have been issued.
+The record of a noncurrent version has its number in its key, so an import cannot renumber it. A bucket with any such record is replayed with conditional writes instead.
+Importing its other keys in bulk would be faster, but the import's check would then refuse a repetition, because of the replayed objects.
+
+The bucket's garbage queue may name the same bytes, which a collector would delete. Those entries are acknowledged before the load, so a failure leaks bytes and loses none.
+The first version found them with `ListGarbage`. That withholds the entries of keys with unacknowledged changes, which would have appeared later and freed the bytes
+of restored objects. The command now reads the stored records.
+
 ## Designed, and not built
 
 - **A manifest per range.** The exporting store writes the parts of a span to an index file. A request names the previous index files, so an unchanged range costs one call.

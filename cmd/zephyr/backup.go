@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -63,11 +64,16 @@ Each store writes its own files, so all stores and this command must reach the U
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore --from URL",
-		Short: "Load a backup into a new cluster",
+		Short: "Load a backup into a new cluster, or one bucket into a live one",
 		Long: `Load the newest backup into a cluster of any shape that has never had an object. All files
 are verified before anything is loaded. Objects keep their versions, and new ones get versions that
 the old cluster never issued. Repeat the command to complete an interrupted run, even if
-there is a newer backup by then, and keep clients away until it has succeeded.` + backupURLHelp,
+there is a newer backup by then, and keep clients away until it has succeeded.
+
+With --bucket, load only that bucket into a cluster that may be serving. The target bucket
+must be empty, the objects get new versions, and no write of a client is overwritten.
+Entries of the garbage queue that name the bytes of those objects are removed. Repeat an
+interrupted run with --resume and the --number that it has printed.` + backupURLHelp,
 		Args: cobra.NoArgs,
 	}
 	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
@@ -78,8 +84,12 @@ there is a newer backup by then, and keep clients away until it has succeeded.` 
 	flags.Uint32Var(&options.Number, "number", 0, "restore this backup instead of the newest")
 	flags.BoolVar(&options.AllowsGaps, "allow-partial", false, "accept a backup that lacks some spans of keys, or has them only from an earlier backup")
 	flags.BoolVar(&options.IsVerificationOnly, "verify-only", false, "check all files of the backup, without a cluster")
+	bucketOptions := addBucketFlags(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := checkBucketFlags(command); err != nil {
+			return err
+		}
 		files, _, err := openBackups(command, "from")
 		if err != nil {
 			return err
@@ -89,6 +99,14 @@ there is a newer backup by then, and keep clients away until it has succeeded.` 
 			return err
 		}
 		defer options.Loader.Close()
+		if flags.Changed("bucket") {
+			bucketOptions.RestoreOptions, bucketOptions.Metadata, bucketOptions.Timeout = options, endpoint.metadata, endpoint.timeout
+			result, err := backupclient.RestoreBucket(command.Context(), files, *bucketOptions)
+			if err != nil {
+				return err
+			}
+			return errors.Join(printBucketResult(command, result, endpoint.isJSON), checkSkippedKeys(result.Versions))
+		}
 		summary, err := backupclient.Restore(command.Context(), files, options)
 		if err != nil {
 			return err

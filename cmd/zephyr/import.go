@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -125,10 +126,15 @@ exits with 1.`,
 		} else {
 			fmt.Fprintf(command.OutOrStdout(), "wrote %d of %d versions\n", result.WrittenCount, result.VersionCount)
 		}
-		if err == nil && result.SkippedKeyCount > 0 {
-			err = fmt.Errorf("%d keys were skipped, because they have versions that are not in the input", result.SkippedKeyCount)
-		}
-		return err
+		return errors.Join(err, checkSkippedKeys(&result))
 	}
 	return command
+}
+
+// checkSkippedKeys accepts a nil result.
+func checkSkippedKeys(result *importer.VersionsResult) error {
+	if result != nil && result.SkippedKeyCount > 0 {
+		return fmt.Errorf("%d keys were skipped, because they have versions that are not in the input", result.SkippedKeyCount)
+	}
+	return nil
 }

@@ -94,8 +94,8 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 		}
 	}
 	r := &restorer{RestoreOptions: options, files: files, manifest: manifest, summary: summarize(manifest), cells: cells}
-	if err := r.summary.checkCompleteness(); err != nil && !options.AllowsGaps {
-		return nil, fmt.Errorf("%w; --allow-partial restores what it has", err)
+	if err := r.summary.checkRestorability(options.AllowsGaps); err != nil {
+		return nil, err
 	}
 	if options.IsVerificationOnly {
 		return r.summary, r.verifyFiles(ctx)

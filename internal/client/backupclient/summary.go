@@ -53,7 +53,19 @@ func (s *Summary) checkCompleteness() error {
 	return fmt.Errorf("backup %d is incomplete: %s", s.Number, strings.Join(reasons, "; "))
 }
 
+func (s *Summary) checkRestorability(allowsGaps bool) error {
+	if err := s.checkCompleteness(); err != nil && !allowsGaps {
+		return fmt.Errorf("%w; --allow-partial restores what it has", err)
+	}
+	return nil
+}
+
 func summarize(manifest *zephyrv1.BackupManifest) *Summary {
+	return summarizeSpan(manifest, storage.Span{Start: backup.EncodeBound(userStart), End: backup.EncodeBound(userEnd)})
+}
+
+// summarizeSpan requires that the parts of manifest lie within covered, which is a span of bounds.
+func summarizeSpan(manifest *zephyrv1.BackupManifest, covered storage.Span) *Summary {
 	s := &Summary{
 		Number: manifest.Number, ClusterID: fmt.Sprintf("%016x", manifest.ClusterId), StartedAt: manifest.StartedAt.AsTime(), IsPartial: manifest.IsPartial,
 	}
@@ -80,7 +92,9 @@ func summarize(manifest *zephyrv1.BackupManifest) *Summary {
 	}
 	partsWithState := slices.DeleteFunc(slices.Clone(manifest.Parts), (*zephyrv1.BackupPart).GetLacksState)
 	for _, gap := range backup.ListGaps(partsWithState) {
-		s.MissingSpans = append(s.MissingSpans, backup.FormatBounds(gap))
+		if gap.Overlaps(covered) {
+			s.MissingSpans = append(s.MissingSpans, backup.FormatBounds(gap.Intersect(covered)))
+		}
 	}
 	for _, span := range backup.ListIncompleteSpans(partsWithState) {
 		s.IncompleteSpans = append(s.IncompleteSpans, backup.FormatBounds(span))

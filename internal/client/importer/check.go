@@ -188,11 +188,8 @@ func consumeMatch(records, key, value []byte) (rest []byte, isMatch bool) {
 	return records, bytes.Equal(candidate.key, key) && isSameObject(&candidate, value)
 }
 
-// isSameObject compares r with a stored value, which has the version, the time and then the body.
+// isSameObject compares r with a stored value.
 func isSameObject(r *record, value []byte) bool {
-	fields := keys.FieldReader{Rest: value}
-	for fields.ReadNext() && fields.Number != keys.ModifiedAtField {
-	}
-	modifiedAt, _ := keys.DecodeTimestamp(fields.Data)
-	return bytes.Equal(fields.Rest, r.body) && (r.modifiedAt == noModifiedAt || r.modifiedAt == modifiedAt.UnixNano())
+	modifiedAt, body := keys.SplitValue(value)
+	return bytes.Equal(body, r.body) && (r.modifiedAt == noModifiedAt || r.modifiedAt == modifiedAt)
 }

@@ -61,7 +61,9 @@ type Config struct {
 	// RecreatesDeleted loads every absent object, whatever earlier runs have loaded or clients have deleted
 	// before this run begins to load.
 	RecreatesDeleted bool
-	Progress         io.Writer
+	// BeforeLoad, unless it is nil, is called after all checks and before the first change, if any object is to be loaded.
+	BeforeLoad func() error
+	Progress   io.Writer
 }
 
 // Result counts the objects of the input. ExistingCount of them were there from an earlier run.
@@ -73,7 +75,12 @@ type Result struct {
 }
 
 // Run imports the objects of inputs.
-func Run(ctx context.Context, config Config, inputs []Input) (result Result, err error) {
+func Run(ctx context.Context, config Config, inputs []Input) (Result, error) {
+	return importRecords(ctx, config, inputs, func(sorted *sortedRuns, count *atomic.Int64) error { return parseInputs(ctx, inputs, sorted, count) })
+}
+
+// importRecords imports what readInputs adds to sorted. The origins of those records refer to inputs.
+func importRecords(ctx context.Context, config Config, inputs []Input, readInputs func(sorted *sortedRuns, count *atomic.Int64) error) (result Result, err error) {
 	// A wrong endpoint or certificate is reported before a long sort.
 	cells, err := config.Loader.ListCells(ctx, config.Admin)
 	if err != nil {
@@ -83,7 +90,7 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 	defer sorted.close()
 	err = ReportProgress(config.Progress, "read", 0, func(count *atomic.Int64) error {
 		defer func() { result.ObjectCount = count.Load() }()
-		return parseInputs(ctx, inputs, sorted, count)
+		return readInputs(sorted, count)
 	})
 	if err != nil || result.ObjectCount == 0 {
 		return result, err
@@ -120,6 +127,11 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 	result.ChangedCount = changedCount
 	span := storage.Span{Start: parts[0].span.Start, End: parts[len(parts)-1].span.End}
 	if result.ExistingCount+result.ChangedCount < result.ObjectCount {
+		if config.BeforeLoad != nil {
+			if err := config.BeforeLoad(); err != nil {
+				return result, err
+			}
+		}
 		err = ReportProgress(config.Progress, "loaded", remainingCount, func(count *atomic.Int64) error {
 			// A repetition also opens its span, so that a range which drops that span fences this run.
 			opened := importhistory.NewSpan(nil, importhistory.Open, span)

@@ -12,6 +12,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
@@ -128,6 +129,27 @@ func (l *Loader) VisitRanges(ctx context.Context, start, end []byte, visit func(
 		}
 		return nil
 	})
+}
+
+// VisitRecords calls visit with the cluster's stored records in span, which is in one keyspace, until that fails.
+func (l *Loader) VisitRecords(ctx context.Context, span storage.Span, visit func(key, value []byte) error) error {
+	var target *wire.ImportTarget
+	for !span.IsEmpty() {
+		err := l.retry(ctx, &span.Start, func() (err error) {
+			target, err = l.prepareImport(ctx, &wire.PrepareImport{Key: span.Start, ReadBounds: [][]byte{span.Start, span.End}}, target)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for key, value := range listRecords(target.ReadRecords) {
+			if err := visit(key, value); err != nil {
+				return err
+			}
+		}
+		span.Start = target.ReadEnd
+	}
+	return nil
 }
 
 // retry repeats attempt until it has failed for l.Timeout without advancing *resumeKey.

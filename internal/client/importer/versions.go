@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -15,6 +16,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -32,6 +34,8 @@ type VersionsConfig struct {
 	Timeout time.Duration
 	// TemporaryDirectory needs about the size of the input.
 	TemporaryDirectory string
+	// MaxRate, unless it is 0, is the most versions that are written per second.
+	MaxRate int
 	// Progress also gets the name of each skipped key. It must be safe for concurrent use.
 	Progress io.Writer
 }
@@ -64,11 +68,20 @@ func RunVersions(ctx context.Context, config VersionsConfig, inputs []Input) (re
 	if _, err := spool.Seek(0, io.SeekStart); err != nil {
 		return result, err
 	}
-	w := &historyWriter{VersionsConfig: config}
-	err = ReportProgress(config.Progress, "sent", result.VersionCount, func(count *atomic.Int64) error {
+	return WriteHistories(ctx, config, result.VersionCount, func(visit func(history []*zephyrv1.BatchOperation) error) error {
+		return visitHistories(bufio.NewReader(spool), visit)
+	})
+}
+
+// WriteHistories is the last step of [RunVersions]. source supplies versionCount writes: those of one key at a time, newest first.
+func WriteHistories(
+	ctx context.Context, config VersionsConfig, versionCount int64, source func(visit func(history []*zephyrv1.BatchOperation) error) error,
+) (VersionsResult, error) {
+	w := &historyWriter{VersionsConfig: config, limiter: rate.NewLimiter(cmp.Or(rate.Limit(config.MaxRate), rate.Inf), 1)}
+	err := ReportProgress(config.Progress, "sent", versionCount, func(count *atomic.Int64) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(maxConcurrentHistories)
-		err := visitHistories(bufio.NewReader(spool), func(history []*zephyrv1.BatchOperation) error {
+		err := source(func(history []*zephyrv1.BatchOperation) error {
 			group.Go(func() error {
 				defer count.Add(int64(len(history)))
 				return w.writeHistory(ctx, history)
@@ -77,8 +90,7 @@ func RunVersions(ctx context.Context, config VersionsConfig, inputs []Input) (re
 		})
 		return cmp.Or(group.Wait(), err)
 	})
-	result.WrittenCount, result.SkippedKeyCount = w.writtenCount.Load(), w.skippedKeyCount.Load()
-	return result, err
+	return VersionsResult{VersionCount: versionCount, WrittenCount: w.writtenCount.Load(), SkippedKeyCount: w.skippedKeyCount.Load()}, err
 }
 
 // versionWrite is what the put of a version and the delete that adds a marker have in common.
@@ -121,6 +133,7 @@ func visitHistories(spool *bufio.Reader, visit func(history []*zephyrv1.BatchOpe
 
 type historyWriter struct {
 	VersionsConfig
+	limiter                       *rate.Limiter
 	writtenCount, skippedKeyCount atomic.Int64
 }
 
@@ -140,7 +153,8 @@ func (w *historyWriter) writeHistory(ctx context.Context, history []*zephyrv1.Ba
 	if latest != nil {
 		remainingCount = slices.IndexFunc(history, func(operation *zephyrv1.BatchOperation) bool {
 			write := getVersionWrite(operation)
-			return write.GetSourceVersion() == latest.SourceVersion && write.GetModifiedAt().AsTime().Equal(latest.ModifiedAt.AsTime())
+			return write.GetSourceVersion() == latest.SourceVersion && write.GetModifiedAt().AsTime().Equal(latest.ModifiedAt.AsTime()) &&
+				(operation.GetDelete() != nil) == latest.IsDeleteMarker && bytes.Equal(operation.GetPut().GetLocation(), latest.Location)
 		})
 	}
 	for index := remainingCount - 1; index >= 0 && err == nil; index-- {
@@ -160,6 +174,9 @@ func (w *historyWriter) writeHistory(ctx context.Context, history []*zephyrv1.Ba
 // writeVersion adds a version above latest, which may be nil. Its condition fails if a client has written the key in the
 // meantime, except that a delete has none for a key without an object.
 func (w *historyWriter) writeVersion(ctx context.Context, operation *zephyrv1.BatchOperation, latest *zephyrv1.Object) (added *zephyrv1.Object, err error) {
+	if err := w.limiter.Wait(ctx); err != nil {
+		return nil, err
+	}
 	var ifVersion *uint64
 	if latest != nil && !latest.IsDeleteMarker {
 		ifVersion = &latest.Version
