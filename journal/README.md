@@ -152,6 +152,9 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [What a store deletes, and on what evidence](destructive-actions-in-stores.md)
 - [Stalled leaders, and two waits in scenarios](stalled-leaders.md)
 - [One ListVersions crashed every replica of a range](bugs/list-versions-starts-below-prefix.md)
+- [A versioned write during a restore lost a version](bugs/versioned-write-during-restore.md)
+- [A restarted cache served a blocked account](bugs/restarted-cache-ignores-limits.md)
+- [Acknowledged changes withheld garbage](bugs/acknowledged-changes-withhold-garbage.md)
 - [A read behind a lagging replica was reported as shed](bugs/lagging-read-is-shed.md)
 - [Lenient base64 merged different values](bugs/lenient-base64.md)
 - [Unknown commands and conditions were ignored](bugs/unknown-fields-ignored.md)

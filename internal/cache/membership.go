@@ -137,6 +137,9 @@ func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {
 	m.workers[0].router.spans.applyUpdate(update)
 	for _, w := range m.workers {
 		w.loop.Post(func() {
+			if update.Settings != nil && w.limiter.revision == 0 { // Later settings come with the heartbeat responses.
+				w.limiter.update(update.Settings, nil, w.loop.Now())
+			}
 			wasComplete := w.router.feed.isComplete
 			w.router.applyUpdate(update)
 			if w == m.workers[0] {

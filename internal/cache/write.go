@@ -196,7 +196,11 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 		}
 	default:
 		w.recordUncertainAttempt()
-		w.retryLater("an earlier attempt is still in flight, or the range is being upgraded")
+		if result.Reason == wire.Reason_REASON_RESTORE_INCOMPLETE {
+			w.retryLater(`the range takes no write on a key's versions until "zephyr restore" has succeeded`)
+		} else {
+			w.retryLater("an earlier attempt is still in flight, or the range is being upgraded")
+		}
 	}
 }
 

@@ -18,3 +18,10 @@ func getRecoveredVersion(survivor *wire.RangeState, generation uint64, request *
 	newGapCount := max(uint64(request.EarlierAttemptCount+1), maxGapCount-routing.CountRecoveries(survivor.Range.Generation))
 	return max(max(survivor.LastVersion, request.RestoreVersion)+newGapCount*recoveryVersionGap, request.RestoreVersion+maxGapCount*recoveryVersionGap)
 }
+
+// isBeingRestored reports whether a restore of the range has begun and not ended. A range that was recovered from a
+// survivor of that time keeps the incomplete marker for good, so it does not count.
+func isBeingRestored(state *wire.RangeState) bool {
+	marker := state.GetImportHistory().GetRestore()
+	return marker != nil && !marker.IsComplete && state.LastVersion < marker.Version+recoveryVersionGap
+}

@@ -112,6 +112,10 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
 			continue
 		}
+		if write.Arguments != nil && isBeingRestored(l.replica.GetState()) && writeop.Decode(write).GetCost().ReadsHistory {
+			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE, Reason: wire.Reason_REASON_RESTORE_INCOMPLETE}
+			continue
+		}
 		if write.RequestHashLow|write.RequestHashHigh != 0 {
 			batch.results[index] = p.findEarlierResult(write, wallTime)
 			if batch.results[index] != nil {

@@ -105,6 +105,21 @@ func TestRestartedCacheServesNoBlockedRequest(t *testing.T) {
 	require.Contains(t, writer.lastFailure.GetMessage(), "blocked")
 }
 
+func TestCacheWithRoutesButNoHeartbeatResponseServesNoBlockedRequest(t *testing.T) {
+	s := newScenario(t, simulation.Options{LoopsPerCache: 2})
+	require.Nil(t, s.changeLimit(&zephyrv1.AccountLimit{Account: "blocked", WritesPerSecond: new(uint32(0))}, 0))
+	s.RunFor(limitDelay)
+	s.writerCache.CutPower()
+	s.holdMessages(func(p *simloop.Packet) bool {
+		return p.To == s.writerCache.Address && p.Message.GetControlResponse().GetHeartbeat() != nil
+	})
+	s.writerCache.Start()
+	blocked, other := s.newPutTenant(s.writerCache, "blocked", false, 100), s.newPutTenant(s.writerCache, "other", false, 100)
+	s.runTenants(time.Second, blocked, other)
+	require.Positive(t, other.successCount)
+	require.Zero(t, blocked.successCount)
+}
+
 func TestLimitsAndBackgroundRequestsAreRefusedBeforeFinalization(t *testing.T) {
 	s := newScenario(t, simulation.Options{InitialVersion: clusterversion.V4})
 	limit, writer := &zephyrv1.AccountLimit{Account: "capped", ReadsPerSecond: new(uint32(1))}, s.newPutTenant(s.writerCache, "bucket", true, 10)

@@ -10,5 +10,6 @@ var limitMutants = []mutant{
 	{"unread-output-is-free", "internal/net/transport", replace("net/transport", " + c.backlog.Cap()", "")},
 	{"iteration-reads-every-client", "internal/net/transport", replace("net/transport", "return s.clientWorkBytes < maxClientWorkBytes", "return true")},
 	{"cached-value-is-not-reserved", "internal/cache", replace("cache", "if missingBytes <= 0 {", "if true {")},
+	{"limits-follow-routes", scenariosPackage, replace("cache", "update.Settings != nil && ", "false && ")},
 	{"http-body-is-not-reserved", "internal/server/httpapi", replace("server/httpapi", "count > 0 && !b", "false && !b")},
 }

@@ -43,7 +43,11 @@ func newFeed(c *cellController) *feed {
 
 func (f *feed) subscribe(conn event.Conn) {
 	if !slices.ContainsFunc(f.subscribers, func(s *subscriber) bool { return s.conn == conn }) {
-		f.subscribers = append(f.subscribers, &subscriber{conn: conn, nextRouteKey: []byte(keys.UserStart)})
+		s := &subscriber{conn: conn, nextRouteKey: []byte(keys.UserStart)}
+		if len(f.cell.settings.GetLimits()) > 0 {
+			s.send(&wire.RoutingUpdate{Settings: f.cell.settings})
+		}
+		f.subscribers = append(f.subscribers, s)
 		f.resumeSynchronization()
 	}
 }

@@ -220,7 +220,7 @@ func (m *WriteResult) CheckKnownFields() error {
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.code", int32(value))
 	}
 	switch value := m.GetReason(); value {
-	case 0, 1, 2, 3, 4, 5, 6:
+	case 0, 1, 2, 3, 4, 5, 6, 7:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.reason", int32(value))
 	}

@@ -776,7 +776,9 @@ type RoutingUpdate struct {
 	// Set on the update that completes the routes and cells of a subscription. It has all spans or none.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// To a client: the keys of a range of which the store in the sender's process has no replica.
-	RemoteSpan    *Span `protobuf:"bytes,5,opt,name=remote_span,json=remoteSpan,proto3" json:"remote_span,omitempty"`
+	RemoteSpan *Span `protobuf:"bytes,5,opt,name=remote_span,json=remoteSpan,proto3" json:"remote_span,omitempty"`
+	// To a cache, before its first routes, so that it serves no request before it has the accounts' limits.
+	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +844,13 @@ func (x *RoutingUpdate) GetIsComplete() bool {
 func (x *RoutingUpdate) GetRemoteSpan() *Span {
 	if x != nil {
 		return x.RemoteSpan
+	}
+	return nil
+}
+
+func (x *RoutingUpdate) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -986,7 +995,7 @@ var File_zephyr_wire_v1_descriptor_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\n" +
-	"\x1fzephyr/wire/v1/descriptor.proto\x12\x0ezephyr.wire.v1\"2\n" +
+	"\x1fzephyr/wire/v1/descriptor.proto\x12\x0ezephyr.wire.v1\x1a\x1dzephyr/wire/v1/settings.proto\"2\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x95\x01\n" +
@@ -1040,7 +1049,7 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
 	"\x14controller_addresses\x18\x03 \x03(\tR\x13controllerAddresses\x12'\n" +
 	"\x0fcache_addresses\x18\x04 \x03(\tR\x0ecacheAddresses\x12/\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\x05state\"\xee\x01\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\x05state\"\xa4\x02\n" +
 	"\rRoutingUpdate\x12-\n" +
 	"\x06routes\x18\x01 \x03(\v2\x15.zephyr.wire.v1.RouteR\x06routes\x12*\n" +
 	"\x05spans\x18\x02 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12*\n" +
@@ -1048,7 +1057,8 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x125\n" +
 	"\vremote_span\x18\x05 \x01(\v2\x14.zephyr.wire.v1.SpanR\n" +
-	"remoteSpan\"\xe6\x01\n" +
+	"remoteSpan\x124\n" +
+	"\bsettings\x18\x06 \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"\xe6\x01\n" +
 	"\x06Roster\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
@@ -1099,6 +1109,7 @@ var file_zephyr_wire_v1_descriptor_proto_goTypes = []any{
 	(*RoutingUpdate)(nil),     // 10: zephyr.wire.v1.RoutingUpdate
 	(*Roster)(nil),            // 11: zephyr.wire.v1.Roster
 	(*UnfencedWitnesses)(nil), // 12: zephyr.wire.v1.UnfencedWitnesses
+	(*Settings)(nil),          // 13: zephyr.wire.v1.Settings
 }
 var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Replica.store:type_name -> zephyr.wire.v1.Member
@@ -1114,12 +1125,13 @@ var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	8,  // 10: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
 	9,  // 11: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
 	8,  // 12: zephyr.wire.v1.RoutingUpdate.remote_span:type_name -> zephyr.wire.v1.Span
-	12, // 13: zephyr.wire.v1.Roster.unfenced:type_name -> zephyr.wire.v1.UnfencedWitnesses
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 13: zephyr.wire.v1.RoutingUpdate.settings:type_name -> zephyr.wire.v1.Settings
+	12, // 14: zephyr.wire.v1.Roster.unfenced:type_name -> zephyr.wire.v1.UnfencedWitnesses
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_descriptor_proto_init() }
@@ -1127,6 +1139,7 @@ func file_zephyr_wire_v1_descriptor_proto_init() {
 	if File_zephyr_wire_v1_descriptor_proto != nil {
 		return
 	}
+	file_zephyr_wire_v1_settings_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

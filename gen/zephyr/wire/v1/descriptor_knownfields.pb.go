@@ -177,6 +177,9 @@ func (m *RoutingUpdate) CheckKnownFields() error {
 	if err := m.GetRemoteSpan().CheckKnownFields(); err != nil {
 		return err
 	}
+	if err := m.GetSettings().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 

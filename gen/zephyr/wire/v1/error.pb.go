@@ -119,6 +119,8 @@ const (
 	Reason_REASON_VERSION_EXISTS Reason = 5
 	// INVALID_ARGUMENT: the key's history has reached its limit.
 	Reason_REASON_HISTORY_LIMIT Reason = 6
+	// UNAVAILABLE: the write needs the key's history, which a restore may have yet to load. Only a leader's proposer sets it.
+	Reason_REASON_RESTORE_INCOMPLETE Reason = 7
 )
 
 // Enum value maps for Reason.
@@ -131,15 +133,17 @@ var (
 		4: "REASON_METADATA_LIMIT",
 		5: "REASON_VERSION_EXISTS",
 		6: "REASON_HISTORY_LIMIT",
+		7: "REASON_RESTORE_INCOMPLETE",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":    0,
-		"REASON_ABSENT":         1,
-		"REASON_EXISTS":         2,
-		"REASON_MISMATCH":       3,
-		"REASON_METADATA_LIMIT": 4,
-		"REASON_VERSION_EXISTS": 5,
-		"REASON_HISTORY_LIMIT":  6,
+		"REASON_UNSPECIFIED":        0,
+		"REASON_ABSENT":             1,
+		"REASON_EXISTS":             2,
+		"REASON_MISMATCH":           3,
+		"REASON_METADATA_LIMIT":     4,
+		"REASON_VERSION_EXISTS":     5,
+		"REASON_HISTORY_LIMIT":      6,
+		"REASON_RESTORE_INCOMPLETE": 7,
 	}
 )
 
@@ -311,7 +315,7 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x0fCODE_NOT_LEADER\x10\b\x12\x17\n" +
 	"\x13CODE_RANGE_MISMATCH\x10\t\x12\x1a\n" +
 	"\x16CODE_REPOSITORY_FAILED\x10\n" +
-	"*\xab\x01\n" +
+	"*\xca\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_ABSENT\x10\x01\x12\x11\n" +
@@ -319,7 +323,8 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x0fREASON_MISMATCH\x10\x03\x12\x19\n" +
 	"\x15REASON_METADATA_LIMIT\x10\x04\x12\x19\n" +
 	"\x15REASON_VERSION_EXISTS\x10\x05\x12\x18\n" +
-	"\x14REASON_HISTORY_LIMIT\x10\x06B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x14REASON_HISTORY_LIMIT\x10\x06\x12\x1d\n" +
+	"\x19REASON_RESTORE_INCOMPLETE\x10\aB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_error_proto_rawDescOnce sync.Once
