@@ -15,6 +15,8 @@ import (
 type changeHistory struct {
 	random       *rand.Rand
 	labelPercent int
+	// acceptsLabels is nil unless the run starts before version 5.
+	acceptsLabels func() bool
 	// writes has the labelled writes in the order of their start, and byLabel the same.
 	writes  []*trackedChange
 	byLabel map[string]*trackedChange
@@ -51,7 +53,7 @@ type changePage struct {
 
 // chooseLabel returns the label of a new write, which may be empty.
 func (h *changeHistory) chooseLabel(write *Operation) string {
-	if h == nil || !isChosen(h.random, h.labelPercent) {
+	if h == nil || h.acceptsLabels != nil && !h.acceptsLabels() || !isChosen(h.random, h.labelPercent) {
 		return ""
 	}
 	label, tracked := fmt.Sprint("label-", write.start.sequence), &trackedChange{write: write}
@@ -194,12 +196,27 @@ func (h *changeHistory) findListingViolation(t *trackedChange) string {
 	return ""
 }
 
-// mayWithholdGarbage reports whether key may have had an unacknowledged change between start and end.
-func (h *changeHistory) mayWithholdGarbage(key string, start, end int64) bool {
+// mayWithholdGarbage reports whether, between start and end, key may have had an unacknowledged change that
+// refers to revision or an earlier one.
+func (h *changeHistory) mayWithholdGarbage(key string, revision uint64, start, end int64) bool {
 	return h != nil && slices.ContainsFunc(h.writes, func(t *trackedChange) bool {
-		mayExist := t.listed != nil || t.write.Outcome == OutcomeUnknown && !t.write.isShed()
-		return t.write.Key == key && mayExist && t.write.start.sequence < end && !t.isAcknowledgedBefore(start)
+		switch {
+		case t.write.Key != key || t.write.start.sequence > end:
+			return false
+		case t.listed == nil: // Nobody has acknowledged it, so it can only have been applied after the start of each complete pass.
+			return t.write.Outcome == OutcomeUnknown && !t.write.isShed() && !h.hasCompletePass(func(pass changePass) bool { return pass.start > end })
+		}
+		isRemoved := t.isAcknowledgedBefore(start) ||
+			h.hasCompletePass(func(pass changePass) bool {
+				return t.isCommittedBefore(pass.start) && pass.end < start && !pass.isListed[t]
+			})
+		return !isRemoved && cmp.Or(t.listed.Previous, t.listed.Object).Revision <= revision
 	})
+}
+
+// hasCompletePass reports whether a listing of all keys satisfies matches.
+func (h *changeHistory) hasCompletePass(matches func(changePass) bool) bool {
+	return slices.ContainsFunc(h.passes, func(pass changePass) bool { return pass.keys == nil && matches(pass) })
 }
 
 // refersToLocation reports whether a change that refers to location was certainly unacknowledged at time.

@@ -16,6 +16,7 @@ var changeMutants = []mutant{
 	{"change-listing-ignores-its-span", simulationPackage, replace("cache", "Bucket: body.Bucket, Span: body.Span}", "Bucket: body.Bucket}")},
 	{"garbage-ignores-changes", simulationPackage, replace("store/apply", "revision >= e.retainedRevision", "e.retainedRevision == 0")},
 	{"garbage-ignores-previous-of-changes", simulationPackage, replace("base/keys", "if len(c.Previous) > 0 {", "if false {")},
+	{"garbage-waits-for-later-changes", simulationPackage, replace("store/apply", "min(revision, change.GetOldestRevision())", "0*change.GetOldestRevision()")},
 	{"spans-have-gaps", "internal/cache", replace("cache", "if !request.HasChanges {\n\t\t\tspan.Start = bounds.Start", "if false {\n\t\t\tspan.Start = bounds.Start")},
 	{"new-change-is-not-reported", simulationPackage, replace("store", "case writeop.HasChangeLabel(write):", "case false:")},
 	{"unknown-change-queue-is-reported-as-empty", scenariosPackage, replace("store:markUnknown", "m.markStale(l)", "")},

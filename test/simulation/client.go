@@ -241,7 +241,7 @@ func (c *Client) call(request *wire.Message, done func(reply *wire.Message)) {
 		switch code := reply.GetError().GetCode(); {
 		case reply.GetError() == nil, isWrite && code == wire.Code_CODE_FAILED_PRECONDITION:
 		case request.GetUpdate() != nil && code == wire.Code_CODE_NOT_FOUND:
-		case reply.GetError().NeedsLaterVersion && c.cluster.options.HasVersions && c.cluster.options.InitialVersion < clusterversion.V5:
+		case reply.GetError().NeedsLaterVersion && (c.cluster.options.HasVersions || c.cluster.History.changes != nil) && c.cluster.options.InitialVersion < clusterversion.V5:
 		case code == wire.Code_CODE_UNAVAILABLE, code == wire.Code_CODE_DEADLINE_EXCEEDED, code == wire.Code_CODE_RESOURCE_EXHAUSTED:
 			c.logger.Debug("attempt failed", "request", request, "code", code, "error", reply.GetError().Message)
 		default:

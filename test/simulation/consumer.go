@@ -11,6 +11,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
@@ -31,8 +32,11 @@ type consumer struct {
 type consumers []*consumer
 
 // enableChanges gives labels to most or all writes. It must precede the first.
-func (h *History) enableChanges(random *rand.Rand) {
-	h.changes = &changeHistory{random: random, labelPercent: pick(random, 70, 100), byLabel: map[string]*trackedChange{}}
+func (c *Cluster) enableChanges(random *rand.Rand) {
+	changes := &changeHistory{random: random, labelPercent: pick(random, 70, 100), byLabel: map[string]*trackedChange{}}
+	if c.History.changes = changes; c.options.InitialVersion < clusterversion.V5 {
+		changes.labelPercent, changes.acceptsLabels = 70, c.hasFinalizedCache
+	}
 }
 
 func startConsumers(c *Cluster) (started consumers) {

@@ -94,7 +94,7 @@ func (g *garbageHistory) findViolation(h *History, object *trackedObject) string
 	}
 	for _, pass := range g.passes {
 		if replacedAt < pass.start && !pass.values[put.Value] && (object.ackStartedAt == 0 || object.ackStartedAt > pass.end) &&
-			!h.changes.mayWithholdGarbage(put.Key, pass.start, pass.end) {
+			!h.changes.mayWithholdGarbage(put.Key, h.versions[put.Value], pass.start, pass.end) {
 			return "omits a replaced object"
 		}
 	}

@@ -77,8 +77,8 @@ func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, e
 	if seed%updateSeedInterval == 4 && seed%upgradeSeedInterval != 3 {
 		c.History.updates = &updateHistory{rand.New(rand.NewPCG(seed, 9))}
 	}
-	if isChangeSeed(seed) && seed%upgradeSeedInterval != 3 {
-		c.History.enableChanges(rand.New(rand.NewPCG(seed, 10)))
+	if isChangeSeed(seed) {
+		c.enableChanges(rand.New(rand.NewPCG(seed, 10)))
 	}
 	defer func() {
 		result = Result{c.GetDigest(), c.History.CountSuccesses(), len(c.firstReports), c.losses.totalCount, c.Now()}

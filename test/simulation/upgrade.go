@@ -50,3 +50,13 @@ func (c *Cluster) CheckUpgrade() error {
 	}
 	return nil
 }
+
+// hasFinalizedCache reports whether some cache accepts the calls of version 5, which the others still refuse.
+func (c *Cluster) hasFinalizedCache() bool {
+	for _, cache := range c.GetNodes(0, RoleCache) {
+		if cache.Process != nil && cache.Process.GetIdentity().ClusterVersion >= clusterversion.V5 {
+			return true
+		}
+	}
+	return false
+}

@@ -22,6 +22,10 @@ var versionMutants = []mutant{
 	{"versions-lookup-misses-earlier-write", statePackage, replace("store/apply", "r.writes.findWrite(key); buffered != nil", "r.writes.findWrite(key); false")},
 	{"versions-enqueues-noncurrent-version", statePackage, replace("store/writeop", "e.enqueueGarbage(removed, write.Body)", "_ = removed\ne.enqueueGarbage(e.Previous, write.Body)")},
 	{"versions-enqueues-marker", statePackage, replace("store/writeop", "keys.DecodeVersionFields(removed).IsDeleteMarker", "false")},
+	{"versions-removal-enqueues-nothing", simulationPackage, replace("store/writeop", "e.enqueueGarbage(removed, nil)", "")},
+	{"versions-suspension-enqueues-the-object", simulationPackage, replace("store/writeop", "e.enqueueGarbage(removed, write.Body)", "_ = removed\ne.enqueueGarbage(e.Previous, write.Body)")},
+	{"versions-change-omits-promotion", simulationPackage, replace("store/writeop", "promoted = &object", "")},
+	{"versions-are-written-during-restore", scenariosPackage, replace("store", "marker != nil && !marker.IsComplete", "false")},
 	{"versions-has-no-limit", statePackage, replace("store/writeop", "h.Head.Length > keys.MaxHistoryLength", "false")},
 	{"versions-accepts-repeated-source", statePackage, replace("store/writeop", "SourceVersion: added.SourceVersion})) > 0", "SourceVersion: added.SourceVersion})) < 0")},
 }

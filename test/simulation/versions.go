@@ -10,7 +10,6 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
-	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/test/versioncheck"
@@ -26,6 +25,8 @@ type versionWorkload struct {
 	random *rand.Rand
 	// recentWrite is repeated now and then.
 	recentWrite *versioncheck.Write
+	// queues is nil unless the writes have change_label and enqueue_previous.
+	queues *versioncheck.Queues
 }
 
 // startVersionWorkload shares the clients and the end of w.
@@ -34,6 +35,9 @@ func startVersionWorkload(w *workload) *versionWorkload {
 		return nil
 	}
 	v := &versionWorkload{Recorder: versioncheck.NewRecorder(versionedBucket, w.keys), workload: w, random: w.cluster.Rand()}
+	if history := w.cluster.History; history.garbage == nil && history.changes == nil { // Their checks expect no other records.
+		v.queues = versioncheck.NewQueues()
+	}
 	for _, client := range w.clients {
 		w.activeCount++
 		v.scheduleCall(client)
@@ -60,9 +64,14 @@ func (v *versionWorkload) startCall(client *Client) {
 	switch choice := v.random.IntN(20); {
 	case choice == 0 && v.recentWrite != nil:
 		v.attemptWrite(client, v.recentWrite, 1, finish)
-	case choice < 9 && v.isFinalized():
+	case choice < 9 && v.cluster.hasFinalizedCache():
 		v.recentWrite = v.StartWrite(v.random, key, v.readClock(), client.Process.WallTime())
+		if v.queues != nil {
+			v.queues.AddWrite(v.recentWrite)
+		}
 		v.attemptWrite(client, v.recentWrite, maxWriteAttempts, finish)
+	case choice == 9 && v.queues != nil:
+		v.requireNoGarbage(client, finish)
 	case choice < 13:
 		v.getObject(client, key, finish)
 	case choice < 16:
@@ -75,16 +84,6 @@ func (v *versionWorkload) startCall(client *Client) {
 			v.RecordListing(entries, versioncheck.Interval{Start: start, End: v.readClock()})
 		}, finish)
 	}
-}
-
-// isFinalized reports whether some cache accepts the calls of version 5, which the others still refuse.
-func (v *versionWorkload) isFinalized() bool {
-	for _, cache := range v.cluster.GetNodes(0, RoleCache) {
-		if cache.Process != nil && cache.Process.GetIdentity().ClusterVersion >= clusterversion.V5 {
-			return true
-		}
-	}
-	return false
 }
 
 // sendCall passes a reply that is not an error to record, and then calls done.
@@ -209,7 +208,7 @@ func (v *versionWorkload) recordBackup(files *backuptest.Repository, start insta
 		owner, suffix := keyspace.DecodeKey(storageKey)
 		bucket, key := keys.Decode(owner)
 		switch {
-		case string(bucket) != v.Bucket:
+		case string(bucket) != v.Bucket || keyspace == keys.Garbage || keyspace == keys.Changes:
 		case keyspace == keys.Objects || suffix[0] == keys.HistoryVersionKind:
 			object := v.clients[0].decodeObject(value)
 			object.Key, object.Revision = string(key), keys.GetRevision(value)
@@ -258,5 +257,5 @@ func (v *versionWorkload) readAndCheck() error {
 			return err
 		}
 	}
-	return v.Check()
+	return errors.Join(v.checkQueues(), v.Check())
 }
