@@ -54,3 +54,54 @@ every 0.75 ms, and holds a reply until its request is 2 ms old. A slow check the
 Resetting the runtime's counter is unsafe, and `runtime.Gosched` wakes a thread that often takes the goroutine. But the runtime's `goyield` queues it locally and wakes nobody.
 With the counter as a stand-in, at 500,000 arrivals/s and 5% steal, a get's time in the cache fell from 1.0 / 2.5 / 7.8 ms at the p50 / p90 / p99 to 0.75 / 1.8 / 4.3.
 At 580,000 and 1% steal the p90 of a check fell from 1.5 ms to 1.3 to 1.4. The store's loop keeps its thread, because a new one would have a lower priority.
+A loop changes threads about ten times per second, which takes 62 µs at the median. On the Xeon at 320,000 arrivals/s, a get's p90 / p99 in the cache was 0.9 / 2.0 ms
+with preemption, 0.75 / 2.0 with `goyield` and 0.75 / 1.4 with the counter, in 4 s each. The counter for the store's loop too gave no clear gain.
+
+**An entry advances only when its barrier comes near.** Every hit used to write the range's newest position to its entry. Now it does so once the entry is in
+the older half of the distance between barrier and newest position. The profile had 0.04 µs per operation for queueing those writes, and more for applying them. It was not timed alone.
+
+**Checks are datagrams** on a loop with busy clients. On the Xeon, in 6 s each at 280,000 arrivals/s, the cache loops were 1.67 cores busy instead of 1.73, and the witnesses
+0.32 instead of 0.35. At 360,000 it was 1.97 instead of 2.04, and 0.36 instead of 0.39.
+
+**Clients avoid a cache without a replica.** A loaded cache that has to ask another store tells the client the range's bounds, at most once per 16 gets. The client keeps
+that for a minute. With affinity, it ranks all caches and takes the first that has the range. A list of each cache's ranges would be exact, but it grows with the
+ranges and not with those in use, and needs a subscription per client and cache. The hints' own gain was not timed.
+
+**Other changes** in the same period: [a LIST](list-pages.md) takes 13 µs of a cache's loop instead of 60, and [writes](write-path.md) are announced later and leave less garbage.
+The gets that waited for a write in flight fell from about 850 per second to 150 on the Xeon.
+
+| Considered | Why not |
+| --- | --- |
+| A second path that keeps gets only as arrays | It would repeat admission, hedging and the freshness rule. After the changes above it could save about 0.5 µs. |
+| The witness in the store's process, checked through memory | It would halve the checks' messages, an estimated 6% of the CPU. But a store's crash would then take a witness's memory, on which [recovery](recovery-on-evidence.md) relies. Not built. |
+| No entry for a key that was read from memory | No change of the loops' load in 4 s: 5.32 against 5.33 cores. |
+| Holding replies to 1.6 ms | 163,000 datagrams per second instead of about 120,000, in an overloaded run. |
+| Fewer processors for the collector's idle workers | With a collection every second, the get p99 of those seconds was 7 to 17 ms with 10, 5 or 4 processors. |
+
+## The budget after
+On the Xeon at 300,000 operations/s, before checks became datagrams:
+
+| µs per operation | Measured | Estimated floor of this design |
+| --- | --- | --- |
+| Cache loop: receiving and sending datagrams | 0.95 | 0.9, for 0.46 packets in and 0.2 out |
+| TCP to witnesses and stores | 0.4 | 0.2 |
+| Encryption | 0.35 | 0.3 |
+| Decoding and encoding | 0.35 | 0.15 |
+| Validation, admission, checks and the state of an operation | 1.15 | 0.6 |
+| Entry table | 0.5 | 0.3 |
+| Engine lookups | 0.9 | 0.6 |
+| Writes, LISTs, timers and the rest | 0.9 | 0.6 |
+| **Cache loops together** | **5.5** | **3.7** |
+| Store's loop | 2.7 | 1.8 |
+| Workers | 1.7 | 1.2 |
+| Witness | 1.25 | 0.7 |
+
+Each half of the CPUs now has about 5.5 µs per operation. At 75% utilization that allows 68,000 operations per second per core on the Xeon, and the floors about 100,000.
+The floors are judgements from the profile, not measurements.
+
+## Results
+**An earlier comparison,** of the previous release with the first build that had caches in the stores' processes, alternated on the EPYC at 370,000 arrivals/s for 30 s.
+The old get p99 was 11.1, 5.0 and 5.3 ms, and the new 4.4, 4.8 and 5.6. Both took 24.2 to 25.4 µs of server CPU per operation. Single bad seconds, 22 s apart, turned out to be garbage collections.
+
+**Wrong method:** the first run on a fresh virtual machine had 3 to 5% steal twice, and later runs about 1% or less. The guess is that the host had yet to back the guest's memory,
+so later benchmarks touched it first. Two more lost 27 and 30% of their CPU time to the host, collapsed at 580,000 and 600,000 arrivals/s, and show nothing else.

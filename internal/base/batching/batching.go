@@ -7,7 +7,8 @@
 //
 // There are two stages: a cache's [Intake] and a store's proposal [Rounds]. Witnesses, and the reads of
 // a store, get batches from the first and add no delay. A crowded cache moves a write's wait for its round
-// from the store to itself ([GetWriteDelay]). journal/batching.md has the gain of each delay.
+// from the store to itself ([GetWriteDelay]). A dense one holds replies ([GetDenseReplyDelay]).
+// journal/batching.md has the gain of each delay.
 //
 // Those delays are too short where packets queue between machines. A cache's [PacketBudget] then sets longer ones.
 package batching
