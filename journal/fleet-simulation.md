@@ -46,3 +46,13 @@ the cache seldom returned to one whose silent store it knew. It now asks a cell 
 - [Real one-core machines](two-billion-keys.md#one-core-machines) still do not recover as the model does.
 - Goodput is not flat under overload. One-core caches serve 26,000 of 270,000 arrivals/s, and 90,000 at their best. The flooded cell above served about 50,000. In the model a refusal costs as much as an answer.
 - A forwarded request is not hedged between the caches of its cell.
+
+## The production shape
+`go test ./test/fleet -v -timeout 0 -run ProductionShape -production-divisor 1` has 200 cells, 370,000 ranges and 5,000 front ends, with datagrams and [the measured costs](fleet-runs.md#run-1-one-cell). One cell has its whole share of 6 million operations per second, and **the others a hundredth**. It took 9 minutes of CPU time, in one seed.
+
+| Event | Failures | Get p99 |
+| --- | --- | --- |
+| Cold start | None | 45 ms in the first second, and then 22 to 24 |
+| Loss of a zone | One, in the second second | 1.3 s at most, and 26 ms from the fifth second |
+
+**A wrong guess:** that 5,000 clients would connect to caches of one core sooner if handshakes had half of the CPU instead of a quarter. Errors ended after about 30 s either way. The caches made about 40% more handshakes, and served almost nothing meanwhile.

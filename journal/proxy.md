@@ -24,7 +24,7 @@ In [the simulated fleet](fleet-shapes.md), at a twelfth of the size, with 2,000 
 | Behind proxies, three seeds | 21 to 22 / 68 to 69 | 4,924 to 5,064 |
 | One per machine, for comparison | 21 / 102 | 5,193 |
 
-With those changes, one of ten proxies was killed and one paused. No call failed, and the p99 of the next 3 s was 218 ms. **Nothing has been measured between real machines.**
+With those changes, one of ten proxies was killed and one paused. No call failed, and the p99 of the next 3 s was 218 ms. [The runs between real machines](fleet-runs.md) came later.
 
 ## Cost
 `bench --local` with `main.json`, 16 clients, 2 CPUs for the servers and 2 for the generator and its proxy. Three alternating runs of 4 s at 20,000 arrivals per second, in µs per operation:

@@ -204,6 +204,14 @@ func TestColdStartOf5000ClientsOnCachesOfOneCore(t *testing.T) {
 	f.assertRecovery("the handshakes")
 }
 
+func TestKnownBugColdStartOfManyClientsOnSmallCachesFailsCalls(t *testing.T) {
+	const fullClientCount, fullRate, divisor = 5000, 15_000, 50
+	f := newScaledCell(t, fullClientCount, divisor)
+	f.rate = fullRate / divisor
+	f.startClients(oneCoreMachine)
+	assert.Positive(t, f.runPeriod("the handshakes", 12*time.Second).failureCount, "the bug is gone")
+}
+
 func TestColdStartOverIdleLinksAndZoneLossWithASlowSurvivor(t *testing.T) {
 	f := newOneCoreCell(t, 15_000)
 	clientMachine, slowMachine := oneCoreMachine, oneCoreMachine
