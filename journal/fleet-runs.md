@@ -136,9 +136,9 @@ Only 500 machines were available. They formed 39 cells with 40 million keys, and
 | [492 behind proxies, a zone paused for 10 s](fleet-results/500x1-zone.json) | 9,000 | 20 | 371 calls | 62 / 664 | 3 / 54 | 0.22 |
 | [149 direct](fleet-results/500x1-cold-30k.json) | 30,000 | 14 | 0.14% | 117 / 1,114 | 5 / 68 | 0.27 |
 
-**The target is missed.** In the first row, every generator had errors in the first 5 s, while it opened 117 connections with no idle time on its core. Most of the later ones were those of one generator. The network also delays the first packet on an idle link beyond 256 machines, and that was not told apart. The third version had 13% errors at 20,000 per cell, and 6% after 30 s.
+**The target is missed.** In the first row, every generator had errors in the first 5 s, while it opened 117 connections with no idle time on its core. Most of the later ones were those of one generator. The network also delays the first packet on an idle link beyond 256 machines, and that was not told apart. The second version had 13% errors at 20,000 per cell, and 6% after 30 s.
 
-Four calls failed during the zone's pause, 2 s after its start. The other 367 followed its return, and 361 of them were arrivals that a generator was too late to send. The third version failed 26 to 43% after the loss of a zone, at twice this rate.
+Four calls failed during the zone's pause, 2 s after its start. The other 367 followed its return, and 361 of them were arrivals that a generator was too late to send. Another 419 calls of the warm-up failed. The second version failed 26 to 43% after the loss of a zone, at twice this rate.
 
 The monitor's echo sends each generator's 118 packets per second to random servers, which is 6% of its packets.
 

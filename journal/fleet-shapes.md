@@ -58,4 +58,6 @@ The last three are promising, because a get passes the cache's packet queue four
 A fixed budget of packets per machine was not built. A budget that suits these machines, such as 20,000 per second, would hold the requests of 256 clients on one large machine for about 10 ms. The budget has to be learned from the packets' wait, which is what the send interval does.
 
 ## The question for a cluster
+[The runs](fleet-runs.md) have answered it, and led to [the packet budget](packet-budget.md).
+
 With one cell at 240,000 operations per second and 2,000 clients on 125 one-core machines: do the clients behind proxies have no errors and a get p99 of at most 150 ms, and does a generator's one core carry its proxy? The same run without proxies tells whether the errors that the model lacks are still there.

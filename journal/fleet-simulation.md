@@ -55,4 +55,4 @@ the cache seldom returned to one whose silent store it knew. It now asks a cell 
 | Cold start | None | 45 ms in the first second, and then 22 to 24 |
 | Loss of a zone | One, in the second second | 1.3 s at most, and 26 ms from the fifth second |
 
-**A wrong guess:** that 5,000 clients would connect to caches of one core sooner if handshakes had half of the CPU instead of a quarter. Errors ended after about 30 s either way. The caches made about 40% more handshakes, and served almost nothing meanwhile.
+**A wrong guess:** that 5,000 clients would connect to caches of one core sooner if handshakes had half of the CPU instead of a quarter. Errors ended after about 30 s either way. The caches made about 50% more handshakes, and served almost nothing meanwhile.

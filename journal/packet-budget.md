@@ -46,3 +46,4 @@ In run 3, a late call also had to wait for 32 packets of clients, and the factor
 ## Open
 - A cache of version 4 sets no interval, so a new client slows down for it only after timeouts.
 - A store whose host takes half of its CPU commits so late that its ranges' credit falls to the minimum. Writes then wait for seconds, and 0.1% were shed.
+- The scaled shapes pass with seeds 1 to 3. With seed 4, that of 5,000 front ends fails 2 of 29,000 calls.

@@ -143,13 +143,14 @@ func TestShapesAreServedWithoutErrorsOrExtraLoad(t *testing.T) {
 	}
 }
 
-// A send interval that follows only the clients' own waits lets the caches' calls to their stores queue until they shed.
+// A send interval that follows only the clients' own waits lets the caches' calls queue. At this size that doubles the
+// median, and from a -measured-divisor of 2 on the caches shed.
 func TestDirectClientsAreServedOnMeasuredMachines(t *testing.T) {
 	t.Parallel()
 	s := directShape
 	s.cacheMachine, s.hasSharedWitnesses, s.divisor = measuredMachine, true, *measuredDivisor
 	f, _ := startShape(t, s)
-	f.assertSteadyService(t.Name())
+	assert.Less(t, f.assertSteadyService(t.Name()).getPercentile(50), 200*time.Millisecond)
 }
 
 // With these machines, the hedges, pings and retries of the third version leave it less than half of the goodput.
