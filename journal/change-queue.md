@@ -52,4 +52,4 @@ They pass two more checks of a nil pointer. `BenchmarkEngine` took 2.73, 2.61 an
 
 - With 100,000 puts/s in 4,000 ranges, the cluster served only 86,000, and the lag p99 was 14 s. Listings are background work, so an overloaded cluster probably starves them. That was not profiled.
 - A consumer visits 128 spans per two round trips, so its lag grows with the number of ranges that have changes. A page that scans several ranges at once would remove that.
-- A closed loop of labelled 8 KiB puts over JSON got `unavailable` in both of its runs. The cause is unknown. The write throttle charges such a put for one object and not three, so the engine may have stalled.
+- A closed loop of labelled 8 KiB puts over JSON got `unavailable` in both of its runs. The cause is unknown. The write throttle charges such a put for one object and not three, so the engine may have stalled. It did not recur in one later run of 3 s with 256 callers on 14 CPUs, which made 10,030 puts/s. A throttle that charges three objects made 9,919 in one run, and was left out.

@@ -15,6 +15,7 @@ var identityMutants = []mutant{
 	{"only-first-loop-of-cache-is-bound", simulationPackage, slices.Concat(
 		replace("cache", "w.loop.SetIdentity(event.Identity{ClusterID: clusterID})", ""),
 		replace("cache", "w.loop.SetIdentity(identity)", ""))},
+	{"loops-of-cache-are-bound-by-their-grant", "internal/cache", replace("cache", "w.loop.SetIdentity(event.Identity{ClusterID: clusterID})", "")},
 	{"cluster-id-flag-is-ignored", simulationPackage, replace("control/member", "if l.config.ClusterID != 0 {", "if false {")},
 	{"connection-to-any-node", scenariosPackage, replace("base/event", "expected.NodeID != actual.NodeID:", "false:")},
 	{"cache-without-cluster-admits-requests", scenariosPackage, replace("cache", "case w.getClusterID() == 0:", "case false:")},

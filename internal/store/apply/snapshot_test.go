@@ -91,7 +91,7 @@ func TestSnapshotIsConsistentAndDurable(t *testing.T) {
 func TestInstallFlushesOnlyItsDependencies(t *testing.T) {
 	source, target := openMemoryStore(t, vfs.NewMem()), openMemoryStore(t, vfs.NewCrashableMem())
 	target.createRange(newDescriptor(100, "y", "z"))
-	for rangeID, bucket := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+	for rangeID, bucket := range []string{"a", "b", "c", "d", "e", "f", "g", "h", "i"} {
 		source.createRange(newDescriptor(uint64(rangeID), bucket, bucket+"\x01"))
 		source.applyWrites(uint64(rangeID), newPut(bucket+"\x00new", ""))
 	}
@@ -165,6 +165,10 @@ func TestInstallFlushesOnlyItsDependencies(t *testing.T) {
 		require.NoError(t, s.ExpireRequests(time.Hour, testTime))
 	}
 	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, requireInstall(4, false).LookupRequest(request, testTime).GetCode())
+
+	// The previous release would ignore the copy of the history too.
+	version = clusterversion.V4
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, requireInstall(8, true).LookupRequest(request, testTime).GetCode())
 }
 
 func TestChecksumDependsOnValues(t *testing.T) {
