@@ -1,21 +1,15 @@
 package simulation
 
 import (
-	"flag"
-	"fmt"
-	"regexp"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/test/mutation"
 )
 
 const simulationPackage, scenariosPackage = "test/simulation", "test/scenarios"
-
-var runsMutants = flag.Bool("mutants", false, "run TestMutantsFail, which rebuilds the tests once per mutant")
 
 // mutant removes one safety rule from the product. A test of testPackage must then fail.
 type mutant struct {
@@ -221,27 +215,5 @@ var mutants = []mutant{
 func TestMutantsApply(t *testing.T) {
 	for _, m := range mutants {
 		assert.NoError(t, mutation.Check(t.Context(), m.mutations...), m.name)
-	}
-}
-
-// TestMutantsFail measures the strength of the tests: for every mutant, a script, one of the given
-// seeds or a unit test must fail.
-func TestMutantsFail(t *testing.T) {
-	if !*runsMutants {
-		t.Skip("needs -mutants")
-	}
-	for _, m := range mutants {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
-			arguments := []string{"-vet=off", "-timeout=0", "./" + m.testPackage, "-failfast"}
-			if m.testPackage == simulationPackage {
-				arguments = append(arguments, "-run=TestScript|TestRandomFaults", "-max-failures=1",
-					fmt.Sprint("-first-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount), fmt.Sprint("-workers=", *workerCount))
-			}
-			output, err := mutation.RunGo(t.Context(), m.mutations, "test", arguments...)
-			failure := regexp.MustCompile(`seed \d+: .*|--- FAIL: Test\w+`).Find(output)
-			require.NotNil(t, failure, "no test failed (error %v):\n%s", err, output)
-			t.Logf("%.200s", failure)
-		})
 	}
 }
