@@ -151,11 +151,7 @@ func (w *historyWriter) writeHistory(ctx context.Context, history []*zephyrv1.Ba
 		return err
 	})
 	if latest != nil {
-		remainingCount = slices.IndexFunc(history, func(operation *zephyrv1.BatchOperation) bool {
-			write := getVersionWrite(operation)
-			return write.GetSourceVersion() == latest.SourceVersion && write.GetModifiedAt().AsTime().Equal(latest.ModifiedAt.AsTime()) &&
-				(operation.GetDelete() != nil) == latest.IsDeleteMarker && bytes.Equal(operation.GetPut().GetLocation(), latest.Location)
-		})
+		remainingCount, err = w.findLatestIndex(ctx, history, latest)
 	}
 	for index := remainingCount - 1; index >= 0 && err == nil; index-- {
 		if latest, err = w.writeVersion(ctx, history[index], latest); err == nil {
@@ -169,6 +165,54 @@ func (w *historyWriter) writeHistory(ctx context.Context, history []*zephyrv1.Ba
 		return fmt.Errorf("import the versions of %q: %w", name.GetBucket()+"/"+name.GetKey(), err)
 	}
 	return nil
+}
+
+// findLatestIndex returns the index in history of the write that has created latest, or -1. Versions without a
+// source_version can be equal in all fields, and then only the key's number of versions tells them apart.
+func (w *historyWriter) findLatestIndex(ctx context.Context, history []*zephyrv1.BatchOperation, latest *zephyrv1.Object) (int, error) {
+	matchesLatest := func(operation *zephyrv1.BatchOperation) bool {
+		write := getVersionWrite(operation)
+		return write.GetSourceVersion() == latest.SourceVersion && write.GetModifiedAt().AsTime().Equal(latest.ModifiedAt.AsTime()) &&
+			(operation.GetDelete() != nil) == latest.IsDeleteMarker && bytes.Equal(operation.GetPut().GetLocation(), latest.Location)
+	}
+	index := slices.IndexFunc(history, matchesLatest)
+	if index < 0 || !slices.ContainsFunc(history[index+1:], matchesLatest) {
+		return index, nil
+	}
+	versionCount, err := w.countVersions(ctx, getVersionWrite(history[0]).GetBucket(), latest.Key)
+	if err != nil {
+		return 0, err
+	}
+	if index = len(history) - versionCount; index < 0 || index == len(history) || !matchesLatest(history[index]) {
+		return -1, nil
+	}
+	return index, nil
+}
+
+// countVersions includes the delete markers of key.
+func (w *historyWriter) countVersions(ctx context.Context, bucket, key string) (versionCount int, _ error) {
+	for request := (&zephyrv1.ListVersionsRequest{Bucket: bucket, Prefix: key, SummaryOnly: true}); ; {
+		var page *zephyrv1.ListVersionsResponse
+		err := adminclient.CallWithRetries(ctx, w.Timeout, func(ctx context.Context) error {
+			response, err := w.Metadata.ListVersions(ctx, connect.NewRequest(request))
+			if err == nil {
+				page = response.Msg
+			}
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+		for _, entry := range page.Versions {
+			if entry.Object.GetKey() != key {
+				return versionCount, nil
+			}
+			versionCount++
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			return versionCount, nil
+		}
+	}
 }
 
 // writeVersion adds a version above latest, which may be nil. Its condition fails if a client has written the key in the
