@@ -31,7 +31,7 @@ The load of local reads reaches the leader's split policy as a sample of one in 
 ## Measurements
 All runs had the main workload with 20 million keys on 12 cores, and none gave a wrong answer. Most trials switched between variants every 3 s within one
 short run, and give the median of the seconds' get p99 in the worst class. **No whole run met the limits**, and the layout was not timed
-alternately with the previous release. [Performance](../docs/performance.md#caches-in-the-stores-processes) has the whole runs.
+alternately with the previous release. [A later entry](request-path.md#the-runs-that-these-replace) has the whole runs.
 
 At 460,000 arrivals/s a cache's loop spends 3.2 µs per operation in `sendmmsg`, 1.0 in `recvmmsg`, 1.0 on TCP and 1.1 in the engine. The rest of its
 profile is flat. The store's loop is 35 to 46% busy. So the six cache loops are the limit, and packets are half of their work.

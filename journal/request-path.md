@@ -105,3 +105,41 @@ The old get p99 was 11.1, 5.0 and 5.3 ms, and the new 4.4, 4.8 and 5.6. Both too
 
 **Wrong method:** the first run on a fresh virtual machine had 3 to 5% steal twice, and later runs about 1% or less. The guess is that the host had yet to back the guest's memory,
 so later benchmarks touched it first. Two more lost 27 and 30% of their CPU time to the host, collapsed at 580,000 and 600,000 arrivals/s, and show nothing else.
+Touching 35 to 40 GB did not end it: steal still fell from about 4% to 0.2% over four minutes. After touching 108 GB, no run had over 0.23%.
+
+[The performance page](../docs/performance.md#one-machine) has the final runs. **The target is missed:** 35,650 per core met the limits for 300 s, and 40,750 missed them by 0.44 ms.
+An earlier alternation of 20 s each gave the previous release a get p99 of 11.8, 8.0 and 12.8 ms at 370,000, 400,000 and 540,000 arrivals/s. The new build had 11.5 and 9.9 at 540,000 and 510,000 with
+3.7% steal, and 4.5 at 480,000 with 0.1%.
+
+**What is left.** The deliberate delays alone give a p99 of 3.7 ms, so 1.3 ms remain. At 480,000 the median second rose from 4.35 ms in the first 50 s to 4.9 after 150 s, and 23 of the 300 seconds
+exceeded 10 ms. At 420,000 it rose from 3.8 to 4.45, with 8 such seconds. A forced collection gave such a second on the Xeon. The cause of the rise was not found. A shorter hold
+was not tried at these rates, where the loops could afford more packets.
+
+## The runs that these replace
+The second release, with caches in their own processes:
+
+| Run | Arrivals/s | Per core | Limits | Get p50 / p99, ms | Write p99, ms | LIST p99, ms | Server µs per op |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 s | 370,000 | 31,400 | met | 2.0 / 4.9 | 16 | 12 | 24.0 |
+| 10 s | 395,000 | 33,500 | **missed** | 2.0 / 6.3 | 15 | 13 | 22.9 |
+| 300 s, seed 1, 4.5% steal | 355,000 | 30,100 | **missed** | 2.0 / 6.9 | 18 | 16 | 24.7 |
+| 300 s, seed 2, 49% steal | 330,000 | 27,800 | **missed**, 0.7% shed | 11 / 114 | 174 | 250 | 22.7 |
+| 300 s, seed 3, 43% steal | 295,000 | 25,000 | **missed** | 5.6 / 23 | 49 | 49 | 26.0 |
+| `--ranges 500`, 5 million keys, 8 s, 42% steal | 296,000 | 25,100 | **missed** | 7.2 / 37 | 70 | 70 | 27.2 |
+| Caching off, 5 million keys, 8 s, 39% steal | 330,000 | 27,900 | **missed** | 6.2 / 47 | 74 | 81 | 24.1 |
+
+The first build with caches in the stores' processes, for 15 s each:
+
+| Run | Arrivals/s | Get p50 / p99, ms | Median second's get p99, ms | Write p99, ms | LIST p99, ms | Server µs per op |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.6% steal | 420,000 | 2.0 / 10.8 | 4.9 | 21 | 17 | 22.2 |
+| 1.8% steal | 460,000 | 2.3 / 22 | 6.9 | 57 | 51 | 21.9 |
+| 1.0% steal | 500,000 | 2.5 / 75 | 8.2 | 107 | 106 | 19.3 |
+| `--stores 6`, 0.4% steal | 360,000 | 4.5 / 39 | 19 | 385 | 172 | 31.2 |
+
+The first and second releases, alternately at 330,000 arrivals/s with 5 million keys for 8 s:
+
+| Build | Get p99, ms | Write p99, ms | Server µs per op |
+| --- | --- | --- | --- |
+| First release | 4.2, 4.0, 4.2 | 13.1, 12.9, 13.1 | 22.8, 21.8, 23.4 |
+| Second release | 3.6, 3.7, 3.6 | 11.1, 11.5, 11.5 | 21.9, 23.1, 22.8 |
