@@ -82,6 +82,7 @@ func TestProofBesideAnAbsentVoterLosesNoWrite(t *testing.T) {
 				}
 			}
 			s.RunFor(2 * maxSkipDuration) // An election would discard the write.
+			require.Equal(t, current.Name, s.getLeader(leftKey).Name, "the last known leader")
 			current.Start()
 			require.Equal(t, latest, s.getValue(leftKey))
 		})

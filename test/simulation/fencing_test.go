@@ -79,8 +79,10 @@ func TestScriptExitOfOneLeaseHolderEndsTheWait(t *testing.T) {
 				endProcess(group[index])
 				s.Heal()
 				s.separate(slices.Delete(group, index, index+1)...)
+				deadline := s.Now() + leaseWait
 				require.Less(t, s.measureWrite(), leaseWait)
-				s.RunFor(time.Second) // A fenced first witness lets the write pass before the second revocation.
+				// A fenced first witness lets the write pass before the second revocation, which must not wait for a lease either.
+				s.RunUntil(func() bool { return s.countRevoked() == 2 }, min(time.Second, deadline-s.Now()))
 				require.Equal(t, 2, s.countRevoked())
 				s.StartAll()
 			})
