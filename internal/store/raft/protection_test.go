@@ -86,3 +86,20 @@ func TestVoteForAnotherPositionDoesNotCount(t *testing.T) {
 	g.deliver(grant)
 	require.True(t, candidate.IsLeader())
 }
+
+func TestUnanimityNeedsTheSyncOfTheLeader(t *testing.T) {
+	g := newTestGroup(t, 3)
+	leader := g.elect(1)
+	leader.Propose([]byte("a"))
+	g.deliver(g.network[0])
+	g.deliver(g.network[1])
+	g.get(2).sync()
+	g.get(3).sync()
+	for _, acknowledgement := range g.network[2:4] {
+		acknowledgement.IsUnprotected = true
+		g.deliver(acknowledgement)
+	}
+	require.EqualValues(t, 2, leader.log.Commit)
+	leader.sync()
+	require.EqualValues(t, 3, leader.log.Commit)
+}
