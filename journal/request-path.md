@@ -105,15 +105,15 @@ The old get p99 was 11.1, 5.0 and 5.3 ms, and the new 4.4, 4.8 and 5.6. Both too
 
 **Wrong method:** the first run on a fresh virtual machine had 3 to 5% steal twice, and later runs about 1% or less. The guess is that the host had yet to back the guest's memory,
 so later benchmarks touched it first. Two more lost 27 and 30% of their CPU time to the host, collapsed at 580,000 and 600,000 arrivals/s, and show nothing else.
-Touching 35 to 40 GB did not end it: steal still fell from about 4% to 0.2% over four minutes. After touching 108 GB, no run had over 0.23%.
+Touching 35 to 40 GB did not end it: steal still fell from about 4% to 0.2% over four minutes. After touching 108 GB, one benchmark had at most 0.23% and the next 7.7%, so the guess is unconfirmed.
 
 [The performance page](../docs/performance.md#one-machine) has the final runs. **The target is missed:** 35,650 per core met the limits for 300 s, and 40,750 missed them by 0.44 ms.
 An earlier alternation of 20 s each gave the previous release a get p99 of 11.8, 8.0 and 12.8 ms at 370,000, 400,000 and 540,000 arrivals/s. The new build had 11.5 and 9.9 at 540,000 and 510,000 with
 3.7% steal, and 4.5 at 480,000 with 0.1%.
 
 **What is left.** The deliberate delays alone give a p99 of 3.7 ms, so 1.3 ms remain. At 480,000 the median second rose from 4.35 ms in the first 50 s to 4.9 after 150 s, and 23 of the 300 seconds
-exceeded 10 ms. At 420,000 it rose from 3.8 to 4.45, with 8 such seconds. A forced collection gave such a second on the Xeon. The cause of the rise was not found. A shorter hold
-was not tried at these rates, where the loops could afford more packets.
+exceeded 10 ms. At 420,000 it rose from 3.8 to 4.45, with 8 such seconds. A forced collection gave such a second on the Xeon. The cause of the rise was not found. Shorter delays
+gained nothing in one run at 500,000 with 7.7% steal. The median second had 5.7 ms as built, 6.6 with a hold of 1.5 ms, 8.2 with clients that wait 0.25 ms, 7.8 with both, and 7.4 with those clients, an intake of 1 ms and no hold.
 
 ## The runs that these replace
 The second release, with caches in their own processes:
