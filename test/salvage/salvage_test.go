@@ -32,9 +32,9 @@ import (
 
 var (
 	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestRandomHistories")
-	seedCount      = flag.Uint64("seeds", 24, "number of seeds of TestRandomHistories")
+	seedCount      = flag.Uint64("seeds", 48, "number of seeds of TestRandomHistories")
 	fixturePattern = flag.String("fixtures", "../scenarios/testdata/*.zip", "the disks of TestReleasedFormats")
-	trialCount     = flag.Int("fixture-trials", 30, "number of salvages of each fixture")
+	trialCount     = flag.Int("fixture-trials", 60, "number of salvages of each fixture")
 )
 
 const trialsPerCapture = 6
