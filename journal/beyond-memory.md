@@ -113,6 +113,7 @@ Single runs with all 20 million keys and colocated caches, on an EPYC guest with
 
 At 100,000 the CPU that a store, its workers and its witness share was 62% busy. At 120,000 the run entered a state that it did not leave: collections of 100 ms followed each other, with the heap at its limit.
 A profile of a similar state on another machine showed that [the caches avoided their own stores](bugs/local-store-penalty-never-decayed.md), which was fixed after these runs.
+With that fix and other changes, one run of 35 s at 120,000 had no error and a get p99 of 22.5 ms, and one at 100,000 had 5.9 ms.
 
 On a Xeon with 8 million keys, 120,000 arrivals/s left that CPU 44% busy, and the seconds' get p99 was 2.8 to 5.7 ms after the first. Two fifths of it were the messages and wake-ups of the store's and the witness's loops, whose number
 hardly depends on the load. A cache's loop spent 3.4 µs to submit a disk read, and 2.6 to verify, cache and search the page.
