@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
@@ -180,4 +181,29 @@ func TestWaitForSilentCacheEndsOnDeadlineCancelOrClose(t *testing.T) {
 	f.client.Close()
 	f.world.RunFor(2 * maxBackoff)
 	require.Len(t, f.failures, 101)
+}
+
+// When a node with a store and a cache pauses, writes become slow at every cache.
+func TestGetDoesNotWaitForCreditAtASilentCacheBehindSlowWrites(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.world.SetFilter(func(packet *simloop.Packet) bool {
+		if packet.Message.GetWriteReply() != nil {
+			packet.DeliverAfter(200 * time.Millisecond)
+			return false
+		}
+		return true
+	})
+	var longest time.Duration
+	startCalls := func(index int) {
+		f.startPut(index, 0)
+		startedAt := f.world.Now()
+		f.client.Get(&zephyrv1.GetRequest{Bucket: "clips", Key: fmt.Sprint(-index)}, 0, func(_ *wire.GetReply, failure *wire.Error) {
+			require.Nil(t, failure)
+			longest = max(longest, f.world.Now()-startedAt)
+		})
+	}
+	f.runLoad(1000, 2*time.Millisecond, startCalls)
+	f.caches["b"].Pause()
+	f.runLoad(1000, 2*time.Millisecond, startCalls)
+	require.Less(t, longest, 100*time.Millisecond)
 }

@@ -41,7 +41,8 @@ func (c *Client) hedgeOverdueAttempts() {
 }
 
 // shouldLeaveQueue reports whether o, which waits for credit from cache, should go elsewhere. A silent cache grants
-// none, so o has no attempt to hedge. It moves on by the rule of a hedge, and then skips cache.
+// none, so o has no attempt to hedge. It moves on by the rule of a get's hedge, whatever its kind: it leaves no
+// copy behind, and a write that stayed would hide the gets behind it. It then skips cache.
 func (c *Client) shouldLeaveQueue(cache *cacheConn, o *Operation) bool {
 	if !cache.peer.CheckResponsiveness() || c.router.pickCache(&o.cacheOrder) != cache {
 		return true
@@ -49,7 +50,7 @@ func (c *Client) shouldLeaveQueue(cache *cacheConn, o *Operation) bool {
 	order, silence := o.cacheOrder, cache.peer.GetSilence()
 	order.skipCache(cache, c.loop.Now()-silence)
 	next := c.router.pickCache(&order)
-	if next == cache || silence < next.getHedgeDelay(o) || !next.sender.IsEmpty() || next.peer.GetSilence() >= hedgePolicy.MinDelay {
+	if next == cache || silence < next.health.Latency.GetHedgeDelay() || !next.sender.IsEmpty() || next.peer.GetSilence() >= hedgePolicy.MinDelay {
 		return false
 	}
 	o.cacheOrder = order
