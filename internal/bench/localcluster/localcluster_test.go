@@ -137,3 +137,16 @@ func TestLauncherPinsBeforeExec(t *testing.T) {
 	_, err = start(cpu, 100_000)
 	require.ErrorContains(t, err, "CPU 100000 is not available")
 }
+
+func TestCellsGetOneCPUEach(t *testing.T) {
+	options := Options{Cells: 2}
+	options.applyDefaultCounts()
+	var nodes layout
+	var ports portAllocator
+	defer ports.close()
+	require.NoError(t, nodes.grow(&options, &ports))
+	assigned := assignCPUs([]int{4, 7}, &nodes, 1)
+	for _, node := range nodes.Nodes {
+		require.Equal(t, map[int][]int{1: {4}, 2: {7}}[node.Cell], assigned[node.Name], node.Name)
+	}
+}

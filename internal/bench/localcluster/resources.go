@@ -68,8 +68,16 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 // assignCPUs gives the nodes CPUs of their own, as on separate machines. The caches come first. The
 // stores divide the rest, and each witness shares the CPUs of a store. If there are too few for that, each
 // store gets one, the witnesses get their own, and the stores share any others. Loops that share all their
-// CPUs often queue behind each other while one is idle (journal/beyond-memory.md).
+// CPUs often queue behind each other while one is idle (journal/beyond-memory.md). With one CPU per cell, each cell
+// gets its own.
 func assignCPUs(cpus []int, layout *layout, cpusPerCache int) map[string][]int {
+	if len(cpus) > 1 && len(cpus) == layout.countCells() {
+		assigned := map[string][]int{}
+		for _, node := range layout.Nodes {
+			assigned[node.Name] = cpus[node.Cell-1 : node.Cell]
+		}
+		return assigned
+	}
 	if layout.countCaches(0, true) > 0 {
 		return assignColocatedCPUs(cpus, layout)
 	}
