@@ -45,6 +45,12 @@ const (
 	ReasonMismatch Reason = "mismatch"
 	// ReasonVersionExists means that the key already has a version with the write's SourceVersion.
 	ReasonVersionExists Reason = "version_exists"
+	// ReasonAttachmentAbsent means that a condition needs an attachment, which does not exist.
+	ReasonAttachmentAbsent Reason = "attachment_absent"
+	// ReasonAttachmentExists means that an attachment with IfAbsent exists.
+	ReasonAttachmentExists Reason = "attachment_exists"
+	// ReasonAttachmentMismatch means that an attachment has another revision than IfRevision.
+	ReasonAttachmentMismatch Reason = "attachment_mismatch"
 )
 
 // Targets for errors.Is. Each matches every Error with its code. An Error with CodeCanceled matches

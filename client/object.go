@@ -84,6 +84,9 @@ type PutRequest struct {
 	// ChangeLabel, of up to 256 bytes, adds a Change with this label to the change queue, atomically with
 	// the write. See [Client.ConsumeChanges].
 	ChangeLabel string
+	// Attachments has up to 8 elements with up to 24 KiB, as in WriteAttachmentsRequest. They apply together with the
+	// object, or nothing does. Those that the write puts get the object's Version as their Revision.
+	Attachments []AttachmentWrite
 
 	// RequestID, of up to 64 bytes, identifies the write: sending it again within 30 s of
 	// FirstSentAt returns the first result, and a later attempt is never applied. The client
@@ -116,6 +119,7 @@ type DeleteRequest struct {
 	ReturnPrevious         bool
 	EnqueuePrevious        bool
 	ChangeLabel            string
+	Attachments            []AttachmentWrite
 
 	RequestID   string
 	FirstSentAt time.Time
@@ -172,6 +176,7 @@ func (r *PutRequest) encode(encoded *zephyrv1.PutRequest) {
 		Versioning: zephyrv1.Versioning(r.Versioning), SourceVersion: r.SourceVersion, IfVersion: r.IfVersion, IfAbsent: r.IfAbsent,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
+		Attachments: encodeAttachments(r.Attachments),
 	}
 }
 
@@ -204,6 +209,7 @@ func (r *DeleteRequest) encode(encoded *zephyrv1.DeleteRequest) {
 		Versioning: zephyrv1.Versioning(r.Versioning), SourceVersion: r.SourceVersion, ModifiedAt: encodeTime(r.ModifiedAt),
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
+		Attachments: encodeAttachments(r.Attachments),
 	}
 }
 

@@ -48,6 +48,12 @@ func printBucketResult(command *cobra.Command, result *backupclient.BucketResult
 		fmt.Fprintf(writer, "restored %d objects of backup %d, of which %d existed and %d have been deleted or replaced since an earlier run\n",
 			objects.ObjectCount, result.Number, objects.ExistingCount, objects.ChangedCount)
 	}
+	if result.AttachmentCount > 0 {
+		fmt.Fprintf(writer, "restored %d attachments\n", result.AttachmentCount)
+	}
+	if result.OmittedAttachmentCount > 0 {
+		fmt.Fprintf(writer, "left out %d attachments, because the bucket already had objects, or because they have a location and --as is set\n", result.OmittedAttachmentCount)
+	}
 	if result.RemovedGarbageCount > 0 {
 		fmt.Fprintf(writer, "removed %d entries of the garbage queue that name their bytes\n", result.RemovedGarbageCount)
 	}

@@ -40,13 +40,18 @@ func addNewVersionFlags(command *cobra.Command, versioning *zephyrv1.Versioning,
 	flags := command.Flags()
 	flags.Var((*versioningValue)(versioning), "versioning", "keep the key's earlier versions, as a bucket in this `STATE` does: enabled or suspended")
 	flags.StringVar(sourceVersion, "source-version", "", "the new version's `ID` in the system that it is copied from")
-	modifiedAt := flags.Time("modified-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` in place of that of the write")
 	rejectRepetition(command, "versioning")
+	return addTimeFlag(command, "modified-at", "RFC 3339 `TIME` in place of that of the write")
+}
+
+// addTimeFlag returns a function that returns nil if the flag is not set.
+func addTimeFlag(command *cobra.Command, name, help string) (getTime func() *timestamppb.Timestamp) {
+	value := command.Flags().Time(name, time.Time{}, []string{time.RFC3339Nano}, help)
 	return func() *timestamppb.Timestamp {
-		if !flags.Changed("modified-at") {
+		if !command.Flags().Changed(name) {
 			return nil
 		}
-		return timestamppb.New(*modifiedAt)
+		return timestamppb.New(*value)
 	}
 }
 

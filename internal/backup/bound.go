@@ -83,7 +83,7 @@ func getEngineKey(bound []byte, keyspace *keys.Keyspace) []byte {
 
 // getRecordCount returns the field of part that counts its records in keyspace.
 func getRecordCount(part *zephyrv1.BackupPart, keyspace *keys.Keyspace) *uint64 {
-	return [...]*uint64{&part.ObjectCount, &part.GarbageCount, &part.HistoryCount, &part.ChangeCount}[keyspace.GetIndex()]
+	return [...]*uint64{&part.ObjectCount, &part.GarbageCount, &part.HistoryCount, &part.ChangeCount, &part.AttachmentRecordCount}[keyspace.GetIndex()]
 }
 
 // FormatBounds returns printable text for the keys between two bounds.

@@ -25,6 +25,8 @@ func (w *worker) registerHandlers() {
 	registerHandler(&w.handlers, method.ListChanges, w.startListChanges)
 	registerHandler(&w.handlers, method.AckChanges, w.startAckChanges)
 	registerHandler(&w.handlers, method.ListSpans, w.startListSpans)
+	registerHandler(&w.handlers, method.WriteAttachments, w.startWriteAttachments)
+	registerHandler(&w.handlers, method.ListAttachments, w.startListAttachments)
 }
 
 func registerHandler[Body any](handlers *handlerTable, m method.Typed[Body], start func(request, *Body)) {

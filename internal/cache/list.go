@@ -31,11 +31,16 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 }
 
 func (l objectListing) continueScan(r *pagedRead, page *wire.ScanPage) *wire.Scan {
-	// A resume key inside the range means that the store has reached its limit on work per page.
-	if bytes.Compare(page.ResumeKey, r.target.route.Range.EndKey) < 0 || r.itemCount >= sufficientItemCount {
+	if !r.continuesInNextRange(page) {
 		return nil
 	}
 	return r.scan.CloneVT()
+}
+
+// continuesInNextRange reports whether page has ended at the end of its range, and p still has few items. A resume key inside
+// the range means that the store has reached its limit on work per page.
+func (p *pagedRead) continuesInNextRange(page *wire.ScanPage) bool {
+	return bytes.Compare(keys.GetOwnerKey(page.ResumeKey), p.target.route.Range.EndKey) >= 0 && p.itemCount < sufficientItemCount
 }
 
 func (l objectListing) encodeToken(clusterID uint64, resumeKey []byte) string {

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"bytes"
 	"cmp"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -59,7 +58,7 @@ func (w *worker) startListVersions(r request, body *zephyrv1.ListVersionsRequest
 
 // continueScan ends a page where that of a List would end.
 func (l versionListing) continueScan(r *pagedRead, page *wire.ScanPage) *wire.Scan {
-	if bytes.Compare(keys.GetOwnerKey(page.ResumeKey), r.target.route.Range.EndKey) < 0 || r.itemCount >= sufficientItemCount {
+	if !r.continuesInNextRange(page) {
 		return nil
 	}
 	next := r.scan.CloneVT()

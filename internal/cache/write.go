@@ -32,7 +32,8 @@ type write struct {
 }
 
 func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
-	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, keys.GetBodySize(body)+len(body.IfLocation)+len(body.ChangeLabel), body.ReturnPrevious); put != nil {
+	bodyBytes := keys.GetBodySize(body) + len(body.IfLocation) + len(body.ChangeLabel) + writeop.EstimateAttachmentBytes(len(body.Key), body.Attachments)
+	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, bodyBytes, body.ReturnPrevious); put != nil {
 		put.identify(body.RequestId, body.FirstSentAt)
 		writeop.EncodePut(&put.encoded, body)
 		put.startEncoded()
@@ -40,7 +41,8 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 }
 
 func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
-	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, len(body.IfLocation)+len(body.ChangeLabel)+len(body.SourceVersion), body.ReturnPrevious); deletion != nil {
+	bodyBytes := len(body.IfLocation) + len(body.ChangeLabel) + len(body.SourceVersion) + writeop.EstimateAttachmentBytes(len(body.Key), body.Attachments)
+	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, bodyBytes, body.ReturnPrevious); deletion != nil {
 		deletion.identify(body.RequestId, body.FirstSentAt)
 		writeop.EncodeDelete(&deletion.encoded, body)
 		deletion.startEncoded()
@@ -197,7 +199,7 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 	default:
 		w.recordUncertainAttempt()
 		if result.Reason == wire.Reason_REASON_RESTORE_INCOMPLETE {
-			w.retryLater(`the range takes no write on a key's versions until "zephyr restore" has succeeded`)
+			w.retryLater(`the range takes no write on a key's versions or attachments until "zephyr restore" has succeeded`)
 		} else {
 			w.retryLater("an earlier attempt is still in flight, or the range is being upgraded")
 		}

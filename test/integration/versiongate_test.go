@@ -57,6 +57,7 @@ func TestNewCallsAndFieldsNeedFinalizationOnEveryInterface(t *testing.T) {
 		{"put", "b/k", "--versioning", "enabled"}, {"put", "b/k", "--attributes", "cold"}, {"put", "b/k", "--change-label", "l"}, {"delete", "b/k", "--if-exists"},
 		{"update", "b/k"}, {"batch", writeInput(t, `{"operations":[{"put":{"bucket":"b","key":"k"}}]}`)}, {"changes", "list"},
 		{"versions", "get", "b/k"}, {"versions", "delete", "b/k", "--null-version"}, {"versions", "list", "b"},
+		{"attachments", "put", "b/k", "n"}, {"attachments", "list"}, {"delete", "b/k", "--attachment", `{"name":"n","action":"ATTACHMENT_ACTION_PUT"}`},
 		{"versions", "import", writeInput(t, `{"bucket":"b","key":"k","modified_at":"2001-01-01T00:00:00Z"}`)},
 	} {
 		c.runClientCommand(arguments...).requireFailure(t, 2, finalizationAdvice)
@@ -90,6 +91,7 @@ func getError[Response any](_ Response, err error) error { return err }
 
 func requireServiceRefusals(t *testing.T, service zephyrv1connect.MetadataServiceClient) {
 	ctx, put := newContext(t), &zephyrv1.PutRequest{Bucket: "b", Key: "k", Versioning: zephyrv1.Versioning_VERSIONING_SUSPENDED}
+	attachments := []*zephyrv1.AttachmentWrite{{Name: "n", Action: zephyrv1.AttachmentAction_ATTACHMENT_ACTION_PUT}}
 	for index, err := range []error{
 		getError(service.Put(ctx, connect.NewRequest(put))),
 		getError(service.Put(ctx, connect.NewRequest(&zephyrv1.PutRequest{Bucket: "b", Key: "k", ChangeLabel: "l"}))),
@@ -100,6 +102,9 @@ func requireServiceRefusals(t *testing.T, service zephyrv1connect.MetadataServic
 		getError(service.ListVersions(ctx, connect.NewRequest(&zephyrv1.ListVersionsRequest{Bucket: "b"}))),
 		getError(service.ListChanges(ctx, connect.NewRequest(&zephyrv1.ListChangesRequest{}))),
 		getError(service.ListSpans(ctx, connect.NewRequest(&zephyrv1.ListSpansRequest{}))),
+		getError(service.Put(ctx, connect.NewRequest(&zephyrv1.PutRequest{Bucket: "b", Key: "k", Attachments: attachments}))),
+		getError(service.WriteAttachments(ctx, connect.NewRequest(&zephyrv1.WriteAttachmentsRequest{Bucket: "b", Key: "k", Attachments: attachments}))),
+		getError(service.ListAttachments(ctx, connect.NewRequest(&zephyrv1.ListAttachmentsRequest{}))),
 	} {
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), "call %d: %v", index, err)
 		require.ErrorContains(t, err, finalizationAdvice)
@@ -114,7 +119,7 @@ func requireServiceRefusals(t *testing.T, service zephyrv1connect.MetadataServic
 }
 
 func requireClientRefusals(t *testing.T, c *client.Client) {
-	ctx := newContext(t)
+	ctx, attachments := newContext(t), []client.AttachmentWrite{{Name: "n", Action: client.AttachmentPut}}
 	for index, err := range []error{
 		getError(c.Put(ctx, client.PutRequest{Bucket: "b", Key: "k", Versioning: client.VersioningEnabled})),
 		getError(c.Put(ctx, client.PutRequest{Bucket: "b", Key: "k", Attributes: []byte("cold")})),
@@ -124,6 +129,9 @@ func requireClientRefusals(t *testing.T, c *client.Client) {
 		getError(c.DeleteVersion(ctx, client.DeleteVersionRequest{Bucket: "b", Key: "k", NullVersion: true})),
 		getError(c.ListVersions(ctx, client.ListVersionsRequest{Bucket: "b"})),
 		getError(c.ListChanges(ctx, client.ListChangesRequest{})),
+		getError(c.Put(ctx, client.PutRequest{Bucket: "b", Key: "k", Attachments: attachments})),
+		getError(c.WriteAttachments(ctx, client.WriteAttachmentsRequest{Bucket: "b", Key: "k", Attachments: attachments})),
+		getError(c.ListAttachments(ctx, client.ListAttachmentsRequest{})),
 	} {
 		require.ErrorIs(t, err, client.ErrInvalidArgument, "call %d", index)
 		require.ErrorContains(t, err, finalizationAdvice)

@@ -482,9 +482,11 @@ type BackupPart struct {
 	// The range had version 5 or later, so its records may have a revision or attributes.
 	MayHaveRevisions bool `protobuf:"varint,17,opt,name=may_have_revisions,json=mayHaveRevisions,proto3" json:"may_have_revisions,omitempty"`
 	// The records of the keyspace of version histories, which has some besides the versions.
-	HistoryCount  uint64 `protobuf:"varint,18,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryCount uint64 `protobuf:"varint,18,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
+	// The records of the keyspace of attachments: one for each, and one for each key that has any.
+	AttachmentRecordCount uint64 `protobuf:"varint,31,opt,name=attachment_record_count,json=attachmentRecordCount,proto3" json:"attachment_record_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -653,6 +655,13 @@ func (x *BackupPart) GetMayHaveRevisions() bool {
 func (x *BackupPart) GetHistoryCount() uint64 {
 	if x != nil {
 		return x.HistoryCount
+	}
+	return 0
+}
+
+func (x *BackupPart) GetAttachmentRecordCount() uint64 {
+	if x != nil {
+		return x.AttachmentRecordCount
 	}
 	return 0
 }
@@ -850,7 +859,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"is_partial\x18\x06 \x01(\bR\tisPartial\"p\n" +
 	"\x0eBackupProgress\x125\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x19.zephyr.v1.BackupManifestR\bmanifest\x12'\n" +
-	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\xab\x06\n" +
+	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\xe3\x06\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -877,7 +886,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\x12#\n" +
 	"\rlacks_garbage\x18\x10 \x01(\bR\flacksGarbage\x12,\n" +
 	"\x12may_have_revisions\x18\x11 \x01(\bR\x10mayHaveRevisions\x12#\n" +
-	"\rhistory_count\x18\x12 \x01(\x04R\fhistoryCount\"z\n" +
+	"\rhistory_count\x18\x12 \x01(\x04R\fhistoryCount\x126\n" +
+	"\x17attachment_record_count\x18\x1f \x01(\x04R\x15attachmentRecordCount\"z\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +

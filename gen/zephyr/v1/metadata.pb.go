@@ -136,6 +136,62 @@ func (ChangeKind) EnumDescriptor() ([]byte, []int) {
 	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{1}
 }
 
+type AttachmentAction int32
+
+const (
+	// Invalid.
+	AttachmentAction_ATTACHMENT_ACTION_UNSPECIFIED AttachmentAction = 0
+	// Creates or replaces the attachment.
+	AttachmentAction_ATTACHMENT_ACTION_PUT AttachmentAction = 1
+	// Removes the attachment. Without a condition, a missing one is a success.
+	AttachmentAction_ATTACHMENT_ACTION_DELETE AttachmentAction = 2
+	// Changes nothing, and requires a condition.
+	AttachmentAction_ATTACHMENT_ACTION_CHECK AttachmentAction = 3
+)
+
+// Enum value maps for AttachmentAction.
+var (
+	AttachmentAction_name = map[int32]string{
+		0: "ATTACHMENT_ACTION_UNSPECIFIED",
+		1: "ATTACHMENT_ACTION_PUT",
+		2: "ATTACHMENT_ACTION_DELETE",
+		3: "ATTACHMENT_ACTION_CHECK",
+	}
+	AttachmentAction_value = map[string]int32{
+		"ATTACHMENT_ACTION_UNSPECIFIED": 0,
+		"ATTACHMENT_ACTION_PUT":         1,
+		"ATTACHMENT_ACTION_DELETE":      2,
+		"ATTACHMENT_ACTION_CHECK":       3,
+	}
+)
+
+func (x AttachmentAction) Enum() *AttachmentAction {
+	p := new(AttachmentAction)
+	*p = x
+	return p
+}
+
+func (x AttachmentAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AttachmentAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_v1_metadata_proto_enumTypes[2].Descriptor()
+}
+
+func (AttachmentAction) Type() protoreflect.EnumType {
+	return &file_zephyr_v1_metadata_proto_enumTypes[2]
+}
+
+func (x AttachmentAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AttachmentAction.Descriptor instead.
+func (AttachmentAction) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{2}
+}
+
 type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -428,6 +484,8 @@ type PutRequest struct {
 	// The version's ID in the system that it is copied from: up to 128 bytes, which no other version of the key
 	// may have. Requires VERSIONING_ENABLED.
 	SourceVersion string `protobuf:"bytes,21,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	// Up to 8 with up to 24 KiB, as in WriteAttachmentsRequest. They apply together with the object, or nothing does.
+	Attachments []*AttachmentWrite `protobuf:"bytes,22,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	// Up to 256 bytes. Unless it is empty, a change with this label enters the change queue atomically with the write.
 	ChangeLabel string `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	// As in GetRequest.
@@ -613,6 +671,13 @@ func (x *PutRequest) GetSourceVersion() string {
 	return ""
 }
 
+func (x *PutRequest) GetAttachments() []*AttachmentWrite {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
 func (x *PutRequest) GetChangeLabel() string {
 	if x != nil {
 		return x.ChangeLabel
@@ -699,6 +764,7 @@ type DeleteRequest struct {
 	// These two are those of the delete marker, as in PutRequest.
 	SourceVersion string                 `protobuf:"bytes,14,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	ModifiedAt    *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	Attachments   []*AttachmentWrite     `protobuf:"bytes,16,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	ChangeLabel   string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	// As in GetRequest.
 	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
@@ -837,6 +903,13 @@ func (x *DeleteRequest) GetSourceVersion() string {
 func (x *DeleteRequest) GetModifiedAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.ModifiedAt
+	}
+	return nil
+}
+
+func (x *DeleteRequest) GetAttachments() []*AttachmentWrite {
+	if x != nil {
+		return x.Attachments
 	}
 	return nil
 }
@@ -1540,7 +1613,8 @@ type BatchError struct {
 	// Such as "not_found".
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// Of failed_precondition: "absent", "exists", "mismatch" or "version_exists".
+	// Of failed_precondition: "absent", "exists", "mismatch", "version_exists", "attachment_absent", "attachment_exists"
+	// or "attachment_mismatch".
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3373,6 +3447,565 @@ func (x *ListSpansResponse) GetNextPageToken() string {
 	return ""
 }
 
+// Attachment is a named record under a key, which need not have an object.
+type Attachment struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Each put of the attachment gets a higher one than all before it, even after a delete.
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Location      []byte                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
+	ModifiedAt    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	Value         []byte                 `protobuf:"bytes,16,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attachment) Reset() {
+	*x = Attachment{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attachment) ProtoMessage() {}
+
+func (x *Attachment) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
+func (*Attachment) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Attachment) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Attachment) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Attachment) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Attachment) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Attachment) GetLocation() []byte {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *Attachment) GetModifiedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ModifiedAt
+	}
+	return nil
+}
+
+func (x *Attachment) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+type AttachmentWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 128 bytes of UTF-8.
+	Name   string           `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Action AttachmentAction `protobuf:"varint,2,opt,name=action,proto3,enum=zephyr.v1.AttachmentAction" json:"action,omitempty"`
+	// Up to 16 KiB. Only a put has value and location.
+	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// Up to 1 KiB. It names bytes in the data tier, for enqueue_previous.
+	Location []byte `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
+	// The attachment must not exist. Excludes the other conditions.
+	IfAbsent bool `protobuf:"varint,5,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfExists bool `protobuf:"varint,6,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	// 0 is invalid.
+	IfRevision *uint64 `protobuf:"varint,7,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	// The location of the replaced or deleted attachment enters the garbage queue atomically, unless it is empty or the
+	// request stores it again.
+	EnqueuePrevious bool `protobuf:"varint,8,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AttachmentWrite) Reset() {
+	*x = AttachmentWrite{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachmentWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachmentWrite) ProtoMessage() {}
+
+func (x *AttachmentWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachmentWrite.ProtoReflect.Descriptor instead.
+func (*AttachmentWrite) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *AttachmentWrite) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AttachmentWrite) GetAction() AttachmentAction {
+	if x != nil {
+		return x.Action
+	}
+	return AttachmentAction_ATTACHMENT_ACTION_UNSPECIFIED
+}
+
+func (x *AttachmentWrite) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *AttachmentWrite) GetLocation() []byte {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *AttachmentWrite) GetIfAbsent() bool {
+	if x != nil {
+		return x.IfAbsent
+	}
+	return false
+}
+
+func (x *AttachmentWrite) GetIfExists() bool {
+	if x != nil {
+		return x.IfExists
+	}
+	return false
+}
+
+func (x *AttachmentWrite) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+func (x *AttachmentWrite) GetEnqueuePrevious() bool {
+	if x != nil {
+		return x.EnqueuePrevious
+	}
+	return false
+}
+
+// The fields without a comment are as in PutRequest.
+type WriteAttachmentsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Bucket  string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Account string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	// 1 to 256, with different names. Their names, values and locations have up to 32 KiB together.
+	Attachments   []*AttachmentWrite     `protobuf:"bytes,4,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	RequestId     string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	IsBackground  bool                   `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteAttachmentsRequest) Reset() {
+	*x = WriteAttachmentsRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAttachmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAttachmentsRequest) ProtoMessage() {}
+
+func (x *WriteAttachmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAttachmentsRequest.ProtoReflect.Descriptor instead.
+func (*WriteAttachmentsRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *WriteAttachmentsRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *WriteAttachmentsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *WriteAttachmentsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *WriteAttachmentsRequest) GetAttachments() []*AttachmentWrite {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+func (x *WriteAttachmentsRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *WriteAttachmentsRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
+}
+
+func (x *WriteAttachmentsRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
+// WriteAttachmentsResponse has the fields that all attachments share which the request has put. It is empty if there are none.
+type WriteAttachmentsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	ModifiedAt    *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteAttachmentsResponse) Reset() {
+	*x = WriteAttachmentsResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAttachmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAttachmentsResponse) ProtoMessage() {}
+
+func (x *WriteAttachmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAttachmentsResponse.ProtoReflect.Descriptor instead.
+func (*WriteAttachmentsResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *WriteAttachmentsResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *WriteAttachmentsResponse) GetModifiedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ModifiedAt
+	}
+	return nil
+}
+
+// ListAttachmentsRequest selects the attachments that match all its fields.
+type ListAttachmentsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all buckets. key, prefix, delimiter and start_after require it.
+	Bucket  string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// Only the attachments of this key. Excludes prefix, delimiter and start_after.
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// These three apply to keys, as in ListRequest.
+	Prefix     string `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Delimiter  string `protobuf:"bytes,5,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	StartAfter string `protobuf:"bytes,6,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	// If set, the listing starts above this name of key, or of the key start_after.
+	StartAfterName string   `protobuf:"bytes,7,opt,name=start_after_name,json=startAfterName,proto3" json:"start_after_name,omitempty"`
+	Span           *KeySpan `protobuf:"bytes,8,opt,name=span,proto3" json:"span,omitempty"`
+	// The listing seeks past the other names of a key, however many there are.
+	NamePrefix string `protobuf:"bytes,9,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
+	// Exclusive.
+	ModifiedBefore *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=modified_before,json=modifiedBefore,proto3" json:"modified_before,omitempty"`
+	// Attachments and common prefixes together. 0 means 1,000, which is also the cap.
+	MaxEntries int32  `protobuf:"varint,11,opt,name=max_entries,json=maxEntries,proto3" json:"max_entries,omitempty"`
+	PageToken  string `protobuf:"bytes,12,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// As in GetRequest.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAttachmentsRequest) Reset() {
+	*x = ListAttachmentsRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAttachmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAttachmentsRequest) ProtoMessage() {}
+
+func (x *ListAttachmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAttachmentsRequest.ProtoReflect.Descriptor instead.
+func (*ListAttachmentsRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ListAttachmentsRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ListAttachmentsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListAttachmentsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ListAttachmentsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListAttachmentsRequest) GetDelimiter() string {
+	if x != nil {
+		return x.Delimiter
+	}
+	return ""
+}
+
+func (x *ListAttachmentsRequest) GetStartAfter() string {
+	if x != nil {
+		return x.StartAfter
+	}
+	return ""
+}
+
+func (x *ListAttachmentsRequest) GetStartAfterName() string {
+	if x != nil {
+		return x.StartAfterName
+	}
+	return ""
+}
+
+func (x *ListAttachmentsRequest) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ListAttachmentsRequest) GetNamePrefix() string {
+	if x != nil {
+		return x.NamePrefix
+	}
+	return ""
+}
+
+func (x *ListAttachmentsRequest) GetModifiedBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ModifiedBefore
+	}
+	return nil
+}
+
+func (x *ListAttachmentsRequest) GetMaxEntries() int32 {
+	if x != nil {
+		return x.MaxEntries
+	}
+	return 0
+}
+
+func (x *ListAttachmentsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListAttachmentsRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
+type ListAttachmentsResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Attachments []*Attachment          `protobuf:"bytes,1,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	// Each has a key with a selected attachment.
+	CommonPrefixes []string `protobuf:"bytes,2,rep,name=common_prefixes,json=commonPrefixes,proto3" json:"common_prefixes,omitempty"`
+	// Empty at the end of the listing. A page before the end may be short or empty.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAttachmentsResponse) Reset() {
+	*x = ListAttachmentsResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAttachmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAttachmentsResponse) ProtoMessage() {}
+
+func (x *ListAttachmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAttachmentsResponse.ProtoReflect.Descriptor instead.
+func (*ListAttachmentsResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ListAttachmentsResponse) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+func (x *ListAttachmentsResponse) GetCommonPrefixes() []string {
+	if x != nil {
+		return x.CommonPrefixes
+	}
+	return nil
+}
+
+func (x *ListAttachmentsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 var File_zephyr_v1_metadata_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_metadata_proto_rawDesc = "" +
@@ -3405,7 +4038,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\x12#\n" +
 	"\ris_background\x18( \x01(\bR\fisBackground\"8\n" +
 	"\vGetResponse\x12)\n" +
-	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xf0\a\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xae\b\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
@@ -3439,7 +4072,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x14 \x01(\x0e2\x15.zephyr.v1.VersioningR\n" +
 	"versioning\x12%\n" +
-	"\x0esource_version\x18\x15 \x01(\tR\rsourceVersion\x12!\n" +
+	"\x0esource_version\x18\x15 \x01(\tR\rsourceVersion\x12<\n" +
+	"\vattachments\x18\x16 \x03(\v2\x1a.zephyr.v1.AttachmentWriteR\vattachments\x12!\n" +
 	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x12#\n" +
 	"\ris_background\x18( \x01(\bR\fisBackground\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
@@ -3451,7 +4085,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\f_if_location\"g\n" +
 	"\vPutResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12-\n" +
-	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xdb\x05\n" +
+	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\x99\x06\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -3476,7 +4110,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"versioning\x12%\n" +
 	"\x0esource_version\x18\x0e \x01(\tR\rsourceVersion\x12;\n" +
 	"\vmodified_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"modifiedAt\x12!\n" +
+	"modifiedAt\x12<\n" +
+	"\vattachments\x18\x10 \x03(\v2\x1a.zephyr.v1.AttachmentWriteR\vattachments\x12!\n" +
 	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x12#\n" +
 	"\ris_background\x18( \x01(\bR\fisBackgroundB\r\n" +
 	"\v_if_versionB\x0e\n" +
@@ -3716,7 +4351,64 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\ris_background\x18( \x01(\bR\fisBackground\"e\n" +
 	"\x11ListSpansResponse\x12(\n" +
 	"\x05spans\x18\x01 \x03(\v2\x12.zephyr.v1.KeySpanR\x05spans\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken*Z\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xdb\x01\n" +
+	"\n" +
+	"Attachment\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1a\n" +
+	"\blocation\x18\x05 \x01(\fR\blocation\x12;\n" +
+	"\vmodified_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"modifiedAt\x12\x14\n" +
+	"\x05value\x18\x10 \x01(\fR\x05valueJ\x04\b\a\x10\x10\"\xa7\x02\n" +
+	"\x0fAttachmentWrite\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x1b.zephyr.v1.AttachmentActionR\x06action\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1a\n" +
+	"\blocation\x18\x04 \x01(\fR\blocation\x12\x1b\n" +
+	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\x12\x1b\n" +
+	"\tif_exists\x18\x06 \x01(\bR\bifExists\x12$\n" +
+	"\vif_revision\x18\a \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01\x12)\n" +
+	"\x10enqueue_previous\x18\b \x01(\bR\x0fenqueuePreviousB\x0e\n" +
+	"\f_if_revision\"\x9f\x02\n" +
+	"\x17WriteAttachmentsRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12<\n" +
+	"\vattachments\x18\x04 \x03(\v2\x1a.zephyr.v1.AttachmentWriteR\vattachments\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12>\n" +
+	"\rfirst_sent_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"s\n" +
+	"\x18WriteAttachmentsResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12;\n" +
+	"\vmodified_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"modifiedAt\"\xd0\x03\n" +
+	"\x16ListAttachmentsRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x1c\n" +
+	"\tdelimiter\x18\x05 \x01(\tR\tdelimiter\x12\x1f\n" +
+	"\vstart_after\x18\x06 \x01(\tR\n" +
+	"startAfter\x12(\n" +
+	"\x10start_after_name\x18\a \x01(\tR\x0estartAfterName\x12&\n" +
+	"\x04span\x18\b \x01(\v2\x12.zephyr.v1.KeySpanR\x04span\x12\x1f\n" +
+	"\vname_prefix\x18\t \x01(\tR\n" +
+	"namePrefix\x12C\n" +
+	"\x0fmodified_before\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x0emodifiedBefore\x12\x1f\n" +
+	"\vmax_entries\x18\v \x01(\x05R\n" +
+	"maxEntries\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\f \x01(\tR\tpageToken\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"\xa3\x01\n" +
+	"\x17ListAttachmentsResponse\x127\n" +
+	"\vattachments\x18\x01 \x03(\v2\x15.zephyr.v1.AttachmentR\vattachments\x12'\n" +
+	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken*Z\n" +
 	"\n" +
 	"Versioning\x12\x1a\n" +
 	"\x16VERSIONING_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -3729,7 +4421,12 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x12CHANGE_KIND_DELETE\x10\x02\x12\x16\n" +
 	"\x12CHANGE_KIND_UPDATE\x10\x03\x12\x1d\n" +
 	"\x19CHANGE_KIND_DELETE_MARKER\x10\x04\x12\x1e\n" +
-	"\x1aCHANGE_KIND_DELETE_VERSION\x10\x052\xda\a\n" +
+	"\x1aCHANGE_KIND_DELETE_VERSION\x10\x05*\x8b\x01\n" +
+	"\x10AttachmentAction\x12!\n" +
+	"\x1dATTACHMENT_ACTION_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15ATTACHMENT_ACTION_PUT\x10\x01\x12\x1c\n" +
+	"\x18ATTACHMENT_ACTION_DELETE\x10\x02\x12\x1b\n" +
+	"\x17ATTACHMENT_ACTION_CHECK\x10\x032\x91\t\n" +
 	"\x0fMetadataService\x124\n" +
 	"\x03Get\x12\x15.zephyr.v1.GetRequest\x1a\x16.zephyr.v1.GetResponse\x124\n" +
 	"\x03Put\x12\x15.zephyr.v1.PutRequest\x1a\x16.zephyr.v1.PutResponse\x12=\n" +
@@ -3747,7 +4444,9 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\vListChanges\x12\x1d.zephyr.v1.ListChangesRequest\x1a\x1e.zephyr.v1.ListChangesResponse\x12I\n" +
 	"\n" +
 	"AckChanges\x12\x1c.zephyr.v1.AckChangesRequest\x1a\x1d.zephyr.v1.AckChangesResponse\x12F\n" +
-	"\tListSpans\x12\x1b.zephyr.v1.ListSpansRequest\x1a\x1c.zephyr.v1.ListSpansResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
+	"\tListSpans\x12\x1b.zephyr.v1.ListSpansRequest\x1a\x1c.zephyr.v1.ListSpansResponse\x12[\n" +
+	"\x10WriteAttachments\x12\".zephyr.v1.WriteAttachmentsRequest\x1a#.zephyr.v1.WriteAttachmentsResponse\x12X\n" +
+	"\x0fListAttachments\x12!.zephyr.v1.ListAttachmentsRequest\x1a\".zephyr.v1.ListAttachmentsResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
 var (
 	file_zephyr_v1_metadata_proto_rawDescOnce sync.Once
@@ -3761,139 +4460,160 @@ func file_zephyr_v1_metadata_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_metadata_proto_rawDescData
 }
 
-var file_zephyr_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_zephyr_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_zephyr_v1_metadata_proto_goTypes = []any{
-	(Versioning)(0),               // 0: zephyr.v1.Versioning
-	(ChangeKind)(0),               // 1: zephyr.v1.ChangeKind
-	(*Object)(nil),                // 2: zephyr.v1.Object
-	(*GetRequest)(nil),            // 3: zephyr.v1.GetRequest
-	(*GetResponse)(nil),           // 4: zephyr.v1.GetResponse
-	(*PutRequest)(nil),            // 5: zephyr.v1.PutRequest
-	(*PutResponse)(nil),           // 6: zephyr.v1.PutResponse
-	(*DeleteRequest)(nil),         // 7: zephyr.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 8: zephyr.v1.DeleteResponse
-	(*UpdateRequest)(nil),         // 9: zephyr.v1.UpdateRequest
-	(*UpdateResponse)(nil),        // 10: zephyr.v1.UpdateResponse
-	(*BatchRequest)(nil),          // 11: zephyr.v1.BatchRequest
-	(*BatchOperation)(nil),        // 12: zephyr.v1.BatchOperation
-	(*BatchResponse)(nil),         // 13: zephyr.v1.BatchResponse
-	(*BatchResult)(nil),           // 14: zephyr.v1.BatchResult
-	(*BatchError)(nil),            // 15: zephyr.v1.BatchError
-	(*ListRequest)(nil),           // 16: zephyr.v1.ListRequest
-	(*ListResponse)(nil),          // 17: zephyr.v1.ListResponse
-	(*GetVersionRequest)(nil),     // 18: zephyr.v1.GetVersionRequest
-	(*GetVersionResponse)(nil),    // 19: zephyr.v1.GetVersionResponse
-	(*DeleteVersionRequest)(nil),  // 20: zephyr.v1.DeleteVersionRequest
-	(*DeleteVersionResponse)(nil), // 21: zephyr.v1.DeleteVersionResponse
-	(*ListVersionsRequest)(nil),   // 22: zephyr.v1.ListVersionsRequest
-	(*ListVersionsResponse)(nil),  // 23: zephyr.v1.ListVersionsResponse
-	(*VersionEntry)(nil),          // 24: zephyr.v1.VersionEntry
-	(*ListGarbageRequest)(nil),    // 25: zephyr.v1.ListGarbageRequest
-	(*ListGarbageResponse)(nil),   // 26: zephyr.v1.ListGarbageResponse
-	(*GarbageEntry)(nil),          // 27: zephyr.v1.GarbageEntry
-	(*AckGarbageRequest)(nil),     // 28: zephyr.v1.AckGarbageRequest
-	(*ObjectVersion)(nil),         // 29: zephyr.v1.ObjectVersion
-	(*AckGarbageResponse)(nil),    // 30: zephyr.v1.AckGarbageResponse
-	(*KeySpan)(nil),               // 31: zephyr.v1.KeySpan
-	(*ListChangesRequest)(nil),    // 32: zephyr.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),   // 33: zephyr.v1.ListChangesResponse
-	(*Change)(nil),                // 34: zephyr.v1.Change
-	(*AckChangesRequest)(nil),     // 35: zephyr.v1.AckChangesRequest
-	(*ObjectRevision)(nil),        // 36: zephyr.v1.ObjectRevision
-	(*AckChangesResponse)(nil),    // 37: zephyr.v1.AckChangesResponse
-	(*ListSpansRequest)(nil),      // 38: zephyr.v1.ListSpansRequest
-	(*ListSpansResponse)(nil),     // 39: zephyr.v1.ListSpansResponse
-	nil,                           // 40: zephyr.v1.Object.UserMetadataEntry
-	nil,                           // 41: zephyr.v1.PutRequest.UserMetadataEntry
-	nil,                           // 42: zephyr.v1.UpdateRequest.SetMetadataEntry
-	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 44: google.protobuf.Duration
+	(Versioning)(0),                  // 0: zephyr.v1.Versioning
+	(ChangeKind)(0),                  // 1: zephyr.v1.ChangeKind
+	(AttachmentAction)(0),            // 2: zephyr.v1.AttachmentAction
+	(*Object)(nil),                   // 3: zephyr.v1.Object
+	(*GetRequest)(nil),               // 4: zephyr.v1.GetRequest
+	(*GetResponse)(nil),              // 5: zephyr.v1.GetResponse
+	(*PutRequest)(nil),               // 6: zephyr.v1.PutRequest
+	(*PutResponse)(nil),              // 7: zephyr.v1.PutResponse
+	(*DeleteRequest)(nil),            // 8: zephyr.v1.DeleteRequest
+	(*DeleteResponse)(nil),           // 9: zephyr.v1.DeleteResponse
+	(*UpdateRequest)(nil),            // 10: zephyr.v1.UpdateRequest
+	(*UpdateResponse)(nil),           // 11: zephyr.v1.UpdateResponse
+	(*BatchRequest)(nil),             // 12: zephyr.v1.BatchRequest
+	(*BatchOperation)(nil),           // 13: zephyr.v1.BatchOperation
+	(*BatchResponse)(nil),            // 14: zephyr.v1.BatchResponse
+	(*BatchResult)(nil),              // 15: zephyr.v1.BatchResult
+	(*BatchError)(nil),               // 16: zephyr.v1.BatchError
+	(*ListRequest)(nil),              // 17: zephyr.v1.ListRequest
+	(*ListResponse)(nil),             // 18: zephyr.v1.ListResponse
+	(*GetVersionRequest)(nil),        // 19: zephyr.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),       // 20: zephyr.v1.GetVersionResponse
+	(*DeleteVersionRequest)(nil),     // 21: zephyr.v1.DeleteVersionRequest
+	(*DeleteVersionResponse)(nil),    // 22: zephyr.v1.DeleteVersionResponse
+	(*ListVersionsRequest)(nil),      // 23: zephyr.v1.ListVersionsRequest
+	(*ListVersionsResponse)(nil),     // 24: zephyr.v1.ListVersionsResponse
+	(*VersionEntry)(nil),             // 25: zephyr.v1.VersionEntry
+	(*ListGarbageRequest)(nil),       // 26: zephyr.v1.ListGarbageRequest
+	(*ListGarbageResponse)(nil),      // 27: zephyr.v1.ListGarbageResponse
+	(*GarbageEntry)(nil),             // 28: zephyr.v1.GarbageEntry
+	(*AckGarbageRequest)(nil),        // 29: zephyr.v1.AckGarbageRequest
+	(*ObjectVersion)(nil),            // 30: zephyr.v1.ObjectVersion
+	(*AckGarbageResponse)(nil),       // 31: zephyr.v1.AckGarbageResponse
+	(*KeySpan)(nil),                  // 32: zephyr.v1.KeySpan
+	(*ListChangesRequest)(nil),       // 33: zephyr.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),      // 34: zephyr.v1.ListChangesResponse
+	(*Change)(nil),                   // 35: zephyr.v1.Change
+	(*AckChangesRequest)(nil),        // 36: zephyr.v1.AckChangesRequest
+	(*ObjectRevision)(nil),           // 37: zephyr.v1.ObjectRevision
+	(*AckChangesResponse)(nil),       // 38: zephyr.v1.AckChangesResponse
+	(*ListSpansRequest)(nil),         // 39: zephyr.v1.ListSpansRequest
+	(*ListSpansResponse)(nil),        // 40: zephyr.v1.ListSpansResponse
+	(*Attachment)(nil),               // 41: zephyr.v1.Attachment
+	(*AttachmentWrite)(nil),          // 42: zephyr.v1.AttachmentWrite
+	(*WriteAttachmentsRequest)(nil),  // 43: zephyr.v1.WriteAttachmentsRequest
+	(*WriteAttachmentsResponse)(nil), // 44: zephyr.v1.WriteAttachmentsResponse
+	(*ListAttachmentsRequest)(nil),   // 45: zephyr.v1.ListAttachmentsRequest
+	(*ListAttachmentsResponse)(nil),  // 46: zephyr.v1.ListAttachmentsResponse
+	nil,                              // 47: zephyr.v1.Object.UserMetadataEntry
+	nil,                              // 48: zephyr.v1.PutRequest.UserMetadataEntry
+	nil,                              // 49: zephyr.v1.UpdateRequest.SetMetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 50: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 51: google.protobuf.Duration
 }
 var file_zephyr_v1_metadata_proto_depIdxs = []int32{
-	43, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
-	40, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
-	2,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
-	41, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
-	43, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	43, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
+	50, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
+	47, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
+	3,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
+	48, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
+	50, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	50, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
 	0,  // 6: zephyr.v1.PutRequest.versioning:type_name -> zephyr.v1.Versioning
-	2,  // 7: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
-	2,  // 8: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
-	43, // 9: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	0,  // 10: zephyr.v1.DeleteRequest.versioning:type_name -> zephyr.v1.Versioning
-	43, // 11: zephyr.v1.DeleteRequest.modified_at:type_name -> google.protobuf.Timestamp
-	2,  // 12: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
-	2,  // 13: zephyr.v1.DeleteResponse.delete_marker:type_name -> zephyr.v1.Object
-	42, // 14: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
-	43, // 15: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	2,  // 16: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
-	12, // 17: zephyr.v1.BatchRequest.operations:type_name -> zephyr.v1.BatchOperation
-	3,  // 18: zephyr.v1.BatchOperation.get:type_name -> zephyr.v1.GetRequest
-	5,  // 19: zephyr.v1.BatchOperation.put:type_name -> zephyr.v1.PutRequest
-	7,  // 20: zephyr.v1.BatchOperation.delete:type_name -> zephyr.v1.DeleteRequest
-	9,  // 21: zephyr.v1.BatchOperation.update:type_name -> zephyr.v1.UpdateRequest
-	20, // 22: zephyr.v1.BatchOperation.delete_version:type_name -> zephyr.v1.DeleteVersionRequest
-	14, // 23: zephyr.v1.BatchResponse.results:type_name -> zephyr.v1.BatchResult
-	4,  // 24: zephyr.v1.BatchResult.get:type_name -> zephyr.v1.GetResponse
-	6,  // 25: zephyr.v1.BatchResult.put:type_name -> zephyr.v1.PutResponse
-	8,  // 26: zephyr.v1.BatchResult.delete:type_name -> zephyr.v1.DeleteResponse
-	10, // 27: zephyr.v1.BatchResult.update:type_name -> zephyr.v1.UpdateResponse
-	21, // 28: zephyr.v1.BatchResult.delete_version:type_name -> zephyr.v1.DeleteVersionResponse
-	15, // 29: zephyr.v1.BatchResult.error:type_name -> zephyr.v1.BatchError
-	2,  // 30: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
-	2,  // 31: zephyr.v1.GetVersionResponse.object:type_name -> zephyr.v1.Object
-	43, // 32: zephyr.v1.DeleteVersionRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	2,  // 33: zephyr.v1.DeleteVersionResponse.previous:type_name -> zephyr.v1.Object
-	24, // 34: zephyr.v1.ListVersionsResponse.versions:type_name -> zephyr.v1.VersionEntry
-	2,  // 35: zephyr.v1.VersionEntry.object:type_name -> zephyr.v1.Object
-	44, // 36: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
-	27, // 37: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
-	2,  // 38: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
-	43, // 39: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
-	29, // 40: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
-	31, // 41: zephyr.v1.ListChangesRequest.span:type_name -> zephyr.v1.KeySpan
-	34, // 42: zephyr.v1.ListChangesResponse.changes:type_name -> zephyr.v1.Change
-	1,  // 43: zephyr.v1.Change.kind:type_name -> zephyr.v1.ChangeKind
-	2,  // 44: zephyr.v1.Change.object:type_name -> zephyr.v1.Object
-	2,  // 45: zephyr.v1.Change.previous:type_name -> zephyr.v1.Object
-	43, // 46: zephyr.v1.Change.committed_at:type_name -> google.protobuf.Timestamp
-	36, // 47: zephyr.v1.AckChangesRequest.entries:type_name -> zephyr.v1.ObjectRevision
-	31, // 48: zephyr.v1.ListSpansRequest.span:type_name -> zephyr.v1.KeySpan
-	31, // 49: zephyr.v1.ListSpansResponse.spans:type_name -> zephyr.v1.KeySpan
-	3,  // 50: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
-	5,  // 51: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
-	7,  // 52: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
-	9,  // 53: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
-	11, // 54: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
-	16, // 55: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
-	18, // 56: zephyr.v1.MetadataService.GetVersion:input_type -> zephyr.v1.GetVersionRequest
-	20, // 57: zephyr.v1.MetadataService.DeleteVersion:input_type -> zephyr.v1.DeleteVersionRequest
-	22, // 58: zephyr.v1.MetadataService.ListVersions:input_type -> zephyr.v1.ListVersionsRequest
-	25, // 59: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
-	28, // 60: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
-	32, // 61: zephyr.v1.MetadataService.ListChanges:input_type -> zephyr.v1.ListChangesRequest
-	35, // 62: zephyr.v1.MetadataService.AckChanges:input_type -> zephyr.v1.AckChangesRequest
-	38, // 63: zephyr.v1.MetadataService.ListSpans:input_type -> zephyr.v1.ListSpansRequest
-	4,  // 64: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
-	6,  // 65: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
-	8,  // 66: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
-	10, // 67: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
-	13, // 68: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
-	17, // 69: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
-	19, // 70: zephyr.v1.MetadataService.GetVersion:output_type -> zephyr.v1.GetVersionResponse
-	21, // 71: zephyr.v1.MetadataService.DeleteVersion:output_type -> zephyr.v1.DeleteVersionResponse
-	23, // 72: zephyr.v1.MetadataService.ListVersions:output_type -> zephyr.v1.ListVersionsResponse
-	26, // 73: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
-	30, // 74: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
-	33, // 75: zephyr.v1.MetadataService.ListChanges:output_type -> zephyr.v1.ListChangesResponse
-	37, // 76: zephyr.v1.MetadataService.AckChanges:output_type -> zephyr.v1.AckChangesResponse
-	39, // 77: zephyr.v1.MetadataService.ListSpans:output_type -> zephyr.v1.ListSpansResponse
-	64, // [64:78] is the sub-list for method output_type
-	50, // [50:64] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	42, // 7: zephyr.v1.PutRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
+	3,  // 8: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
+	3,  // 9: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
+	50, // 10: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	0,  // 11: zephyr.v1.DeleteRequest.versioning:type_name -> zephyr.v1.Versioning
+	50, // 12: zephyr.v1.DeleteRequest.modified_at:type_name -> google.protobuf.Timestamp
+	42, // 13: zephyr.v1.DeleteRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
+	3,  // 14: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
+	3,  // 15: zephyr.v1.DeleteResponse.delete_marker:type_name -> zephyr.v1.Object
+	49, // 16: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
+	50, // 17: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	3,  // 18: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
+	13, // 19: zephyr.v1.BatchRequest.operations:type_name -> zephyr.v1.BatchOperation
+	4,  // 20: zephyr.v1.BatchOperation.get:type_name -> zephyr.v1.GetRequest
+	6,  // 21: zephyr.v1.BatchOperation.put:type_name -> zephyr.v1.PutRequest
+	8,  // 22: zephyr.v1.BatchOperation.delete:type_name -> zephyr.v1.DeleteRequest
+	10, // 23: zephyr.v1.BatchOperation.update:type_name -> zephyr.v1.UpdateRequest
+	21, // 24: zephyr.v1.BatchOperation.delete_version:type_name -> zephyr.v1.DeleteVersionRequest
+	15, // 25: zephyr.v1.BatchResponse.results:type_name -> zephyr.v1.BatchResult
+	5,  // 26: zephyr.v1.BatchResult.get:type_name -> zephyr.v1.GetResponse
+	7,  // 27: zephyr.v1.BatchResult.put:type_name -> zephyr.v1.PutResponse
+	9,  // 28: zephyr.v1.BatchResult.delete:type_name -> zephyr.v1.DeleteResponse
+	11, // 29: zephyr.v1.BatchResult.update:type_name -> zephyr.v1.UpdateResponse
+	22, // 30: zephyr.v1.BatchResult.delete_version:type_name -> zephyr.v1.DeleteVersionResponse
+	16, // 31: zephyr.v1.BatchResult.error:type_name -> zephyr.v1.BatchError
+	3,  // 32: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
+	3,  // 33: zephyr.v1.GetVersionResponse.object:type_name -> zephyr.v1.Object
+	50, // 34: zephyr.v1.DeleteVersionRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	3,  // 35: zephyr.v1.DeleteVersionResponse.previous:type_name -> zephyr.v1.Object
+	25, // 36: zephyr.v1.ListVersionsResponse.versions:type_name -> zephyr.v1.VersionEntry
+	3,  // 37: zephyr.v1.VersionEntry.object:type_name -> zephyr.v1.Object
+	51, // 38: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
+	28, // 39: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
+	3,  // 40: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
+	50, // 41: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
+	30, // 42: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
+	32, // 43: zephyr.v1.ListChangesRequest.span:type_name -> zephyr.v1.KeySpan
+	35, // 44: zephyr.v1.ListChangesResponse.changes:type_name -> zephyr.v1.Change
+	1,  // 45: zephyr.v1.Change.kind:type_name -> zephyr.v1.ChangeKind
+	3,  // 46: zephyr.v1.Change.object:type_name -> zephyr.v1.Object
+	3,  // 47: zephyr.v1.Change.previous:type_name -> zephyr.v1.Object
+	50, // 48: zephyr.v1.Change.committed_at:type_name -> google.protobuf.Timestamp
+	37, // 49: zephyr.v1.AckChangesRequest.entries:type_name -> zephyr.v1.ObjectRevision
+	32, // 50: zephyr.v1.ListSpansRequest.span:type_name -> zephyr.v1.KeySpan
+	32, // 51: zephyr.v1.ListSpansResponse.spans:type_name -> zephyr.v1.KeySpan
+	50, // 52: zephyr.v1.Attachment.modified_at:type_name -> google.protobuf.Timestamp
+	2,  // 53: zephyr.v1.AttachmentWrite.action:type_name -> zephyr.v1.AttachmentAction
+	42, // 54: zephyr.v1.WriteAttachmentsRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
+	50, // 55: zephyr.v1.WriteAttachmentsRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	50, // 56: zephyr.v1.WriteAttachmentsResponse.modified_at:type_name -> google.protobuf.Timestamp
+	32, // 57: zephyr.v1.ListAttachmentsRequest.span:type_name -> zephyr.v1.KeySpan
+	50, // 58: zephyr.v1.ListAttachmentsRequest.modified_before:type_name -> google.protobuf.Timestamp
+	41, // 59: zephyr.v1.ListAttachmentsResponse.attachments:type_name -> zephyr.v1.Attachment
+	4,  // 60: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
+	6,  // 61: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
+	8,  // 62: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
+	10, // 63: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
+	12, // 64: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
+	17, // 65: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
+	19, // 66: zephyr.v1.MetadataService.GetVersion:input_type -> zephyr.v1.GetVersionRequest
+	21, // 67: zephyr.v1.MetadataService.DeleteVersion:input_type -> zephyr.v1.DeleteVersionRequest
+	23, // 68: zephyr.v1.MetadataService.ListVersions:input_type -> zephyr.v1.ListVersionsRequest
+	26, // 69: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
+	29, // 70: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
+	33, // 71: zephyr.v1.MetadataService.ListChanges:input_type -> zephyr.v1.ListChangesRequest
+	36, // 72: zephyr.v1.MetadataService.AckChanges:input_type -> zephyr.v1.AckChangesRequest
+	39, // 73: zephyr.v1.MetadataService.ListSpans:input_type -> zephyr.v1.ListSpansRequest
+	43, // 74: zephyr.v1.MetadataService.WriteAttachments:input_type -> zephyr.v1.WriteAttachmentsRequest
+	45, // 75: zephyr.v1.MetadataService.ListAttachments:input_type -> zephyr.v1.ListAttachmentsRequest
+	5,  // 76: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
+	7,  // 77: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
+	9,  // 78: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
+	11, // 79: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
+	14, // 80: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
+	18, // 81: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
+	20, // 82: zephyr.v1.MetadataService.GetVersion:output_type -> zephyr.v1.GetVersionResponse
+	22, // 83: zephyr.v1.MetadataService.DeleteVersion:output_type -> zephyr.v1.DeleteVersionResponse
+	24, // 84: zephyr.v1.MetadataService.ListVersions:output_type -> zephyr.v1.ListVersionsResponse
+	27, // 85: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
+	31, // 86: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
+	34, // 87: zephyr.v1.MetadataService.ListChanges:output_type -> zephyr.v1.ListChangesResponse
+	38, // 88: zephyr.v1.MetadataService.AckChanges:output_type -> zephyr.v1.AckChangesResponse
+	40, // 89: zephyr.v1.MetadataService.ListSpans:output_type -> zephyr.v1.ListSpansResponse
+	44, // 90: zephyr.v1.MetadataService.WriteAttachments:output_type -> zephyr.v1.WriteAttachmentsResponse
+	46, // 91: zephyr.v1.MetadataService.ListAttachments:output_type -> zephyr.v1.ListAttachmentsResponse
+	76, // [76:92] is the sub-list for method output_type
+	60, // [60:76] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_metadata_proto_init() }
@@ -3922,13 +4642,14 @@ func file_zephyr_v1_metadata_proto_init() {
 	file_zephyr_v1_metadata_proto_msgTypes[16].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[18].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[20].OneofWrappers = []any{}
+	file_zephyr_v1_metadata_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_metadata_proto_rawDesc), len(file_zephyr_v1_metadata_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   41,
+			NumEnums:      3,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -63,6 +63,11 @@ func (m *PutRequest) CheckKnownFields() error {
 	default:
 		return knownfields.NewEnumError("zephyr.v1.PutRequest.versioning", int32(value))
 	}
+	for _, element := range m.Attachments {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -99,6 +104,11 @@ func (m *DeleteRequest) CheckKnownFields() error {
 	case 0, 1, 2:
 	default:
 		return knownfields.NewEnumError("zephyr.v1.DeleteRequest.versioning", int32(value))
+	}
+	for _, element := range m.Attachments {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -650,6 +660,102 @@ func (m *ListSpansResponse) CheckKnownFields() error {
 		}
 	}
 	for _, element := range m.Spans {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *Attachment) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *AttachmentWrite) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	switch value := m.GetAction(); value {
+	case 0, 1, 2, 3:
+	default:
+		return knownfields.NewEnumError("zephyr.v1.AttachmentWrite.action", int32(value))
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *WriteAttachmentsRequest) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Attachments {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *WriteAttachmentsResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ListAttachmentsRequest) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetSpan().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ListAttachmentsResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Attachments {
 		if err := element.CheckKnownFields(); err != nil {
 			return err
 		}

@@ -59,6 +59,8 @@ type Write struct {
 	IfRevision uint64 `json:"if_revision,omitzero,string"`
 	IfChecksum Bytes  `json:"if_checksum,omitzero"`
 	IfLocation Bytes  `json:"if_location,omitzero"`
+	// HasAttachments marks a logged write with attachments. RawValue has them.
+	HasAttachments bool `json:"has_attachments,omitzero"`
 	// IsUnordered marks a deletion in a table file, which has neither a version nor a time.
 	IsUnordered bool `json:"is_unordered,omitzero"`
 	// Version is that of a stored object, or the one that an update or delete_version names. The version of a logged put is unknown.
@@ -135,7 +137,7 @@ func (w *Write) GetRevision() uint64 {
 func (l *Line) FindLastEffective() (last *Write, isDecided bool) {
 	// version and revision are 0 after a logged put, which gets a number above highestRevision.
 	exists, version, revision, highestRevision := l.BackupVersion != 0, l.BackupVersion, l.GetBackupRevision(), l.GetBackupRevision()
-	if l.hasUnorderedRecord() || l.needsHistory() {
+	if l.hasUnorderedRecord() || l.needsHistory() || l.needsAttachments() {
 		return nil, false
 	}
 	isDecided = true
@@ -184,6 +186,15 @@ func (l *Line) needsHistory() bool {
 		default: // No condition keeps a delete marker above no object from being added twice.
 			return w.Operation == DeleteVersion || w.Versioning != "" && (len(l.Writes) > 1 || w.Operation == Delete && l.BackupVersion == 0)
 		}
+	})
+}
+
+// needsAttachments reports whether a put or delete of l may have depended on attachments, or have changed any. Repeating it
+// alone could leave an attachment whose location the object has taken over, and whose later removal would free those bytes.
+func (l *Line) needsAttachments() bool {
+	changesObject := slices.ContainsFunc(l.Writes, func(w Write) bool { return w.Operation != Other })
+	return changesObject && slices.ContainsFunc(l.Writes, func(w Write) bool {
+		return w.HasAttachments && w.Operation != Other || keys.FindKeyspace(w.RawKey) == keys.Attachments
 	})
 }
 

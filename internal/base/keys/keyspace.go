@@ -36,10 +36,12 @@ var (
 	History = &Keyspace{Name: "history", Start: UserEnd + "h", End: UserEnd + "i", IsBackedUp: true}
 	// Changes has the records of the change queue. A consumer reads them soon after they are written, so they are not cold.
 	Changes = &Keyspace{Name: "changes", Start: UserEnd + "q", End: UserEnd + "r", IsBackedUp: true, IsShortLived: true}
+	// Attachments has the named records under each key.
+	Attachments = &Keyspace{Name: "attachments", Start: UserEnd + "t", End: UserEnd + "u", IsBackedUp: true}
 
 	// Keyspaces lists all keyspaces in key order, and so Objects first. The bounds of stored backups
 	// depend on that order, so a new keyspace goes last.
-	Keyspaces = []*Keyspace{Objects, Garbage, History, Changes}
+	Keyspaces = []*Keyspace{Objects, Garbage, History, Changes, Attachments}
 	// Queues lists the keyspaces whose records stay until they are acknowledged.
 	Queues = []*Keyspace{Garbage, Changes}
 )

@@ -63,7 +63,8 @@ func ValidatePut(request *zephyrv1.PutRequest) error {
 		validateLength("location", len(request.Location), MaxLocationBytes),
 		validateLength("attributes", len(request.Attributes), MaxAttributesBytes),
 		ValidateMetadata("user_metadata", request.UserMetadata),
-		validateModifiedAt(request.ModifiedAt),
+		validateTime("modified_at", request.ModifiedAt),
+		validateAttachmentWrites(request.Attachments, MaxObjectAttachmentWrites, MaxObjectAttachmentWriteBytes),
 		validateVersioning(request.Versioning, request.SourceVersion),
 		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
 		validateText("change_label", request.ChangeLabel, MaxChangeLabelBytes),
@@ -80,7 +81,8 @@ func ValidateDelete(request *zephyrv1.DeleteRequest) error {
 		return errors.New("modified_at requires versioning, because it is the time of the delete marker")
 	}
 	return cmp.Or(
-		validateModifiedAt(request.ModifiedAt),
+		validateTime("modified_at", request.ModifiedAt),
+		validateAttachmentWrites(request.Attachments, MaxObjectAttachmentWrites, MaxObjectAttachmentWriteBytes),
 		validateVersioning(request.Versioning, request.SourceVersion),
 		validateConditions(request.IfRevision, request.IfChecksum, request.IfLocation),
 		validateText("change_label", request.ChangeLabel, MaxChangeLabelBytes),
@@ -143,12 +145,21 @@ func validateConditions(ifRevision *uint64, ifChecksum, ifLocation []byte) error
 	return cmp.Or(validateLength("if_checksum", len(ifChecksum), MaxChecksumBytes), validateLength("if_location", len(ifLocation), MaxLocationBytes))
 }
 
-func validateModifiedAt(modifiedAt *timestamppb.Timestamp) error {
-	if modifiedAt == nil {
+// EncodeOptionalTime returns the Unix nanoseconds of a validated timestamp, or nil for nil.
+func EncodeOptionalTime(timestamp *timestamppb.Timestamp) *int64 {
+	if timestamp == nil {
 		return nil
 	}
-	if year := modifiedAt.AsTime().Year(); !modifiedAt.IsValid() || year < MinModifiedYear || year > MaxModifiedYear {
-		return fmt.Errorf("modified_at is not a valid timestamp in the years %d to %d", MinModifiedYear, MaxModifiedYear)
+	return new(timestamp.AsTime().UnixNano())
+}
+
+// validateTime accepts nil.
+func validateTime(field string, timestamp *timestamppb.Timestamp) error {
+	if timestamp == nil {
+		return nil
+	}
+	if year := timestamp.AsTime().Year(); !timestamp.IsValid() || year < MinModifiedYear || year > MaxModifiedYear {
+		return fmt.Errorf("%s is not a valid timestamp in the years %d to %d", field, MinModifiedYear, MaxModifiedYear)
 	}
 	return nil
 }

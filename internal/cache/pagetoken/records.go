@@ -25,13 +25,18 @@ func (r Records) GetSpan(clusterID uint64, token string) (start, end []byte, err
 	start, end = keys.SelectKeys(r.Bucket, r.Prefix, r.Span)
 	// GetBound maps 0xfe and 0xff to the same byte, so the bound of an end that starts with 0xfe can be above that of the last range.
 	start, end = r.Keyspace.GetBound(start), storage.GetMinKey(r.Keyspace.GetBound(end), r.Keyspace.GetBound([]byte(keys.UserEnd)))
+	return scope{r.Bucket}.resumeSpan(clusterID, token, start, end)
+}
+
+// resumeSpan returns the part of [start, end) that remains after token, which holds a whole key or is empty.
+func (s scope) resumeSpan(clusterID uint64, token string, start, end []byte) (_, _ []byte, _ error) {
 	if bytes.Compare(start, end) >= 0 {
 		return nil, nil, nil
 	}
 	if token == "" {
 		return start, end, nil
 	}
-	resumeKey, err := scope{r.Bucket}.decodeToken(clusterID, token)
+	resumeKey, err := s.decodeToken(clusterID, token)
 	if err == nil && (bytes.Compare(resumeKey, start) < 0 || bytes.Compare(resumeKey, end) >= 0) {
 		err = errMismatch
 	}

@@ -1,9 +1,6 @@
 package pagetoken
 
 import (
-	"bytes"
-	"strings"
-
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
@@ -21,13 +18,12 @@ func GetVersionsStart(clusterID uint64, request *zephyrv1.ListVersionsRequest) (
 		suffix, err := getVersionsScope(request).decodeToken(clusterID, request.PageToken)
 		return append(getVersionsPrefix(request), suffix...), err
 	}
-	startKey, skippedKey := getFirstStartKey(keys.GetListFields(request)), keys.Encode(request.Bucket, request.StartAfter)
-	switch {
+	listing := keys.GetListFields(request)
+	switch startKey := getFirstStartKey(listing); {
 	case startKey == nil:
 		return nil, nil
-	// start_after has the prefix, and is in no common prefix.
-	case request.StartAfterVersion != nil && strings.HasPrefix(request.StartAfter, request.Prefix) && bytes.Equal(startKey, append(skippedKey, 0)):
-		return append(keys.AppendVersionKey(nil, skippedKey, *request.StartAfterVersion), 0), nil
+	case request.StartAfterVersion != nil && startsDirectlyAfter(listing, startKey):
+		return append(keys.AppendVersionKey(nil, keys.Encode(request.Bucket, request.StartAfter), *request.StartAfterVersion), 0), nil
 	default:
 		return keys.History.GetBound(startKey), nil
 	}

@@ -41,6 +41,9 @@ type BucketResult struct {
 	Versions *importer.VersionsResult `json:"versions,omitzero"`
 	// RemovedGarbageCount entries of the garbage queue have named the bytes of restored objects.
 	RemovedGarbageCount int `json:"removed_garbage_count"`
+	// AttachmentCount attachments have been restored or have existed. The others were not safe to restore.
+	AttachmentCount        int64 `json:"attachment_count"`
+	OmittedAttachmentCount int64 `json:"omitted_attachment_count"`
 }
 
 type bucketRestorer struct {
@@ -49,6 +52,8 @@ type bucketRestorer struct {
 	// parts are narrowed to the bucket.
 	parts  []*zephyrv1.BackupPart
 	result BucketResult
+	// restoresAttachmentLocations is set by prepareLoad.
+	restoresAttachmentLocations bool
 }
 
 // errStopped ends a visit early.
@@ -109,7 +114,7 @@ func (r *bucketRestorer) restoreObjects(ctx context.Context) error {
 		return err
 	}
 	config := r.Import
-	config.Admin, config.Loader, config.Progress, config.BeforeLoad = r.Admin, r.Loader, r.Progress, func() error { return r.removeGarbage(ctx) }
+	config.Admin, config.Loader, config.Progress, config.BeforeLoad = r.Admin, r.Loader, r.Progress, func() error { return r.prepareLoad(ctx) }
 	result, err := importer.RunStored(ctx, config, fmt.Sprint("backup ", r.result.Number), func(_ []byte, visit func(key, value []byte) error) error {
 		var targetKey []byte
 		return backup.VisitKeyspace(ctx, r.files, r.parts, keys.Objects, nil, func(storageKey, value []byte) error {
@@ -119,6 +124,9 @@ func (r *bucketRestorer) restoreObjects(ctx context.Context) error {
 		})
 	})
 	if r.result.Objects = &result; err == nil && result.ObjectCount == 0 {
+		if err := r.prepareLoad(ctx); err != nil || r.result.AttachmentCount > 0 {
+			return err
+		}
 		return fmt.Errorf("backup %d has no object in bucket %s; --number selects an earlier one", r.result.Number, r.Bucket)
 	}
 	return err
@@ -152,7 +160,7 @@ func (r *bucketRestorer) restoreVersions(ctx context.Context) error {
 		})
 	})
 	if err == nil {
-		err = r.removeGarbage(ctx)
+		err = r.prepareLoad(ctx)
 	}
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package backupclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 // maxPendingEntries bounds the garbage entries that wait for their acknowledgement.
 const maxPendingEntries = 1000
 
-// removeGarbage acknowledges the entries that have the key and the location of a version in the backup. A collector would
-// otherwise delete the bytes of the restored version.
+// removeGarbage acknowledges the entries that have the key and the location of a restored version or attachment. A collector
+// would otherwise delete its bytes.
 func (r *bucketRestorer) removeGarbage(ctx context.Context) error {
 	for _, bucket := range slices.Compact([]string{r.Bucket, r.TargetBucket}) {
 		if err := r.removeBucketGarbage(ctx, bucket); err != nil {
@@ -33,18 +34,30 @@ func (r *bucketRestorer) removeBucketGarbage(ctx context.Context, bucket string)
 	nextHistory, stop := iter.Pull2(r.listHistories(ctx))
 	defer stop()
 	history := &keyHistory{} // No key is empty.
+	attachments, stopAttachments := r.newVersionCursor(ctx, keys.Attachments)
+	defer stopAttachments()
+	attached := &keyHistory{} // Its values are the attachments of its key.
 	var entries []*zephyrv1.ObjectVersion
 	err := r.Loader.VisitRecords(ctx, getBucketSpan(bucket, keys.Garbage), func(garbageKey, garbageValue []byte) (err error) {
 		_, key := keys.Decode(keys.GetOwnerKey(garbageKey))
-		for history.key < string(key) {
+		for history != nil && history.key < string(key) {
 			if history, err, _ = nextHistory(); err != nil {
 				return err
-			} else if history == nil {
-				return errStopped
 			}
 		}
-		if value, _ := keys.DecodeGarbageValue(garbageValue); history.key == string(key) && history.hasLocation(keys.GetLocation(value)) {
-			entries = append(entries, &zephyrv1.ObjectVersion{Bucket: bucket, Key: history.key, Version: keys.GetRevision(value)})
+		if r.restoresAttachmentLocations && attached.key != string(key) {
+			for attachments.value != nil && attachments.key < string(key) {
+				attachments.advance()
+			}
+			attached = &keyHistory{key: string(key), values: attachments.takeValues(nil, string(key))}
+		}
+		if history == nil && attachments.value == nil && len(attached.values) == 0 || attachments.err != nil {
+			return cmp.Or(attachments.err, errStopped)
+		}
+		value, _ := keys.DecodeGarbageValue(garbageValue)
+		location := keys.GetLocation(value)
+		if history != nil && history.key == string(key) && history.hasLocation(location) || len(location) > 0 && attached.hasLocation(location) {
+			entries = append(entries, &zephyrv1.ObjectVersion{Bucket: bucket, Key: string(key), Version: keys.GetRevision(value)})
 		}
 		if len(entries) == maxPendingEntries {
 			entries, err = nil, r.acknowledgeGarbage(ctx, entries)

@@ -22,7 +22,7 @@ type keyHistory struct {
 	hasObject bool
 }
 
-// versionCursor reads the objects of a bucket, or its noncurrent versions and delete markers.
+// versionCursor reads the objects of a bucket, its noncurrent versions and delete markers, or its attachments.
 type versionCursor struct {
 	next func() (key string, value []byte, exists bool)
 	key  string

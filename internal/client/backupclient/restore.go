@@ -204,7 +204,7 @@ func (r *restorer) loadParts(ctx context.Context) error {
 	}
 	var recordCount atomic.Int64
 	formatProgress := func() string {
-		return fmt.Sprintf("loaded %d of %d records", recordCount.Load(), r.summary.ObjectCount+r.summary.GarbageCount+r.summary.HistoryCount+r.summary.ChangeCount)
+		return fmt.Sprintf("loaded %d of %d records", recordCount.Load(), r.summary.ObjectCount+r.summary.GarbageCount+r.summary.HistoryCount+r.summary.ChangeCount+r.summary.AttachmentRecordCount)
 	}
 	return bulkjob.ReportProgress(r.Progress, formatProgress, func() error {
 		return bulkjob.ForEach(ctx, streams, min(streamCount, maxConcurrentStreams), func(ctx context.Context, parts []*zephyrv1.BackupPart) error {

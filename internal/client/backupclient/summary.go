@@ -22,6 +22,8 @@ type Summary struct {
 	// HistoryCount counts the records of version histories, which are more than the versions.
 	HistoryCount uint64 `json:"history_count"`
 	ChangeCount  uint64 `json:"change_count"`
+	// AttachmentRecordCount counts the attachments, and one more record for each key that has any.
+	AttachmentRecordCount uint64 `json:"attachment_record_count"`
 	// PatchRecordCount is the number of records and deletions in patch files. The counts above may exclude their effects.
 	PatchRecordCount uint64 `json:"patch_record_count"`
 	// TotalBytes is the size of the files that a restore reads, of which this backup added WrittenBytes.
@@ -75,6 +77,7 @@ func summarizeSpan(manifest *zephyrv1.BackupManifest, covered storage.Span) *Sum
 		s.GarbageCount += part.GarbageCount
 		s.HistoryCount += part.HistoryCount
 		s.ChangeCount += part.ChangeCount
+		s.AttachmentRecordCount += part.AttachmentRecordCount
 		s.PatchRecordCount += backup.CountPatchRecords(part)
 		s.TotalBytes += countBytes(part, 0)
 		s.WrittenBytes += countBytes(part, manifest.Number)

@@ -172,8 +172,8 @@ func (c *Client) Put(
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
 		Attributes: request.Attributes, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
-		ChangeLabel: request.ChangeLabel,
-		IfVersion:   request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
+		ChangeLabel: request.ChangeLabel, Attachments: request.Attachments,
+		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
 	}}
 	o := &a.operation
@@ -196,7 +196,7 @@ func (c *Client) Delete(
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
 		ChangeLabel: request.ChangeLabel, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
 		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
-		RequestId: c.chooseRequestID(request.RequestId),
+		RequestId: c.chooseRequestID(request.RequestId), Attachments: request.Attachments,
 	}}
 	o := &a.operation
 	a.body.Delete, o.message.Body, o.receiver = &a.request, &a.body, writeReceiver(done)

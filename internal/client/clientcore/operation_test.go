@@ -32,7 +32,7 @@ func TestEveryFieldIsSent(t *testing.T) {
 	remove := &zephyrv1.DeleteRequest{
 		Bucket: "b", Key: "k", Account: "a", IsBackground: true, IfVersion: new(uint64(4)), ReturnPrevious: true, EnqueuePrevious: true, RequestId: "r", FirstSentAt: now,
 	}
-	for request, fieldCount := range map[proto.Message]int{get: 4, put: 23, remove: 17} {
+	for request, fieldCount := range map[proto.Message]int{get: 4, put: 24, remove: 18} {
 		require.Equal(t, fieldCount, request.ProtoReflect().Descriptor().Fields().Len())
 	}
 	f.client.Get(get, 0, recordResult[wire.GetReply](f))
@@ -50,6 +50,8 @@ func TestEveryFieldIsSent(t *testing.T) {
 	remove.IfExists, remove.IfRevision, remove.IfChecksum, remove.IfLocation = true, new(uint64(5)), []byte{6}, []byte{}
 	put.Versioning, put.SourceVersion, put.ChangeLabel = zephyrv1.Versioning_VERSIONING_ENABLED, "source", "label"
 	remove.Versioning, remove.SourceVersion, remove.ChangeLabel, remove.ModifiedAt = put.Versioning, "source", "label", now
+	put.Attachments = []*zephyrv1.AttachmentWrite{{Name: "n", Action: zephyrv1.AttachmentAction_ATTACHMENT_ACTION_DELETE}}
+	remove.Attachments = put.Attachments
 	f.client.Put(put, 0, recordResult[wire.WriteReply](f))
 	f.client.Delete(remove, 0, recordResult[wire.WriteReply](f))
 	f.waitForResults(6)

@@ -110,7 +110,7 @@ func (s *streamLoader) addRecord(ctx context.Context, key, value []byte) error {
 		}
 	}
 	if version := clusterversion.GetRangeVersion(s.target.Range); version < clusterversion.V5 && (string(key) >= keys.History.Start || keys.HasVersion5Fields(value)) {
-		return errors.New(clusterversion.Require(version, clusterversion.V5, "the revision, attributes, history or changes of "+keys.Format(key)).Message)
+		return errors.New(clusterversion.Require(version, clusterversion.V5, "the revision, attributes, history, changes or attachments of "+keys.Format(key)).Message)
 	}
 	if s.upload != nil {
 		if s.upload.recordCount%progressRecordCount == 0 {

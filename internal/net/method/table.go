@@ -99,9 +99,11 @@ var (
 		wrap: func(r *zephyrv1.ListChangesRequest) *wire.Message {
 			return &wire.Message{Body: &wire.Message_ListChanges{ListChanges: r}}
 		},
-		unwrap:             (*wire.Message).GetListChanges,
-		validate:           keys.ValidateListChanges,
-		getTarget:          getListChangesTarget,
+		unwrap:   (*wire.Message).GetListChanges,
+		validate: keys.ValidateListChanges,
+		getTarget: func(r *zephyrv1.ListChangesRequest) Target {
+			return raiseToSpan(Target{Account: r.GetAccount(), Bucket: r.GetBucket()}, r.GetSpan())
+		},
 		estimateReplyBytes: func(*zephyrv1.ListChangesRequest) int { return keys.MaxPageBytes },
 	})
 	AckChanges = define(definition[zephyrv1.AckChangesRequest]{
@@ -126,6 +128,8 @@ var (
 		},
 		estimateReplyBytes: func(*zephyrv1.ListSpansRequest) int { return keys.MaxPageBytes },
 	})
+	WriteAttachments = define(writeAttachmentsDefinition)
+	ListAttachments  = define(listAttachmentsDefinition)
 )
 
 func estimateObjectBytes[Request any](*Request) int { return keys.MaxObjectBytes }
@@ -133,12 +137,12 @@ func estimateObjectBytes[Request any](*Request) int { return keys.MaxObjectBytes
 // HasVersion5PutField reports whether request sets a field that version 4 lacks.
 func HasVersion5PutField(request *zephyrv1.PutRequest) bool {
 	return keys.HasVersion5Condition(request) || len(request.Attributes) > 0 || request.ModifiedAt != nil ||
-		request.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED || request.ChangeLabel != ""
+		request.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED || request.ChangeLabel != "" || len(request.Attachments) > 0
 }
 
 // HasVersion5DeleteField reports whether request, which is valid, sets a field that version 4 lacks.
 func HasVersion5DeleteField(request *zephyrv1.DeleteRequest) bool {
-	return keys.HasVersion5Condition(request) || request.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED || request.ChangeLabel != ""
+	return keys.HasVersion5Condition(request) || request.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED || request.ChangeLabel != "" || len(request.Attachments) > 0
 }
 
 // resetPut keeps a small map of user_metadata for the next request.
@@ -164,10 +168,10 @@ func estimateAckBytes(entryCount int) int {
 	return keys.MaxObjectBytes + acknowledgementBytes*min(entryCount, keys.MaxListKeys)
 }
 
-func getListChangesTarget(request *zephyrv1.ListChangesRequest) Target {
-	bucket, key := keys.Decode(request.GetSpan().GetStart())
-	if string(bucket) < request.GetBucket() {
-		return Target{Account: request.Account, Bucket: request.Bucket}
+// raiseToSpan returns target, or the start of span if that is higher. span may be nil.
+func raiseToSpan(target Target, span *zephyrv1.KeySpan) Target {
+	if bucket, key := keys.Decode(span.GetStart()); string(bucket) > target.Bucket || string(bucket) == target.Bucket && string(key) > target.Key {
+		target.Bucket, target.Key = string(bucket), string(key)
 	}
-	return Target{Account: request.GetAccount(), Bucket: string(bucket), Key: string(key)}
+	return target
 }

@@ -42,6 +42,9 @@ var directMethods = map[string]directMethod{
 	zephyrv1connect.MetadataServiceListVersionsProcedure:  newDirectMethod(service.ListVersions),
 	zephyrv1connect.MetadataServiceListProcedure:          newDirectMethod(service.List),
 	zephyrv1connect.MetadataServiceBatchProcedure:         newDirectMethod(service.Batch),
+
+	zephyrv1connect.MetadataServiceWriteAttachmentsProcedure: newDirectMethod(service.WriteAttachments),
+	zephyrv1connect.MetadataServiceListAttachmentsProcedure:  newDirectMethod(service.ListAttachments),
 }
 
 func newDirectMethod[Request, Response any](

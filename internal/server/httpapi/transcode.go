@@ -70,6 +70,8 @@ func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
 		w.writeVersionFields(fields)
 	case *zephyrv1.ListVersionsResponse:
 		w.writeVersionPage(fields, response.NextPageToken)
+	case *zephyrv1.ListAttachmentsResponse:
+		w.writeAttachmentPage(fields, response.NextPageToken)
 	case *zephyrv1.BatchResponse:
 		w.writeField(fields, batchResultsField, `"results":[`, "]", w.writeBatchResult)
 	case *zephyrv1.ListResponse:

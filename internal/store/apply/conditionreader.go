@@ -9,20 +9,20 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
-// maxConditionLookups bounds the stored values that a conditionReader holds at once.
+// maxConditionLookups bounds the stored values that a conditionReader holds at once, besides those of one write.
 const maxConditionLookups = 64
 
 // conditionReader reads the stored values that the writes of one entry depend on, in groups. One call of
 // the engine overlaps a group's disk reads, which would otherwise delay the range's log one after the other.
 type conditionReader struct {
-	lookups   []storage.Lookup
-	buffer    []byte
-	headKeys  []byte
-	nextIndex int
+	lookups    []storage.Lookup
+	buffer     []byte
+	recordKeys []byte
+	nextIndex  int
 }
 
 // takeLookup returns the next lookup for the first of writes. The others are the rest of its entry. It must be called once
-// for each with writeop.Cost.ReadsPrevious, and again for ReadsHistory. The result is valid until the call for the next write.
+// for each record that its writeop.Cost names, in the order of those fields. The result is valid until the call for the next write.
 func (r *conditionReader) takeLookup(engine storage.Engine, writes []*wire.Write, isNonBlocking bool) (*storage.Lookup, error) {
 	if r.nextIndex == len(r.lookups) {
 		if err := r.readGroup(engine, writes, isNonBlocking); err != nil {
@@ -43,13 +43,23 @@ func (r *conditionReader) readGroup(engine storage.Engine, writes []*wire.Write,
 		if cost.ReadsPrevious {
 			r.lookups = append(r.lookups, storage.Lookup{Key: write.Key})
 		}
-		if offset := len(r.headKeys); cost.ReadsHistory {
-			r.headKeys = keys.AppendHistoryHeadKey(r.headKeys, write.Key)
-			r.lookups = append(r.lookups, storage.Lookup{Key: r.headKeys[offset:]})
+		if cost.ReadsHistory {
+			r.addRecordLookup(keys.AppendHistoryHeadKey(r.recordKeys, write.Key))
+		}
+		if cost.ReadsAttachments {
+			r.addRecordLookup(keys.AppendAttachmentHeadKey(r.recordKeys, write.Key))
+			for _, attachment := range write.Arguments.Attachments {
+				r.addRecordLookup(keys.AppendAttachmentKey(r.recordKeys, write.Key, attachment.Name))
+			}
 		}
 	}
 	r.buffer, err = completeLookups(engine, r.lookups, r.buffer, isNonBlocking)
 	return err
+}
+
+// addRecordLookup takes the result of appending a key to r.recordKeys.
+func (r *conditionReader) addRecordLookup(extended []byte) {
+	r.lookups, r.recordKeys = append(r.lookups, storage.Lookup{Key: extended[len(r.recordKeys):]}), extended
 }
 
 func completeLookups(engine storage.Engine, lookups []storage.Lookup, buffer []byte, isNonBlocking bool) ([]byte, error) {
@@ -65,5 +75,5 @@ func completeLookups(engine storage.Engine, lookups []storage.Lookup, buffer []b
 
 func (r *conditionReader) reset() {
 	clear(r.lookups)
-	r.lookups, r.buffer, r.headKeys, r.nextIndex = r.lookups[:0], r.buffer[:0], r.headKeys[:0], 0
+	r.lookups, r.buffer, r.recordKeys, r.nextIndex = r.lookups[:0], r.buffer[:0], r.recordKeys[:0], 0
 }

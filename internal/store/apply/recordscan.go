@@ -20,14 +20,20 @@ type recordScan struct {
 	// appendItem adds the bytes of any other records that it reads to extraReadBytes, and sets err if that fails.
 	extraReadBytes int
 	err            error
+	// appendItem may raise skipUntil, to leave out all records below that key.
+	skipUntil []byte
 }
 
 // findRecordScan returns nil for a listing of objects, which has a faster path of its own.
 func (m *StateMachine) findRecordScan(scan *wire.Scan) *recordScan {
-	if scan.Queue != nil {
+	switch {
+	case scan.Queue != nil:
 		return m.describeQueueScan(scan.Queue)
+	case scan.Attachments != nil:
+		return describeAttachmentScan(scan)
+	default:
+		return nil
 	}
-	return nil
 }
 
 // scanRecords returns a page of up to maxItems from the range that ends at rangeEnd. Its resume key is in the keyspace
@@ -48,7 +54,7 @@ func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buf
 	}
 	records := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps})
 	key, value := records.Seek(span.Start)
-	for ; value != nil && !isFull(); key, value = records.Next() {
+	for value != nil && !isFull() {
 		extended, itemBytes := scan.appendItem(items, key, value)
 		if len(extended) > len(items) {
 			itemCount++
@@ -56,12 +62,17 @@ func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buf
 			omittedCount++
 		}
 		items, decodedBytes, readBytes = extended, decodedBytes+itemBytes, readBytes+len(value)
+		// The next record is often beyond the skipped ones, and costs far less than a seek.
+		if key, value = records.Next(); value != nil && bytes.Compare(key, scan.skipUntil) < 0 {
+			key, value = records.Seek(scan.skipUntil)
+			omittedCount += skippedKeysPerCost
+		}
 	}
 	if key == nil {
 		key = span.End
 	}
 	page := &wire.ScanPage{
-		Items: items, ItemCount: uint32(itemCount), DecodedBytes: uint32(decodedBytes), ResumeKey: bytes.Clone(key),
+		Items: items, ItemCount: uint32(itemCount), DecodedBytes: uint32(decodedBytes), ResumeKey: bytes.Clone(storage.GetMaxKey(key, scan.skipUntil)),
 		Cost: uint32(scanBaseCost + max(itemCount/encodedObjectsPerCost+omittedCount/skippedKeysPerCost, (readBytes+scan.extraReadBytes)/readBytesPerCost)),
 	}
 	return page, errors.Join(scan.err, records.Close())

@@ -273,7 +273,7 @@ func (p *scanProgress) getCost() int {
 
 // findCommonPrefix returns key up to and including the first delimiter after the prefix, or nil.
 func findCommonPrefix(key []byte, scan *wire.Scan) []byte {
-	if len(scan.Delimiter) == 0 {
+	if len(scan.Delimiter) == 0 || len(key) < len(scan.Prefix) {
 		return nil
 	}
 	index := bytes.Index(key[len(scan.Prefix):], scan.Delimiter)

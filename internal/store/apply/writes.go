@@ -71,6 +71,12 @@ func (b *Batch) applyWrite(writes []*wire.Write, result *wire.WriteResult) error
 	if cost.ReadsHistory {
 		e.HistoryHead = b.takeConditionValue(writes)
 	}
+	if cost.ReadsAttachments {
+		e.AttachmentHead, e.Attachments = b.takeConditionValue(writes), e.Attachments[:0]
+		for range writes[0].Arguments.Attachments {
+			e.Attachments = append(e.Attachments, b.takeConditionValue(writes))
+		}
+	}
 	mutations := operation.Evaluate(e, result)
 	for index := range mutations {
 		b.applyMutation(&mutations[index])

@@ -68,13 +68,16 @@ func visitWrites(command *wire.Command, visit func(key []byte, write unproven.Wr
 		switch {
 		case keys.IsSystem(logged.Key):
 			continue
-		case writeop.IsAcknowledgement(logged):
+		case writeop.IsAcknowledgement(logged), logged.Arguments.GetWritesOnlyAttachments():
 			write.Operation = unproven.Other
 			write.RawValue, err = logged.MarshalVT()
 		case !logged.IsDelete:
 			write, err = unproven.NewPut(logged.Body)
 		default:
 			write.SourceVersion = string(keys.DecodeVersionFields(logged.Body).SourceVersion)
+		}
+		if write.Operation != unproven.Other && len(logged.Arguments.GetAttachments()) > 0 && err == nil {
+			write.RawValue, err = logged.MarshalVT()
 		}
 		write.IfAbsent, write.IfVersion = logged.IfAbsent, logged.IfVersion
 		if logged.Arguments != nil {
@@ -93,6 +96,7 @@ func visitWrites(command *wire.Command, visit func(key []byte, write unproven.Wr
 }
 
 func addArguments(write *unproven.Write, arguments *wire.WriteArguments) {
+	write.HasAttachments = len(arguments.Attachments) > 0
 	write.IfExists, write.IfRevision, write.IfChecksum, write.IfLocation = arguments.IfExists, arguments.IfRevision, arguments.IfChecksum, arguments.IfLocation
 	if arguments.ModifiedUnixNanoseconds != nil {
 		write.ModifiedAt = time.Unix(0, *arguments.ModifiedUnixNanoseconds).UTC()

@@ -7,9 +7,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
-// acknowledgementHash stands for all records of the queues. A listing waits for the range's highest position, whichever
+// dependentRecordHash stands for all dependent records. A listing waits for the range's highest position, whichever
 // hash has it, so a hash per record would only evict those of objects from the witnesses.
-var acknowledgementHash = keys.Hash([]byte(keys.UserEnd))
+var dependentRecordHash = keys.Hash([]byte(keys.UserEnd))
 
 // acknowledgement deletes records of its anchor from a queue: the garbage record with the revision in IfVersion, or the
 // change records with Arguments.AcknowledgedRevisions. It needs no request hash, because no revision is enqueued twice.
@@ -51,7 +51,7 @@ func (a *acknowledgement) GetCost() Cost { return Cost{FreesSpace: true} }
 
 // AppendKeyHashes leaves the cached copies of the live object valid.
 func (a *acknowledgement) AppendKeyHashes(hashes []uint64) []uint64 {
-	return append(hashes, acknowledgementHash)
+	return append(hashes, dependentRecordHash)
 }
 
 func (a *acknowledgement) Evaluate(e *Evaluation, _ *wire.WriteResult) []Mutation {

@@ -55,10 +55,11 @@ func findFailureReason(write *wire.Write, previous []byte) wire.Reason {
 	}
 }
 
-// describeFailedCondition starts with the name of reason, unless a range of version 4 has left that unspecified.
-func describeFailedCondition(write *wire.Write, reason wire.Reason) string {
-	var text string
+// describeFailedCondition starts with the name of the reason, unless a range of version 4 has left that unspecified.
+func describeFailedCondition(write *wire.Write, result *wire.WriteResult) string {
+	text, reason := describeAttachmentFailure(write, result), result.Reason
 	switch {
+	case text != "":
 	case reason == wire.Reason_REASON_HISTORY_LIMIT:
 		text = fmt.Sprintf("the key has %d noncurrent versions and delete markers, which is the limit; remove some with DeleteVersion", keys.MaxHistoryLength)
 	case reason == wire.Reason_REASON_VERSION_EXISTS:

@@ -85,5 +85,5 @@ func (d *versionDeletion) AppendFinalValue([]byte, *wire.WriteResult) ([]byte, b
 }
 
 func (d *versionDeletion) DescribeFailure(result *wire.WriteResult) string {
-	return describeFailedCondition((*wire.Write)(d), result.Reason)
+	return describeFailedCondition((*wire.Write)(d), result)
 }

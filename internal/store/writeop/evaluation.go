@@ -14,7 +14,11 @@ type Evaluation struct {
 	Previous []byte
 	// HistoryHead is the value of the anchor's keys.HistoryHead. Both are like Previous, for Cost.ReadsHistory.
 	HistoryHead []byte
-	Records     RecordReader
+	// AttachmentHead is the value of the anchor's head in keys.Attachments, and Attachments has that of each attachment
+	// of the write. They are like Previous, for Cost.ReadsAttachments.
+	AttachmentHead []byte
+	Attachments    [][]byte
+	Records        RecordReader
 	// UnixNanoseconds is the time of the log entry.
 	UnixNanoseconds int64
 	// LastVersion is the range's counter, which Evaluate may advance.

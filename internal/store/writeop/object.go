@@ -25,8 +25,9 @@ func EncodePut(write *wire.Write, request *zephyrv1.PutRequest) {
 		return
 	}
 	write.Arguments = encodeConditions(request)
+	write.Arguments.Attachments = encodeAttachments(request.Attachments)
 	encodeChangeLabel(write, request.ChangeLabel)
-	write.Arguments.Versioning, write.Arguments.ModifiedUnixNanoseconds = request.Versioning, encodeModifiedAt(request.ModifiedAt)
+	write.Arguments.Versioning, write.Arguments.ModifiedUnixNanoseconds = request.Versioning, keys.EncodeOptionalTime(request.ModifiedAt)
 }
 
 func (p *put) BuildRequest(accountName, requestID string) *wire.Message {
@@ -38,7 +39,7 @@ func (p *put) BuildRequest(accountName, requestID string) *wire.Message {
 		ModifiedAt: decodeModifiedAt(arguments), Versioning: arguments.GetVersioning(), SourceVersion: object.SourceVersion,
 		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
 		IfVersion: encodeOptional(p.IfVersion), IfAbsent: p.IfAbsent, ReturnPrevious: p.ReturnPrevious, EnqueuePrevious: p.EnqueuePrevious,
-		ChangeLabel: string(arguments.GetChangeLabel()),
+		ChangeLabel: string(arguments.GetChangeLabel()), Attachments: decodeAttachments(arguments),
 	})
 }
 
@@ -55,6 +56,7 @@ func (p *put) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 	}
 	object := createVersion((*wire.Write)(p), e, result)
 	e.addMutation(object)
+	e.changeAttachments((*wire.Write)(p), object.Version)
 	return e.recordChange((*wire.Write)(p), zephyrv1.ChangeKind_CHANGE_KIND_PUT, &object, e.Previous)
 }
 
@@ -63,7 +65,7 @@ func (p *put) AppendFinalValue(buffer []byte, result *wire.WriteResult) ([]byte,
 }
 
 func (p *put) DescribeFailure(result *wire.WriteResult) string {
-	return describeFailedCondition((*wire.Write)(p), result.Reason)
+	return describeFailedCondition((*wire.Write)(p), result)
 }
 
 // deletion removes the object at its anchor.
@@ -77,7 +79,8 @@ func EncodeDelete(write *wire.Write, request *zephyrv1.DeleteRequest) {
 		return
 	}
 	write.Arguments = encodeConditions(request)
-	write.Arguments.Versioning, write.Arguments.ModifiedUnixNanoseconds = request.Versioning, encodeModifiedAt(request.ModifiedAt)
+	write.Arguments.Attachments = encodeAttachments(request.Attachments)
+	write.Arguments.Versioning, write.Arguments.ModifiedUnixNanoseconds = request.Versioning, keys.EncodeOptionalTime(request.ModifiedAt)
 	if hasVersioning(write) {
 		write.Body = keys.AppendMarkerBody(write.Body, request)
 	}
@@ -92,12 +95,13 @@ func (d *deletion) BuildRequest(accountName, requestID string) *wire.Message {
 		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
 		IfVersion: encodeOptional(d.IfVersion), ReturnPrevious: d.ReturnPrevious, EnqueuePrevious: d.EnqueuePrevious, ChangeLabel: string(arguments.GetChangeLabel()),
 		ModifiedAt: decodeModifiedAt(arguments), Versioning: arguments.GetVersioning(), SourceVersion: decodeBody(d.Key, d.Body).SourceVersion,
+		Attachments: decodeAttachments(arguments),
 	})
 }
 
 func (d *deletion) GetCost() Cost {
 	cost := getObjectCost((*wire.Write)(d))
-	cost.FreesSpace = !cost.ReadsHistory
+	cost.FreesSpace = !cost.ReadsHistory && !putsAttachment(d.Arguments)
 	return cost
 }
 
@@ -109,10 +113,12 @@ func (d *deletion) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation 
 	}
 	e.addMutation(Mutation{Keyspace: keys.Objects, IsDelete: true})
 	if !hasVersioning((*wire.Write)(d)) {
+		e.changeAttachments((*wire.Write)(d), 0)
 		return e.recordChange((*wire.Write)(d), zephyrv1.ChangeKind_CHANGE_KIND_DELETE, nil, e.Previous)
 	}
 	marker := moveToHistory(e, createVersion((*wire.Write)(d), e, result))
 	e.addMutation(marker)
+	e.changeAttachments((*wire.Write)(d), marker.Version)
 	return e.recordChange((*wire.Write)(d), zephyrv1.ChangeKind_CHANGE_KIND_DELETE_MARKER, &marker, e.Previous)
 }
 
@@ -121,7 +127,7 @@ func (d *deletion) AppendFinalValue(buffer []byte, _ *wire.WriteResult) ([]byte,
 }
 
 func (d *deletion) DescribeFailure(result *wire.WriteResult) string {
-	return describeFailedCondition((*wire.Write)(d), result.Reason)
+	return describeFailedCondition((*wire.Write)(d), result)
 }
 
 // The functions below serve all operations on an object.
@@ -130,13 +136,16 @@ func getObjectCost(write *wire.Write) Cost {
 	copiesPrevious := write.ReturnPrevious || write.EnqueuePrevious || HasChangeLabel(write) || hasVersioning(write)
 	return Cost{
 		ReadsPrevious: requiresObject(write) || write.IfAbsent || copiesPrevious, ReadsHistory: hasVersioning(write),
-		CopiesPrevious: copiesPrevious, ReturnsPrevious: write.ReturnPrevious,
+		ReadsAttachments: len(write.Arguments.GetAttachments()) > 0, CopiesPrevious: copiesPrevious || enqueuesAttachment(write.Arguments), ReturnsPrevious: write.ReturnPrevious,
 	}
 }
 
 // evaluateReplacement sets result for a write that replaces or deletes e.Previous, and reports whether it succeeds.
-// If so, it has added all mutations but those of the new version and of the anchor's object.
+// If so, it has added all mutations but those of the new version, of the anchor's object and of its attachments.
 func evaluateReplacement(write *wire.Write, e *Evaluation, result *wire.WriteResult) bool {
+	if !e.checkAttachments(write.Arguments, result) {
+		return false
+	}
 	var isAccepted bool
 	removed := e.Previous
 	if hasVersioning(write) {
@@ -178,13 +187,6 @@ func getStoredRevision(write *wire.Write, version uint64) uint64 {
 
 func hasModifiedAt(arguments *wire.WriteArguments) bool {
 	return arguments != nil && arguments.ModifiedUnixNanoseconds != nil
-}
-
-func encodeModifiedAt(modifiedAt *timestamppb.Timestamp) *int64 {
-	if modifiedAt == nil {
-		return nil
-	}
-	return new(modifiedAt.AsTime().UnixNano())
 }
 
 func decodeModifiedAt(arguments *wire.WriteArguments) *timestamppb.Timestamp {

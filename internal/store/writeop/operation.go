@@ -41,6 +41,8 @@ func Decode(write *wire.Write) Operation {
 		return (*update)(write)
 	case write.Arguments.GetDeleteVersion() != nil:
 		return (*versionDeletion)(write)
+	case write.Arguments.GetWritesOnlyAttachments():
+		return (*attachmentWrite)(write)
 	case IsAcknowledgement(write):
 		return (*acknowledgement)(write)
 	case write.IsDelete:
@@ -56,6 +58,8 @@ type Cost struct {
 	ReadsPrevious bool
 	// ReadsHistory makes every replica also read the head of the anchor's history. It requires ReadsPrevious.
 	ReadsHistory bool
+	// ReadsAttachments makes every replica read the head of the anchor's attachments, and each that the operation names.
+	ReadsAttachments bool
 	// CopiesPrevious means that the operation stores a copy of that object. See admission.MaxCopyingWrites.
 	CopiesPrevious bool
 	// ReturnsPrevious means that the result, and so the deduplication record, has that object or a changed copy.
@@ -64,9 +68,16 @@ type Cost struct {
 	FreesSpace bool
 }
 
-// CountBytes returns the size of the parts of write whose length varies.
+// ReadsDependentRecords reports whether the result of the operation depends on other records than the anchor's object.
+func (c Cost) ReadsDependentRecords() bool { return c.ReadsHistory || c.ReadsAttachments }
+
+// CountBytes returns the size of the parts of write whose length varies. Each attachment counts as a record of its own.
 func CountBytes(write *wire.Write) int {
-	return len(write.Key) + len(write.Body) + write.Arguments.SizeVT()
+	byteCount := len(write.Key) + len(write.Body)
+	if write.Arguments != nil {
+		byteCount += write.Arguments.SizeVT() + len(write.Arguments.Attachments)*(len(write.Key)+attachmentOverheadBytes)
+	}
+	return byteCount
 }
 
 // GetMinVersion returns the lowest version of a range whose log may have write.

@@ -20,6 +20,11 @@ func setField(request protoreflect.Message, field protoreflect.FieldDescriptor) 
 	switch {
 	case field.IsMap():
 		request.Mutable(field).Map().Set(protoreflect.ValueOf("name").MapKey(), protoreflect.ValueOf("value"))
+	case field.IsList() && field.Message() != nil:
+		element := request.Mutable(field).List().AppendMutable().Message()
+		for index := range field.Message().Fields().Len() {
+			setField(element, field.Message().Fields().Get(index))
+		}
 	case field.IsList():
 		request.Mutable(field).List().Append(protoreflect.ValueOf("text"))
 	case field.Kind() == protoreflect.MessageKind:
@@ -76,6 +81,7 @@ func TestEveryFieldIsEncodedHashedAndForwarded(t *testing.T) {
 	requireFieldsEncoded(t, method.Delete, EncodeDelete)
 	requireFieldsEncoded(t, method.Update, EncodeUpdate)
 	requireFieldsEncoded(t, method.DeleteVersion, EncodeDeleteVersion, "version")
+	requireFieldsEncoded(t, method.WriteAttachments, EncodeWriteAttachments)
 
 	entry := &zephyrv1.ObjectVersion{Bucket: "b", Key: "k", Version: 7}
 	ack := &wire.Write{Key: keys.Encode(entry.Bucket, entry.Key)}

@@ -124,7 +124,7 @@ func (u *update) DescribeFailure(result *wire.WriteResult) string {
 	case result.Reason == wire.Reason_REASON_METADATA_LIMIT:
 		return fmt.Sprintf("user_metadata would exceed its limit of %d bytes with the entries of set_metadata", keys.MaxUserMetadataBytes)
 	case result.Code == wire.Code_CODE_FAILED_PRECONDITION:
-		return describeFailedCondition((*wire.Write)(u), result.Reason)
+		return describeFailedCondition((*wire.Write)(u), result)
 	case u.Arguments.Update.Selector != nil:
 		return keys.Format(u.Key) + " has no such version, or it is a delete marker"
 	default:

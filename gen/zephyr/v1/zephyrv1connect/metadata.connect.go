@@ -69,6 +69,12 @@ const (
 	// MetadataServiceListSpansProcedure is the fully-qualified name of the MetadataService's ListSpans
 	// RPC.
 	MetadataServiceListSpansProcedure = "/zephyr.v1.MetadataService/ListSpans"
+	// MetadataServiceWriteAttachmentsProcedure is the fully-qualified name of the MetadataService's
+	// WriteAttachments RPC.
+	MetadataServiceWriteAttachmentsProcedure = "/zephyr.v1.MetadataService/WriteAttachments"
+	// MetadataServiceListAttachmentsProcedure is the fully-qualified name of the MetadataService's
+	// ListAttachments RPC.
+	MetadataServiceListAttachmentsProcedure = "/zephyr.v1.MetadataService/ListAttachments"
 )
 
 // MetadataServiceClient is a client for the zephyr.v1.MetadataService service.
@@ -103,6 +109,10 @@ type MetadataServiceClient interface {
 	AckChanges(context.Context, *connect.Request[v1.AckChangesRequest]) (*connect.Response[v1.AckChangesResponse], error)
 	// ListSpans returns one page of disjoint spans of keys, in key order, for parallel workers.
 	ListSpans(context.Context, *connect.Request[v1.ListSpansRequest]) (*connect.Response[v1.ListSpansResponse], error)
+	// WriteAttachments puts, deletes or checks several attachments of one key, all or nothing.
+	WriteAttachments(context.Context, *connect.Request[v1.WriteAttachmentsRequest]) (*connect.Response[v1.WriteAttachmentsResponse], error)
+	// ListAttachments returns one page of attachments, ordered by bucket, key and name.
+	ListAttachments(context.Context, *connect.Request[v1.ListAttachmentsRequest]) (*connect.Response[v1.ListAttachmentsResponse], error)
 }
 
 // NewMetadataServiceClient constructs a client for the zephyr.v1.MetadataService service. By
@@ -200,25 +210,39 @@ func NewMetadataServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(metadataServiceMethods.ByName("ListSpans")),
 			connect.WithClientOptions(opts...),
 		),
+		writeAttachments: connect.NewClient[v1.WriteAttachmentsRequest, v1.WriteAttachmentsResponse](
+			httpClient,
+			baseURL+MetadataServiceWriteAttachmentsProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("WriteAttachments")),
+			connect.WithClientOptions(opts...),
+		),
+		listAttachments: connect.NewClient[v1.ListAttachmentsRequest, v1.ListAttachmentsResponse](
+			httpClient,
+			baseURL+MetadataServiceListAttachmentsProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("ListAttachments")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // metadataServiceClient implements MetadataServiceClient.
 type metadataServiceClient struct {
-	get           *connect.Client[v1.GetRequest, v1.GetResponse]
-	put           *connect.Client[v1.PutRequest, v1.PutResponse]
-	delete        *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
-	update        *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
-	batch         *connect.Client[v1.BatchRequest, v1.BatchResponse]
-	list          *connect.Client[v1.ListRequest, v1.ListResponse]
-	getVersion    *connect.Client[v1.GetVersionRequest, v1.GetVersionResponse]
-	deleteVersion *connect.Client[v1.DeleteVersionRequest, v1.DeleteVersionResponse]
-	listVersions  *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
-	listGarbage   *connect.Client[v1.ListGarbageRequest, v1.ListGarbageResponse]
-	ackGarbage    *connect.Client[v1.AckGarbageRequest, v1.AckGarbageResponse]
-	listChanges   *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
-	ackChanges    *connect.Client[v1.AckChangesRequest, v1.AckChangesResponse]
-	listSpans     *connect.Client[v1.ListSpansRequest, v1.ListSpansResponse]
+	get              *connect.Client[v1.GetRequest, v1.GetResponse]
+	put              *connect.Client[v1.PutRequest, v1.PutResponse]
+	delete           *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
+	update           *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
+	batch            *connect.Client[v1.BatchRequest, v1.BatchResponse]
+	list             *connect.Client[v1.ListRequest, v1.ListResponse]
+	getVersion       *connect.Client[v1.GetVersionRequest, v1.GetVersionResponse]
+	deleteVersion    *connect.Client[v1.DeleteVersionRequest, v1.DeleteVersionResponse]
+	listVersions     *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
+	listGarbage      *connect.Client[v1.ListGarbageRequest, v1.ListGarbageResponse]
+	ackGarbage       *connect.Client[v1.AckGarbageRequest, v1.AckGarbageResponse]
+	listChanges      *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
+	ackChanges       *connect.Client[v1.AckChangesRequest, v1.AckChangesResponse]
+	listSpans        *connect.Client[v1.ListSpansRequest, v1.ListSpansResponse]
+	writeAttachments *connect.Client[v1.WriteAttachmentsRequest, v1.WriteAttachmentsResponse]
+	listAttachments  *connect.Client[v1.ListAttachmentsRequest, v1.ListAttachmentsResponse]
 }
 
 // Get calls zephyr.v1.MetadataService.Get.
@@ -291,6 +315,16 @@ func (c *metadataServiceClient) ListSpans(ctx context.Context, req *connect.Requ
 	return c.listSpans.CallUnary(ctx, req)
 }
 
+// WriteAttachments calls zephyr.v1.MetadataService.WriteAttachments.
+func (c *metadataServiceClient) WriteAttachments(ctx context.Context, req *connect.Request[v1.WriteAttachmentsRequest]) (*connect.Response[v1.WriteAttachmentsResponse], error) {
+	return c.writeAttachments.CallUnary(ctx, req)
+}
+
+// ListAttachments calls zephyr.v1.MetadataService.ListAttachments.
+func (c *metadataServiceClient) ListAttachments(ctx context.Context, req *connect.Request[v1.ListAttachmentsRequest]) (*connect.Response[v1.ListAttachmentsResponse], error) {
+	return c.listAttachments.CallUnary(ctx, req)
+}
+
 // MetadataServiceHandler is an implementation of the zephyr.v1.MetadataService service.
 type MetadataServiceHandler interface {
 	// Get returns the object, or not_found.
@@ -323,6 +357,10 @@ type MetadataServiceHandler interface {
 	AckChanges(context.Context, *connect.Request[v1.AckChangesRequest]) (*connect.Response[v1.AckChangesResponse], error)
 	// ListSpans returns one page of disjoint spans of keys, in key order, for parallel workers.
 	ListSpans(context.Context, *connect.Request[v1.ListSpansRequest]) (*connect.Response[v1.ListSpansResponse], error)
+	// WriteAttachments puts, deletes or checks several attachments of one key, all or nothing.
+	WriteAttachments(context.Context, *connect.Request[v1.WriteAttachmentsRequest]) (*connect.Response[v1.WriteAttachmentsResponse], error)
+	// ListAttachments returns one page of attachments, ordered by bucket, key and name.
+	ListAttachments(context.Context, *connect.Request[v1.ListAttachmentsRequest]) (*connect.Response[v1.ListAttachmentsResponse], error)
 }
 
 // NewMetadataServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -416,6 +454,18 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 		connect.WithSchema(metadataServiceMethods.ByName("ListSpans")),
 		connect.WithHandlerOptions(opts...),
 	)
+	metadataServiceWriteAttachmentsHandler := connect.NewUnaryHandler(
+		MetadataServiceWriteAttachmentsProcedure,
+		svc.WriteAttachments,
+		connect.WithSchema(metadataServiceMethods.ByName("WriteAttachments")),
+		connect.WithHandlerOptions(opts...),
+	)
+	metadataServiceListAttachmentsHandler := connect.NewUnaryHandler(
+		MetadataServiceListAttachmentsProcedure,
+		svc.ListAttachments,
+		connect.WithSchema(metadataServiceMethods.ByName("ListAttachments")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/zephyr.v1.MetadataService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MetadataServiceGetProcedure:
@@ -446,6 +496,10 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 			metadataServiceAckChangesHandler.ServeHTTP(w, r)
 		case MetadataServiceListSpansProcedure:
 			metadataServiceListSpansHandler.ServeHTTP(w, r)
+		case MetadataServiceWriteAttachmentsProcedure:
+			metadataServiceWriteAttachmentsHandler.ServeHTTP(w, r)
+		case MetadataServiceListAttachmentsProcedure:
+			metadataServiceListAttachmentsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -509,4 +563,12 @@ func (UnimplementedMetadataServiceHandler) AckChanges(context.Context, *connect.
 
 func (UnimplementedMetadataServiceHandler) ListSpans(context.Context, *connect.Request[v1.ListSpansRequest]) (*connect.Response[v1.ListSpansResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.ListSpans is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) WriteAttachments(context.Context, *connect.Request[v1.WriteAttachmentsRequest]) (*connect.Response[v1.WriteAttachmentsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.WriteAttachments is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) ListAttachments(context.Context, *connect.Request[v1.ListAttachmentsRequest]) (*connect.Response[v1.ListAttachmentsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.ListAttachments is not implemented"))
 }

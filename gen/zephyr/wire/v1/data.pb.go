@@ -202,7 +202,9 @@ type Scan struct {
 	// and only max_items applies besides.
 	Queue *GarbageScan `protobuf:"bytes,40,opt,name=queue,proto3" json:"queue,omitempty"`
 	// If set, the scan reads versions. start_key is then the object key of versions.start_key.
-	Versions      *VersionScan `protobuf:"bytes,41,opt,name=versions,proto3" json:"versions,omitempty"`
+	Versions *VersionScan `protobuf:"bytes,41,opt,name=versions,proto3" json:"versions,omitempty"`
+	// If set, the scan lists attachments. start_key is then the object key of attachments.start_key, and prefix may be empty.
+	Attachments   *AttachmentScan `protobuf:"bytes,42,opt,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,83 @@ func (x *Scan) GetVersions() *VersionScan {
 	return nil
 }
 
+func (x *Scan) GetAttachments() *AttachmentScan {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+// AttachmentScan selects records in [start_key, end_key), which is in the keyspace of attachments. The items of its page
+// are an encoded zephyr.v1.ListAttachmentsResponse, and the resume_key is the next start_key.
+type AttachmentScan struct {
+	state                         protoimpl.MessageState `protogen:"open.v1"`
+	StartKey                      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey                        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	NamePrefix                    []byte                 `protobuf:"bytes,3,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
+	ModifiedBeforeUnixNanoseconds *int64                 `protobuf:"zigzag64,4,opt,name=modified_before_unix_nanoseconds,json=modifiedBeforeUnixNanoseconds,proto3,oneof" json:"modified_before_unix_nanoseconds,omitempty"`
+	unknownFields                 protoimpl.UnknownFields
+	sizeCache                     protoimpl.SizeCache
+}
+
+func (x *AttachmentScan) Reset() {
+	*x = AttachmentScan{}
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachmentScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachmentScan) ProtoMessage() {}
+
+func (x *AttachmentScan) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachmentScan.ProtoReflect.Descriptor instead.
+func (*AttachmentScan) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AttachmentScan) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *AttachmentScan) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *AttachmentScan) GetNamePrefix() []byte {
+	if x != nil {
+		return x.NamePrefix
+	}
+	return nil
+}
+
+func (x *AttachmentScan) GetModifiedBeforeUnixNanoseconds() int64 {
+	if x != nil && x.ModifiedBeforeUnixNanoseconds != nil {
+		return *x.ModifiedBeforeUnixNanoseconds
+	}
+	return 0
+}
+
 // GarbageScan selects the records in [start_key, end_key), which is in the keyspace of the garbage queue or, from version 5 on,
 // of the change queue. The items of its page are the encoded response of that listing, and the resume_key is the next start_key.
 type GarbageScan struct {
@@ -304,7 +383,7 @@ type GarbageScan struct {
 
 func (x *GarbageScan) Reset() {
 	*x = GarbageScan{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +395,7 @@ func (x *GarbageScan) String() string {
 func (*GarbageScan) ProtoMessage() {}
 
 func (x *GarbageScan) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +408,7 @@ func (x *GarbageScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageScan.ProtoReflect.Descriptor instead.
 func (*GarbageScan) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GarbageScan) GetStartKey() []byte {
@@ -382,7 +461,7 @@ type VersionScan struct {
 
 func (x *VersionScan) Reset() {
 	*x = VersionScan{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +473,7 @@ func (x *VersionScan) String() string {
 func (*VersionScan) ProtoMessage() {}
 
 func (x *VersionScan) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +486,7 @@ func (x *VersionScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionScan.ProtoReflect.Descriptor instead.
 func (*VersionScan) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionScan) GetStartKey() []byte {
@@ -436,7 +515,7 @@ type VersionSelector struct {
 
 func (x *VersionSelector) Reset() {
 	*x = VersionSelector{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +527,7 @@ func (x *VersionSelector) String() string {
 func (*VersionSelector) ProtoMessage() {}
 
 func (x *VersionSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +540,7 @@ func (x *VersionSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSelector.ProtoReflect.Descriptor instead.
 func (*VersionSelector) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionSelector) GetVersion() uint64 {
@@ -502,7 +581,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +593,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +606,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanPage) GetItems() []byte {
@@ -576,7 +655,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +667,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +680,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteRequest) GetRangeId() uint64 {
@@ -650,7 +729,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +741,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +754,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Write) GetKey() []byte {
@@ -805,13 +884,17 @@ type WriteArguments struct {
 	ChangeLabel   []byte           `protobuf:"bytes,20,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	// If there are any, the write deletes the change records of its key with these revisions, and leaves the key alone.
 	AcknowledgedRevisions []uint64 `protobuf:"varint,21,rep,packed,name=acknowledged_revisions,json=acknowledgedRevisions,proto3" json:"acknowledged_revisions,omitempty"`
+	// Of a put, a delete or a WriteAttachments.
+	Attachments []*AttachmentArguments `protobuf:"bytes,22,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	// If set, the write is a WriteAttachments, and leaves the object of its key alone.
+	WritesOnlyAttachments bool `protobuf:"varint,23,opt,name=writes_only_attachments,json=writesOnlyAttachments,proto3" json:"writes_only_attachments,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WriteArguments) Reset() {
 	*x = WriteArguments{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +906,7 @@ func (x *WriteArguments) String() string {
 func (*WriteArguments) ProtoMessage() {}
 
 func (x *WriteArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +919,7 @@ func (x *WriteArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArguments.ProtoReflect.Descriptor instead.
 func (*WriteArguments) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteArguments) GetIfExists() bool {
@@ -909,6 +992,122 @@ func (x *WriteArguments) GetAcknowledgedRevisions() []uint64 {
 	return nil
 }
 
+func (x *WriteArguments) GetAttachments() []*AttachmentArguments {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+func (x *WriteArguments) GetWritesOnlyAttachments() bool {
+	if x != nil {
+		return x.WritesOnlyAttachments
+	}
+	return false
+}
+
+// AttachmentArguments is a zephyr.v1.AttachmentWrite.
+type AttachmentArguments struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Action   v1.AttachmentAction    `protobuf:"varint,2,opt,name=action,proto3,enum=zephyr.v1.AttachmentAction" json:"action,omitempty"`
+	Value    []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Location []byte                 `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
+	IfAbsent bool                   `protobuf:"varint,5,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfExists bool                   `protobuf:"varint,6,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	// 0 if unconditional.
+	IfRevision      uint64 `protobuf:"varint,7,opt,name=if_revision,json=ifRevision,proto3" json:"if_revision,omitempty"`
+	EnqueuePrevious bool   `protobuf:"varint,8,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AttachmentArguments) Reset() {
+	*x = AttachmentArguments{}
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachmentArguments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachmentArguments) ProtoMessage() {}
+
+func (x *AttachmentArguments) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachmentArguments.ProtoReflect.Descriptor instead.
+func (*AttachmentArguments) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AttachmentArguments) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *AttachmentArguments) GetAction() v1.AttachmentAction {
+	if x != nil {
+		return x.Action
+	}
+	return v1.AttachmentAction(0)
+}
+
+func (x *AttachmentArguments) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *AttachmentArguments) GetLocation() []byte {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *AttachmentArguments) GetIfAbsent() bool {
+	if x != nil {
+		return x.IfAbsent
+	}
+	return false
+}
+
+func (x *AttachmentArguments) GetIfExists() bool {
+	if x != nil {
+		return x.IfExists
+	}
+	return false
+}
+
+func (x *AttachmentArguments) GetIfRevision() uint64 {
+	if x != nil {
+		return x.IfRevision
+	}
+	return 0
+}
+
+func (x *AttachmentArguments) GetEnqueuePrevious() bool {
+	if x != nil {
+		return x.EnqueuePrevious
+	}
+	return false
+}
+
 type UpdateArguments struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent for the current object.
@@ -923,7 +1122,7 @@ type UpdateArguments struct {
 
 func (x *UpdateArguments) Reset() {
 	*x = UpdateArguments{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1134,7 @@ func (x *UpdateArguments) String() string {
 func (*UpdateArguments) ProtoMessage() {}
 
 func (x *UpdateArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1147,7 @@ func (x *UpdateArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateArguments.ProtoReflect.Descriptor instead.
 func (*UpdateArguments) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateArguments) GetSelector() *VersionSelector {
@@ -992,7 +1191,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1203,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1216,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteResponse) GetWitnessEpoch() uint32 {
@@ -1047,7 +1246,8 @@ type WriteResult struct {
 	// DEADLINE_EXCEEDED (first_sent_at outside the deduplication window), RESOURCE_EXHAUSTED
 	// (shed) or UNAVAILABLE (an earlier attempt is still in flight, or the range's version is still too low).
 	Code Code `protobuf:"varint,1,opt,name=code,proto3,enum=zephyr.wire.v1.Code" json:"code,omitempty"`
-	// Set for a successful put, and for a delete that has added a marker.
+	// Set for a successful put, for a delete that has added a marker, and for a WriteAttachments that has put one.
+	// After a failed condition of an attachment, it is the index of that attachment plus 1.
 	Version                 uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	ModifiedUnixNanoseconds int64  `protobuf:"varint,3,opt,name=modified_unix_nanoseconds,json=modifiedUnixNanoseconds,proto3" json:"modified_unix_nanoseconds,omitempty"`
 	// The stored value that the write returns: the replaced one, or the new one of an Update.
@@ -1067,7 +1267,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1279,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1292,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteResult) GetCode() Code {
@@ -1168,7 +1368,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
 	"\fshed_indexes\x18\x03 \x03(\rR\vshedIndexes\x12,\n" +
-	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\x85\x02\n" +
+	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\xc7\x02\n" +
 	"\x04Scan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
@@ -1176,7 +1376,15 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\tmax_items\x18\x04 \x01(\rR\bmaxItems\x12!\n" +
 	"\fsummary_only\x18\x05 \x01(\bR\vsummaryOnly\x121\n" +
 	"\x05queue\x18( \x01(\v2\x1b.zephyr.wire.v1.GarbageScanR\x05queue\x127\n" +
-	"\bversions\x18) \x01(\v2\x1b.zephyr.wire.v1.VersionScanR\bversions\"\xda\x01\n" +
+	"\bversions\x18) \x01(\v2\x1b.zephyr.wire.v1.VersionScanR\bversions\x12@\n" +
+	"\vattachments\x18* \x01(\v2\x1e.zephyr.wire.v1.AttachmentScanR\vattachments\"\xda\x01\n" +
+	"\x0eAttachmentScan\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1f\n" +
+	"\vname_prefix\x18\x03 \x01(\fR\n" +
+	"namePrefix\x12L\n" +
+	" modified_before_unix_nanoseconds\x18\x04 \x01(\x12H\x00R\x1dmodifiedBeforeUnixNanoseconds\x88\x01\x01B#\n" +
+	"!_modified_before_unix_nanoseconds\"\xda\x01\n" +
 	"\vGarbageScan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12A\n" +
@@ -1218,7 +1426,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x11payload_hash_high\x18\x0e \x01(\x06R\x0fpayloadHashHigh\x12?\n" +
 	"\x1cfirst_sent_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x19firstSentUnixMilliseconds\x12\x18\n" +
-	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xab\x04\n" +
+	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xaa\x05\n" +
 	"\x0eWriteArguments\x12\x1b\n" +
 	"\tif_exists\x18\x01 \x01(\bR\bifExists\x12\x1f\n" +
 	"\vif_revision\x18\x02 \x01(\x04R\n" +
@@ -1234,10 +1442,22 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"versioning\x12F\n" +
 	"\x0edelete_version\x18\b \x01(\v2\x1f.zephyr.wire.v1.VersionSelectorR\rdeleteVersion\x12!\n" +
 	"\fchange_label\x18\x14 \x01(\fR\vchangeLabel\x125\n" +
-	"\x16acknowledged_revisions\x18\x15 \x03(\x04R\x15acknowledgedRevisionsB\x0e\n" +
+	"\x16acknowledged_revisions\x18\x15 \x03(\x04R\x15acknowledgedRevisions\x12E\n" +
+	"\vattachments\x18\x16 \x03(\v2#.zephyr.wire.v1.AttachmentArgumentsR\vattachments\x126\n" +
+	"\x17writes_only_attachments\x18\x17 \x01(\bR\x15writesOnlyAttachmentsB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
 	"\f_if_locationB\x1c\n" +
-	"\x1a_modified_unix_nanoseconds\"\xd9\x01\n" +
+	"\x1a_modified_unix_nanoseconds\"\x96\x02\n" +
+	"\x13AttachmentArguments\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x123\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x1b.zephyr.v1.AttachmentActionR\x06action\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1a\n" +
+	"\blocation\x18\x04 \x01(\fR\blocation\x12\x1b\n" +
+	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\x12\x1b\n" +
+	"\tif_exists\x18\x06 \x01(\bR\bifExists\x12\x1f\n" +
+	"\vif_revision\x18\a \x01(\x04R\n" +
+	"ifRevision\x12)\n" +
+	"\x10enqueue_previous\x18\b \x01(\bR\x0fenqueuePrevious\"\xd9\x01\n" +
 	"\x0fUpdateArguments\x12;\n" +
 	"\bselector\x18\x01 \x01(\v2\x1f.zephyr.wire.v1.VersionSelectorR\bselector\x12\x1f\n" +
 	"\blocation\x18\x02 \x01(\fH\x00R\blocation\x88\x01\x01\x12#\n" +
@@ -1274,45 +1494,51 @@ func file_zephyr_wire_v1_data_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_data_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_zephyr_wire_v1_data_proto_goTypes = []any{
-	(*ReadRequest)(nil),     // 0: zephyr.wire.v1.ReadRequest
-	(*ReadResponse)(nil),    // 1: zephyr.wire.v1.ReadResponse
-	(*Scan)(nil),            // 2: zephyr.wire.v1.Scan
-	(*GarbageScan)(nil),     // 3: zephyr.wire.v1.GarbageScan
-	(*VersionScan)(nil),     // 4: zephyr.wire.v1.VersionScan
-	(*VersionSelector)(nil), // 5: zephyr.wire.v1.VersionSelector
-	(*ScanPage)(nil),        // 6: zephyr.wire.v1.ScanPage
-	(*WriteRequest)(nil),    // 7: zephyr.wire.v1.WriteRequest
-	(*Write)(nil),           // 8: zephyr.wire.v1.Write
-	(*WriteArguments)(nil),  // 9: zephyr.wire.v1.WriteArguments
-	(*UpdateArguments)(nil), // 10: zephyr.wire.v1.UpdateArguments
-	(*WriteResponse)(nil),   // 11: zephyr.wire.v1.WriteResponse
-	(*WriteResult)(nil),     // 12: zephyr.wire.v1.WriteResult
-	(v1.Versioning)(0),      // 13: zephyr.v1.Versioning
-	(Code)(0),               // 14: zephyr.wire.v1.Code
-	(Reason)(0),             // 15: zephyr.wire.v1.Reason
+	(*ReadRequest)(nil),         // 0: zephyr.wire.v1.ReadRequest
+	(*ReadResponse)(nil),        // 1: zephyr.wire.v1.ReadResponse
+	(*Scan)(nil),                // 2: zephyr.wire.v1.Scan
+	(*AttachmentScan)(nil),      // 3: zephyr.wire.v1.AttachmentScan
+	(*GarbageScan)(nil),         // 4: zephyr.wire.v1.GarbageScan
+	(*VersionScan)(nil),         // 5: zephyr.wire.v1.VersionScan
+	(*VersionSelector)(nil),     // 6: zephyr.wire.v1.VersionSelector
+	(*ScanPage)(nil),            // 7: zephyr.wire.v1.ScanPage
+	(*WriteRequest)(nil),        // 8: zephyr.wire.v1.WriteRequest
+	(*Write)(nil),               // 9: zephyr.wire.v1.Write
+	(*WriteArguments)(nil),      // 10: zephyr.wire.v1.WriteArguments
+	(*AttachmentArguments)(nil), // 11: zephyr.wire.v1.AttachmentArguments
+	(*UpdateArguments)(nil),     // 12: zephyr.wire.v1.UpdateArguments
+	(*WriteResponse)(nil),       // 13: zephyr.wire.v1.WriteResponse
+	(*WriteResult)(nil),         // 14: zephyr.wire.v1.WriteResult
+	(v1.Versioning)(0),          // 15: zephyr.v1.Versioning
+	(v1.AttachmentAction)(0),    // 16: zephyr.v1.AttachmentAction
+	(Code)(0),                   // 17: zephyr.wire.v1.Code
+	(Reason)(0),                 // 18: zephyr.wire.v1.Reason
 }
 var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.ReadRequest.scan:type_name -> zephyr.wire.v1.Scan
-	6,  // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
-	3,  // 2: zephyr.wire.v1.Scan.queue:type_name -> zephyr.wire.v1.GarbageScan
-	4,  // 3: zephyr.wire.v1.Scan.versions:type_name -> zephyr.wire.v1.VersionScan
-	5,  // 4: zephyr.wire.v1.VersionScan.selector:type_name -> zephyr.wire.v1.VersionSelector
-	8,  // 5: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
-	9,  // 6: zephyr.wire.v1.Write.arguments:type_name -> zephyr.wire.v1.WriteArguments
-	10, // 7: zephyr.wire.v1.WriteArguments.update:type_name -> zephyr.wire.v1.UpdateArguments
-	13, // 8: zephyr.wire.v1.WriteArguments.versioning:type_name -> zephyr.v1.Versioning
-	5,  // 9: zephyr.wire.v1.WriteArguments.delete_version:type_name -> zephyr.wire.v1.VersionSelector
-	5,  // 10: zephyr.wire.v1.UpdateArguments.selector:type_name -> zephyr.wire.v1.VersionSelector
-	12, // 11: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
-	14, // 12: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
-	15, // 13: zephyr.wire.v1.WriteResult.reason:type_name -> zephyr.wire.v1.Reason
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
+	4,  // 2: zephyr.wire.v1.Scan.queue:type_name -> zephyr.wire.v1.GarbageScan
+	5,  // 3: zephyr.wire.v1.Scan.versions:type_name -> zephyr.wire.v1.VersionScan
+	3,  // 4: zephyr.wire.v1.Scan.attachments:type_name -> zephyr.wire.v1.AttachmentScan
+	6,  // 5: zephyr.wire.v1.VersionScan.selector:type_name -> zephyr.wire.v1.VersionSelector
+	9,  // 6: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
+	10, // 7: zephyr.wire.v1.Write.arguments:type_name -> zephyr.wire.v1.WriteArguments
+	12, // 8: zephyr.wire.v1.WriteArguments.update:type_name -> zephyr.wire.v1.UpdateArguments
+	15, // 9: zephyr.wire.v1.WriteArguments.versioning:type_name -> zephyr.v1.Versioning
+	6,  // 10: zephyr.wire.v1.WriteArguments.delete_version:type_name -> zephyr.wire.v1.VersionSelector
+	11, // 11: zephyr.wire.v1.WriteArguments.attachments:type_name -> zephyr.wire.v1.AttachmentArguments
+	16, // 12: zephyr.wire.v1.AttachmentArguments.action:type_name -> zephyr.v1.AttachmentAction
+	6,  // 13: zephyr.wire.v1.UpdateArguments.selector:type_name -> zephyr.wire.v1.VersionSelector
+	14, // 14: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
+	17, // 15: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
+	18, // 16: zephyr.wire.v1.WriteResult.reason:type_name -> zephyr.wire.v1.Reason
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_data_proto_init() }
@@ -1321,15 +1547,16 @@ func file_zephyr_wire_v1_data_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_error_proto_init()
-	file_zephyr_wire_v1_data_proto_msgTypes[9].OneofWrappers = []any{}
+	file_zephyr_wire_v1_data_proto_msgTypes[3].OneofWrappers = []any{}
 	file_zephyr_wire_v1_data_proto_msgTypes[10].OneofWrappers = []any{}
+	file_zephyr_wire_v1_data_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_data_proto_rawDesc), len(file_zephyr_wire_v1_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,22 @@ func (m *Scan) CheckKnownFields() error {
 	if err := m.GetVersions().CheckKnownFields(); err != nil {
 		return err
 	}
+	if err := m.GetAttachments().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *AttachmentScan) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -167,6 +183,29 @@ func (m *WriteArguments) CheckKnownFields() error {
 	if err := m.GetDeleteVersion().CheckKnownFields(); err != nil {
 		return err
 	}
+	for _, element := range m.Attachments {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *AttachmentArguments) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	switch value := m.GetAction(); value {
+	case 0, 1, 2, 3:
+	default:
+		return knownfields.NewEnumError("zephyr.wire.v1.AttachmentArguments.action", int32(value))
+	}
 	return nil
 }
 
@@ -220,7 +259,7 @@ func (m *WriteResult) CheckKnownFields() error {
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.code", int32(value))
 	}
 	switch value := m.GetReason(); value {
-	case 0, 1, 2, 3, 4, 5, 6, 7:
+	case 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.reason", int32(value))
 	}

@@ -119,31 +119,45 @@ const (
 	Reason_REASON_VERSION_EXISTS Reason = 5
 	// INVALID_ARGUMENT: the key's history has reached its limit.
 	Reason_REASON_HISTORY_LIMIT Reason = 6
-	// UNAVAILABLE: the write needs the key's history, which a restore may have yet to load. Only a leader's proposer sets it.
+	// UNAVAILABLE: the write needs the key's history or attachments, which a restore may have yet to load. Only a leader's proposer sets it.
 	Reason_REASON_RESTORE_INCOMPLETE Reason = 7
+	// FAILED_PRECONDITION: like the first three, for a condition of an attachment.
+	Reason_REASON_ATTACHMENT_ABSENT   Reason = 8
+	Reason_REASON_ATTACHMENT_EXISTS   Reason = 9
+	Reason_REASON_ATTACHMENT_MISMATCH Reason = 10
+	// INVALID_ARGUMENT: the key has reached its limit of attachments.
+	Reason_REASON_ATTACHMENT_LIMIT Reason = 11
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_ABSENT",
-		2: "REASON_EXISTS",
-		3: "REASON_MISMATCH",
-		4: "REASON_METADATA_LIMIT",
-		5: "REASON_VERSION_EXISTS",
-		6: "REASON_HISTORY_LIMIT",
-		7: "REASON_RESTORE_INCOMPLETE",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_ABSENT",
+		2:  "REASON_EXISTS",
+		3:  "REASON_MISMATCH",
+		4:  "REASON_METADATA_LIMIT",
+		5:  "REASON_VERSION_EXISTS",
+		6:  "REASON_HISTORY_LIMIT",
+		7:  "REASON_RESTORE_INCOMPLETE",
+		8:  "REASON_ATTACHMENT_ABSENT",
+		9:  "REASON_ATTACHMENT_EXISTS",
+		10: "REASON_ATTACHMENT_MISMATCH",
+		11: "REASON_ATTACHMENT_LIMIT",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":        0,
-		"REASON_ABSENT":             1,
-		"REASON_EXISTS":             2,
-		"REASON_MISMATCH":           3,
-		"REASON_METADATA_LIMIT":     4,
-		"REASON_VERSION_EXISTS":     5,
-		"REASON_HISTORY_LIMIT":      6,
-		"REASON_RESTORE_INCOMPLETE": 7,
+		"REASON_UNSPECIFIED":         0,
+		"REASON_ABSENT":              1,
+		"REASON_EXISTS":              2,
+		"REASON_MISMATCH":            3,
+		"REASON_METADATA_LIMIT":      4,
+		"REASON_VERSION_EXISTS":      5,
+		"REASON_HISTORY_LIMIT":       6,
+		"REASON_RESTORE_INCOMPLETE":  7,
+		"REASON_ATTACHMENT_ABSENT":   8,
+		"REASON_ATTACHMENT_EXISTS":   9,
+		"REASON_ATTACHMENT_MISMATCH": 10,
+		"REASON_ATTACHMENT_LIMIT":    11,
 	}
 )
 
@@ -315,7 +329,7 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x0fCODE_NOT_LEADER\x10\b\x12\x17\n" +
 	"\x13CODE_RANGE_MISMATCH\x10\t\x12\x1a\n" +
 	"\x16CODE_REPOSITORY_FAILED\x10\n" +
-	"*\xca\x01\n" +
+	"*\xc3\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_ABSENT\x10\x01\x12\x11\n" +
@@ -324,7 +338,12 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x15REASON_METADATA_LIMIT\x10\x04\x12\x19\n" +
 	"\x15REASON_VERSION_EXISTS\x10\x05\x12\x18\n" +
 	"\x14REASON_HISTORY_LIMIT\x10\x06\x12\x1d\n" +
-	"\x19REASON_RESTORE_INCOMPLETE\x10\aB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x19REASON_RESTORE_INCOMPLETE\x10\a\x12\x1c\n" +
+	"\x18REASON_ATTACHMENT_ABSENT\x10\b\x12\x1c\n" +
+	"\x18REASON_ATTACHMENT_EXISTS\x10\t\x12\x1e\n" +
+	"\x1aREASON_ATTACHMENT_MISMATCH\x10\n" +
+	"\x12\x1b\n" +
+	"\x17REASON_ATTACHMENT_LIMIT\x10\vB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_error_proto_rawDescOnce sync.Once

@@ -79,6 +79,8 @@ type Message struct {
 	//	*Message_ListChanges
 	//	*Message_AckChanges
 	//	*Message_ListSpans
+	//	*Message_WriteAttachments
+	//	*Message_ListAttachments
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// On a client request: another cache forwarded it, this many times.
 	HopCount uint32 `protobuf:"varint,31,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
@@ -560,6 +562,24 @@ func (x *Message) GetListSpans() *v1.ListSpansRequest {
 	return nil
 }
 
+func (x *Message) GetWriteAttachments() *v1.WriteAttachmentsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_WriteAttachments); ok {
+			return x.WriteAttachments
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetListAttachments() *v1.ListAttachmentsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ListAttachments); ok {
+			return x.ListAttachments
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
@@ -800,6 +820,14 @@ type Message_ListSpans struct {
 	ListSpans *v1.ListSpansRequest `protobuf:"bytes,49,opt,name=list_spans,json=listSpans,proto3,oneof"`
 }
 
+type Message_WriteAttachments struct {
+	WriteAttachments *v1.WriteAttachmentsRequest `protobuf:"bytes,51,opt,name=write_attachments,json=writeAttachments,proto3,oneof"`
+}
+
+type Message_ListAttachments struct {
+	ListAttachments *v1.ListAttachmentsRequest `protobuf:"bytes,52,opt,name=list_attachments,json=listAttachments,proto3,oneof"`
+}
+
 func (*Message_Error) isMessage_Body() {}
 
 func (*Message_Get) isMessage_Body() {}
@@ -890,6 +918,10 @@ func (*Message_AckChanges) isMessage_Body() {}
 
 func (*Message_ListSpans) isMessage_Body() {}
 
+func (*Message_WriteAttachments) isMessage_Body() {}
+
+func (*Message_ListAttachments) isMessage_Body() {}
+
 // Ping is a call that any node acknowledges at once.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -976,7 +1008,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xd0\x1a\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xf3\x1b\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -1033,7 +1065,9 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\vack_changes\x180 \x01(\v2\x1c.zephyr.v1.AckChangesRequestH\x00R\n" +
 	"ackChanges\x12<\n" +
 	"\n" +
-	"list_spans\x181 \x01(\v2\x1b.zephyr.v1.ListSpansRequestH\x00R\tlistSpans\x12\x1b\n" +
+	"list_spans\x181 \x01(\v2\x1b.zephyr.v1.ListSpansRequestH\x00R\tlistSpans\x12Q\n" +
+	"\x11write_attachments\x183 \x01(\v2\".zephyr.v1.WriteAttachmentsRequestH\x00R\x10writeAttachments\x12N\n" +
+	"\x10list_attachments\x184 \x01(\v2!.zephyr.v1.ListAttachmentsRequestH\x00R\x0flistAttachments\x12\x1b\n" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
 	"\vmay_be_lost\x18  \x01(\bR\tmayBeLost\x12\x1f\n" +
 	"\vis_indirect\x18! \x01(\bR\n" +
@@ -1062,52 +1096,54 @@ func file_zephyr_wire_v1_message_proto_rawDescGZIP() []byte {
 
 var file_zephyr_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_zephyr_wire_v1_message_proto_goTypes = []any{
-	(*Message)(nil),                 // 0: zephyr.wire.v1.Message
-	(*Ping)(nil),                    // 1: zephyr.wire.v1.Ping
-	(*RequestRegistration)(nil),     // 2: zephyr.wire.v1.RequestRegistration
-	(*Error)(nil),                   // 3: zephyr.wire.v1.Error
-	(*v1.GetRequest)(nil),           // 4: zephyr.v1.GetRequest
-	(*GetReply)(nil),                // 5: zephyr.wire.v1.GetReply
-	(*v1.PutRequest)(nil),           // 6: zephyr.v1.PutRequest
-	(*v1.DeleteRequest)(nil),        // 7: zephyr.v1.DeleteRequest
-	(*WriteReply)(nil),              // 8: zephyr.wire.v1.WriteReply
-	(*v1.ListRequest)(nil),          // 9: zephyr.v1.ListRequest
-	(*ListReply)(nil),               // 10: zephyr.wire.v1.ListReply
-	(*ReadRequest)(nil),             // 11: zephyr.wire.v1.ReadRequest
-	(*ReadResponse)(nil),            // 12: zephyr.wire.v1.ReadResponse
-	(*WriteRequest)(nil),            // 13: zephyr.wire.v1.WriteRequest
-	(*WriteResponse)(nil),           // 14: zephyr.wire.v1.WriteResponse
-	(*StoreBatch)(nil),              // 15: zephyr.wire.v1.StoreBatch
-	(*CheckRequest)(nil),            // 16: zephyr.wire.v1.CheckRequest
-	(*CheckResponse)(nil),           // 17: zephyr.wire.v1.CheckResponse
-	(*AnnounceRequest)(nil),         // 18: zephyr.wire.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),        // 19: zephyr.wire.v1.AnnounceResponse
-	(*InitRequest)(nil),             // 20: zephyr.wire.v1.InitRequest
-	(*InitResponse)(nil),            // 21: zephyr.wire.v1.InitResponse
-	(*WatchRouting)(nil),            // 22: zephyr.wire.v1.WatchRouting
-	(*RoutingUpdate)(nil),           // 23: zephyr.wire.v1.RoutingUpdate
-	(*Control)(nil),                 // 24: zephyr.wire.v1.Control
-	(*ControlResponse)(nil),         // 25: zephyr.wire.v1.ControlResponse
-	(*StoreRequest)(nil),            // 26: zephyr.wire.v1.StoreRequest
-	(*Route)(nil),                   // 27: zephyr.wire.v1.Route
-	(*RangeState)(nil),              // 28: zephyr.wire.v1.RangeState
-	(*v1.VerifyResponse)(nil),       // 29: zephyr.v1.VerifyResponse
-	(*v1.ExportPartResponse)(nil),   // 30: zephyr.v1.ExportPartResponse
-	(*ProbeResponse)(nil),           // 31: zephyr.wire.v1.ProbeResponse
-	(*ImportTarget)(nil),            // 32: zephyr.wire.v1.ImportTarget
-	(*RecoveryStatus)(nil),          // 33: zephyr.wire.v1.RecoveryStatus
-	(*EvidenceRequest)(nil),         // 34: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),        // 35: zephyr.wire.v1.EvidenceResponse
-	(*StoreDescription)(nil),        // 36: zephyr.wire.v1.StoreDescription
-	(*v1.ListGarbageRequest)(nil),   // 37: zephyr.v1.ListGarbageRequest
-	(*v1.AckGarbageRequest)(nil),    // 38: zephyr.v1.AckGarbageRequest
-	(*v1.UpdateRequest)(nil),        // 39: zephyr.v1.UpdateRequest
-	(*v1.GetVersionRequest)(nil),    // 40: zephyr.v1.GetVersionRequest
-	(*v1.DeleteVersionRequest)(nil), // 41: zephyr.v1.DeleteVersionRequest
-	(*v1.ListVersionsRequest)(nil),  // 42: zephyr.v1.ListVersionsRequest
-	(*v1.ListChangesRequest)(nil),   // 43: zephyr.v1.ListChangesRequest
-	(*v1.AckChangesRequest)(nil),    // 44: zephyr.v1.AckChangesRequest
-	(*v1.ListSpansRequest)(nil),     // 45: zephyr.v1.ListSpansRequest
+	(*Message)(nil),                    // 0: zephyr.wire.v1.Message
+	(*Ping)(nil),                       // 1: zephyr.wire.v1.Ping
+	(*RequestRegistration)(nil),        // 2: zephyr.wire.v1.RequestRegistration
+	(*Error)(nil),                      // 3: zephyr.wire.v1.Error
+	(*v1.GetRequest)(nil),              // 4: zephyr.v1.GetRequest
+	(*GetReply)(nil),                   // 5: zephyr.wire.v1.GetReply
+	(*v1.PutRequest)(nil),              // 6: zephyr.v1.PutRequest
+	(*v1.DeleteRequest)(nil),           // 7: zephyr.v1.DeleteRequest
+	(*WriteReply)(nil),                 // 8: zephyr.wire.v1.WriteReply
+	(*v1.ListRequest)(nil),             // 9: zephyr.v1.ListRequest
+	(*ListReply)(nil),                  // 10: zephyr.wire.v1.ListReply
+	(*ReadRequest)(nil),                // 11: zephyr.wire.v1.ReadRequest
+	(*ReadResponse)(nil),               // 12: zephyr.wire.v1.ReadResponse
+	(*WriteRequest)(nil),               // 13: zephyr.wire.v1.WriteRequest
+	(*WriteResponse)(nil),              // 14: zephyr.wire.v1.WriteResponse
+	(*StoreBatch)(nil),                 // 15: zephyr.wire.v1.StoreBatch
+	(*CheckRequest)(nil),               // 16: zephyr.wire.v1.CheckRequest
+	(*CheckResponse)(nil),              // 17: zephyr.wire.v1.CheckResponse
+	(*AnnounceRequest)(nil),            // 18: zephyr.wire.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),           // 19: zephyr.wire.v1.AnnounceResponse
+	(*InitRequest)(nil),                // 20: zephyr.wire.v1.InitRequest
+	(*InitResponse)(nil),               // 21: zephyr.wire.v1.InitResponse
+	(*WatchRouting)(nil),               // 22: zephyr.wire.v1.WatchRouting
+	(*RoutingUpdate)(nil),              // 23: zephyr.wire.v1.RoutingUpdate
+	(*Control)(nil),                    // 24: zephyr.wire.v1.Control
+	(*ControlResponse)(nil),            // 25: zephyr.wire.v1.ControlResponse
+	(*StoreRequest)(nil),               // 26: zephyr.wire.v1.StoreRequest
+	(*Route)(nil),                      // 27: zephyr.wire.v1.Route
+	(*RangeState)(nil),                 // 28: zephyr.wire.v1.RangeState
+	(*v1.VerifyResponse)(nil),          // 29: zephyr.v1.VerifyResponse
+	(*v1.ExportPartResponse)(nil),      // 30: zephyr.v1.ExportPartResponse
+	(*ProbeResponse)(nil),              // 31: zephyr.wire.v1.ProbeResponse
+	(*ImportTarget)(nil),               // 32: zephyr.wire.v1.ImportTarget
+	(*RecoveryStatus)(nil),             // 33: zephyr.wire.v1.RecoveryStatus
+	(*EvidenceRequest)(nil),            // 34: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),           // 35: zephyr.wire.v1.EvidenceResponse
+	(*StoreDescription)(nil),           // 36: zephyr.wire.v1.StoreDescription
+	(*v1.ListGarbageRequest)(nil),      // 37: zephyr.v1.ListGarbageRequest
+	(*v1.AckGarbageRequest)(nil),       // 38: zephyr.v1.AckGarbageRequest
+	(*v1.UpdateRequest)(nil),           // 39: zephyr.v1.UpdateRequest
+	(*v1.GetVersionRequest)(nil),       // 40: zephyr.v1.GetVersionRequest
+	(*v1.DeleteVersionRequest)(nil),    // 41: zephyr.v1.DeleteVersionRequest
+	(*v1.ListVersionsRequest)(nil),     // 42: zephyr.v1.ListVersionsRequest
+	(*v1.ListChangesRequest)(nil),      // 43: zephyr.v1.ListChangesRequest
+	(*v1.AckChangesRequest)(nil),       // 44: zephyr.v1.AckChangesRequest
+	(*v1.ListSpansRequest)(nil),        // 45: zephyr.v1.ListSpansRequest
+	(*v1.WriteAttachmentsRequest)(nil), // 46: zephyr.v1.WriteAttachmentsRequest
+	(*v1.ListAttachmentsRequest)(nil),  // 47: zephyr.v1.ListAttachmentsRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	3,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -1155,11 +1191,13 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	43, // 42: zephyr.wire.v1.Message.list_changes:type_name -> zephyr.v1.ListChangesRequest
 	44, // 43: zephyr.wire.v1.Message.ack_changes:type_name -> zephyr.v1.AckChangesRequest
 	45, // 44: zephyr.wire.v1.Message.list_spans:type_name -> zephyr.v1.ListSpansRequest
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	46, // 45: zephyr.wire.v1.Message.write_attachments:type_name -> zephyr.v1.WriteAttachmentsRequest
+	47, // 46: zephyr.wire.v1.Message.list_attachments:type_name -> zephyr.v1.ListAttachmentsRequest
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -1224,6 +1262,8 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_ListChanges)(nil),
 		(*Message_AckChanges)(nil),
 		(*Message_ListSpans)(nil),
+		(*Message_WriteAttachments)(nil),
+		(*Message_ListAttachments)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -241,6 +241,16 @@ func (m *Message) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Message_WriteAttachments); isSet {
+		if err := choice.WriteAttachments.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*Message_ListAttachments); isSet {
+		if err := choice.ListAttachments.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

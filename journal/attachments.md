@@ -1,0 +1,26 @@
+# Attachments
+
+A safe S3 PUT took the example gateway 8 calls and a write to one cluster-wide key, and a multipart completion took 22 and [a claim protocol](s3-multipart-claim.md).
+Both change an object together with a second record, and two keys can be in two ranges. [The manual](../docs/attachments.md) has the calls. The options below were
+compared by reading, and only the chosen ones were built.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| Is an attachment only opaque bytes? | No, it also has a `location` | A replaced part or a swept intent must free its bytes. With an opaque value the front end would read, delete and then free, and leak on a crash. Now the garbage queue does it atomically. |
+| One revision per attachment, or per write? | Per write | A retry gets its result from a deduplication record, which has one version. |
+| Under which number does a location enter the garbage queue? | A new one | Garbage is keyed by the owner and a revision. Two parts of one write share theirs, as does the object of a `Put`, so one entry would have replaced the other. |
+| How does a caller learn which condition failed? | Three new reasons, and the index in the message | The gateway must tell `NoSuchUpload` from a failed `If-None-Match`. The index takes the place of the version in the deduplication record, so its format stays. |
+| How are uploads listed without their 10,000 parts? | `name_prefix`, with a seek | A second keyspace ordered by name would double every write, and could not be split with its keys. The scan tries one step before it seeks, because most keys have one or two attachments. |
+| Is there a limit per key? | 1,000,000, counted in a head record | Customers can start any number of uploads of one key, and a key cannot be split. The price is that every attachment is read before it is written, and that the first and the last one also write the head. |
+| Where are those reads? | In the grouped lookups of the entry | A front end has an intent on nearly every PUT. Reads during the evaluation would each wait for the disk alone. |
+| Does a `WriteAttachments` announce its key to the witnesses? | No, only the constant hash of the acknowledgements | It cannot change the answer of a Get, so the cached object stays valid. |
+
+The first limit on a request's attachments was 32 KiB everywhere. A `Put` with 4,161 metadata entries takes 38 KB by itself, so that did not fit the 64 KiB of a native
+frame, and would have closed the connection. `Put` and `Delete` have 24 KiB, and an integration test sends the largest one through a proxy.
+
+## Restoring one bucket
+
+A whole restore takes the cluster back to a state that it had, and attachments need no rule. A restore of one bucket mixes two times. Suppose the backup has an intent,
+and its object was committed later. If the restore brings back the intent while that object lives, in the same bucket or under the original name, the next sweep frees the
+object's bytes without anyone having deleted it. So attachments are restored only into a bucket without objects, and those with a location only under its own name.
+For the same reason `import-unproven` does not repeat a logged `Put` that had attachments: the object would come back without the deletion of its intent.
