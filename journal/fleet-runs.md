@@ -142,5 +142,9 @@ Four calls failed during the zone's pause, 2 s after its start. The other 367 fo
 
 The monitor's echo sends each generator's 118 packets per second to random servers, which is 6% of its packets.
 
+## Run 8: a rehearsal of the full size
+
+**Question.** Does a generator of eight cores carry 60,000 calls per second with its proxy, so that 100 suffice? Do two cells with the full size's 80 million keys each have no errors when a zone is cut off in the network, which loopback cannot do? Do the import, the partition and the transfer of results work as scripted?
+
 ## Not run
 25 cells on 2 billion keys, because the runs before it had not all passed. [The benchmarks' page](../benchmarks/README.md#several-machines) has its commands. No run cut a zone off in the network: a paused process still has a kernel that acknowledges packets.

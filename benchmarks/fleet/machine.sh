@@ -104,6 +104,9 @@ inject_faults() {
   done
 }
 
+# record_phase NAME START notes that this machine has finished a phase that it began at the Unix time START.
+record_phase() { echo "$1 $2 $EPOCHREALTIME" >>"$RESULT_DIRECTORY/phases.txt"; }
+
 # wait_until COMMAND... repeats the command for up to WAIT_SECONDS.
 wait_until() {
   local deadline=$((SECONDS + WAIT_SECONDS))
@@ -128,7 +131,10 @@ import_share() {
   wait_until "$ZEPHYR" init --certs-dir "$CERTS_DIRECTORY" --stores "$(list_founders "$cell")" "${join[@]}"
   has_all_caches() { (($("$ZEPHYR" status "${connection[@]}" | grep -c '^ *cache-') >= $(tr ' +' '\n' <<<"$LAYOUT" | grep -cE 'cache|colocated') * cell_count)); }
   wait_until has_all_caches
+  record_phase start "$command_start"
+  local import_start=$EPOCHREALTIME
   "${bench[@]}" --preload-only --import --settle-timeout 10s --generator-count "$cell_count" --generator-index $((cell - 1)) "$@"
+  record_phase preload "$import_start"
 }
 
 preload_cells() {
@@ -143,19 +149,19 @@ preload_cells() {
 fetch_from_nodes() {
   local port
   for port in 7400 7410 7420; do
-    curl -sf --max-time 30 --cacert "$CERTS_DIRECTORY/ca.crt" --cert "$CERTS_DIRECTORY/admin.crt" --key "$CERTS_DIRECTORY/admin.key" \
+    curl -sf --max-time 12 --cacert "$CERTS_DIRECTORY/ca.crt" --cert "$CERTS_DIRECTORY/admin.crt" --key "$CERTS_DIRECTORY/admin.key" \
       --output "$RESULT_DIRECTORY/$port-$2" "https://$HOST:$port$1" &
   done
   wait
 }
 
-# observe_nodes NAME START SECONDS saves the metrics and a CPU profile of the local nodes.
+# observe_nodes NAME START SECONDS saves the metrics of the local nodes, and without faults a CPU profile in the first cell.
 observe_nodes() {
   sleep_until "$2"
   fetch_from_nodes /metrics "$1-before.metrics"
-  fetch_from_nodes "/debug/pprof/profile?seconds=$3" "$1.pprof"
+  ((cell > 1)) || [[ -n $FAULTS ]] || fetch_from_nodes "/debug/pprof/profile?seconds=$(($3 < 10 ? $3 - 1 : 9))" "$1.pprof"
+  sleep_until $(($2 + $3))
   fetch_from_nodes /metrics "$1-after.metrics"
-  gzip -f "$RESULT_DIRECTORY"/*.metrics
 }
 
 # run_load NAME WARMUP_SECONDS SECONDS FLAG...
@@ -164,18 +170,22 @@ run_load() {
   shift 3
   start=$(agree_on_time "$name" "$LEAD_SECONDS")
   if ((generator_index < 0)); then
+    observe_nodes "$name" $((start + warmup)) "$duration" &
+    local observer=$!
     inject_faults $((start + warmup))
-    ((cell > 1)) || [[ -n $FAULTS ]] || observe_nodes "$name" $((start + warmup)) "$duration"
-    sleep_until $((start + warmup + duration))
+    wait "$observer"
     return
   fi
   ((generator_index > 0)) || echo "$((start + warmup)) $((start + warmup + duration))" >"$RESULT_DIRECTORY/$name.interval"
+  local bench_start=$EPOCHREALTIME
   "${bench[@]}" --skip-preload --limits loaded-fleet --warmup "${warmup}s" --duration "${duration}s" --start-at "$start" \
     --generator-count ${#generators[@]} --generator-index "$generator_index" --result "$RESULT_DIRECTORY/$name.json.gz" "$@" \
     >/dev/null 2>"$RESULT_DIRECTORY/$name.log" || { tail -n 3 "$RESULT_DIRECTORY/$name.log" >&2 && exit 1; }
+  record_phase "$name" "$bench_start"
   ((generator_index > 0)) || "$ZEPHYR" status --events "${connection[@]}" >"$RESULT_DIRECTORY/$name.status"
 }
 
+command_start=$EPOCHREALTIME
 command=${1:?expected start, preload, run, stop or erase}
 shift
 case $command in

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"flag"
 	"math/rand/v2"
 	"net"
@@ -11,25 +10,7 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
-
-// sample describes a machine. Its counters are cumulative.
-type sample struct {
-	UnixSeconds int64  `json:"time"`
-	Roles       string `json:"roles"`
-	// The times are those of all CPUs, in seconds.
-	BusyTime  float64 `json:"busy_s"`
-	StealTime float64 `json:"steal_s"`
-	// SentPacketCount and ReceivedPacketCount are those of each interface but loopback.
-	SentPacketCount     map[string]uint64 `json:"sent"`
-	ReceivedPacketCount map[string]uint64 `json:"received"`
-	// DroppedPacketCount counts the packets for which an interface or a UDP socket had no buffer.
-	DroppedPacketCount float64 `json:"dropped"`
-	// EchoMicroseconds has the round trips that have ended since the previous sample.
-	EchoMicroseconds []int64 `json:"echo_us"`
-}
 
 // An echo packet is its kind and the sender's time.
 const (
@@ -80,35 +61,6 @@ func (e *echoService) takeRoundTrips() (roundTrips []int64) {
 	return roundTrips
 }
 
-func readSample() (*sample, error) {
-	self, err := procfs.Self()
-	if err != nil {
-		return nil, err
-	}
-	system, err := procfs.NewDefaultFS()
-	if err != nil {
-		return nil, err
-	}
-	stat, statError := system.Stat()
-	devices, deviceError := self.NetDev()
-	protocols, protocolError := self.Snmp()
-	if err := errors.Join(statError, deviceError, protocolError); err != nil {
-		return nil, err
-	}
-	cpu := stat.CPUTotal
-	s := &sample{
-		UnixSeconds: time.Now().Unix(), BusyTime: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, StealTime: cpu.Steal,
-		SentPacketCount: map[string]uint64{}, ReceivedPacketCount: map[string]uint64{}, DroppedPacketCount: *protocols.Udp.RcvbufErrors,
-	}
-	for name, device := range devices {
-		if name != "lo" && device.TxPackets > 0 {
-			s.SentPacketCount[name], s.ReceivedPacketCount[name] = device.TxPackets, device.RxPackets
-			s.DroppedPacketCount += float64(device.TxDropped + device.RxDropped)
-		}
-	}
-	return s, nil
-}
-
 // runMonitor appends a sample to its output at the start of each second.
 func runMonitor(arguments []string) error {
 	flags := flag.NewFlagSet("monitor", flag.ContinueOnError)
@@ -133,9 +85,9 @@ func runMonitor(arguments []string) error {
 	if *peers != "" {
 		go echo.sendRequests(strings.Split(*peers, ","), *rate)
 	}
-	for {
+	for reader := newSampleReader(); ; {
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
-		s, err := readSample()
+		s, err := reader.readSample()
 		if err != nil {
 			return err
 		}

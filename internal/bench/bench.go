@@ -84,6 +84,7 @@ type benchmark struct {
 	checker *checker.Checker
 
 	preloadDuration time.Duration
+	connectedAt     time.Time
 	// check counts the checked answers of all trials.
 	check report.Check
 }
@@ -149,6 +150,7 @@ func (b *benchmark) connect(ctx context.Context, system target.Target) (err erro
 		Target: system, Workload: b.Workload, Dataset: b.dataset, Share: b.Share,
 		ThreadCount: b.ThreadCount, PreloadStreamCount: b.PreloadStreamCount, Timeout: b.Timeout, Progress: b.Progress,
 	})
+	b.connectedAt = time.Now()
 	return err
 }
 

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
+	"github.com/zephyrline/zephyr/internal/bench/driver"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/target"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
 // startProxy starts this generator's proxy, and directs the measured load to it.
@@ -26,6 +29,16 @@ func (c *cluster) startProxy(ctx context.Context, endpoints []string, certificat
 	}
 	c.proxyLogDirectory = options.LogDirectory
 	c.target.(target.Proxied).UseProxy(c.proxy.Address, c.proxy.HTTPAddress)
+	return nil
+}
+
+// saveProxyMetrics sets page to the proxy's metrics at the time at. It stays empty if the proxy does not answer.
+func (c *cluster) saveProxyMetrics(ctx context.Context, at time.Time, page *string) error {
+	if err := driver.SleepUntil(ctx, at); err != nil {
+		return err
+	}
+	body, _ := c.proxy.FetchPage(ctx, adminclient.MetricsPath)
+	*page = string(body)
 	return nil
 }
 

@@ -39,6 +39,7 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 	m := &report.Measurement{
 		Workload: load, Limits: b.Limits, StartedAt: startAt.UTC(), PreloadSeconds: b.preloadDuration.Seconds(),
 		GeneratorIndexes: []int{b.Share.Index}, GeneratorCount: b.Share.Count, Version: b.Version, Interface: b.Interface,
+		ConnectedAt: b.connectedAt,
 	}
 	measureIncrease := func(readCounter func() float64, increase *float64) func() error {
 		return func() error {
@@ -62,6 +63,10 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 	}
 	if b.cluster.proxy != nil {
 		group.Go(measureIncrease(func() float64 { return b.cluster.proxy.GetCPUTime().Seconds() }, &m.ProxyCPUSeconds))
+		group.Go(func() error { return b.cluster.saveProxyMetrics(ctx, origin, &m.ProxyMetrics[0]) })
+		group.Go(func() error {
+			return b.cluster.saveProxyMetrics(ctx, origin.Add(load.Duration.ToDuration()), &m.ProxyMetrics[1])
+		})
 	}
 	if counter, isCounter := b.cluster.target.(target.ByteCounter); isCounter {
 		group.Go(measureIncrease(func() float64 { return float64(counter.GetSentBytes()) }, &m.HTTPSentBytes))

@@ -38,7 +38,7 @@ const (
 type Config struct {
 	// Address is the proxy's native address.
 	Address string
-	// Client configures the shared client. New sets its MaxOutstanding.
+	// Client configures the shared client. New sets its MaxOutstanding and OnSample.
 	Client clientcore.Config
 	// BudgetBytes is the capacity of the memory budget of the callers' connections. It is required.
 	BudgetBytes int
@@ -66,8 +66,9 @@ func GetDefaultLoopCount() int {
 // New returns a proxy, whose client starts to watch routing.
 func New(loops []event.Loop, config Config) *Proxy {
 	config.Client.MaxOutstanding = min(clientcore.DefaultMaxOutstanding, config.BudgetBytes/budgetBytesPerCall)
-	p := &Proxy{loops: loops, address: config.Address, clusterID: config.Client.ClusterID, group: clientcore.NewGroup(loops, config.Client)}
 	factory, labels := promauto.With(config.Metrics), []string{"method"}
+	config.Client.OnSample = newStageMetrics(factory).record
+	p := &Proxy{loops: loops, address: config.Address, clusterID: config.Client.ClusterID, group: clientcore.NewGroup(loops, config.Client)}
 	calls := factory.NewCounterVec(prometheus.CounterOpts{Name: "zephyr_proxy_calls_total", Help: "Calls that the proxy has answered."}, labels)
 	failures := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "zephyr_proxy_failures_total", Help: "Calls that were shed, timed out or found the cluster unavailable.",

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +28,7 @@ type fixture struct {
 	world             *simloop.World
 	process, frontEnd *simloop.Process
 	proxy             *proxy.Proxy
+	metrics           *prometheus.Registry
 	client            *clientcore.Client
 	// senders has, for each cache, the connections on which it has received calls.
 	senders map[string]map[event.Conn]bool
@@ -39,12 +41,12 @@ func echoKey(cache string, request *wire.Message) *wire.Message {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, world: simloop.NewWorld(1), senders: map[string]map[event.Conn]bool{}, respond: echoKey}
+	f := &fixture{t: t, world: simloop.NewWorld(1), senders: map[string]map[event.Conn]bool{}, respond: echoKey, metrics: prometheus.NewRegistry()}
 	f.startCache("a")
 	f.startCache("b")
 	f.process = f.world.StartProcess("proxy")
 	f.proxy = proxy.New([]event.Loop{f.process.Loop, f.process.AddLoop()}, proxy.Config{
-		Client: clientcore.Config{CacheAddresses: []string{"a"}}, BudgetBytes: budgetBytes,
+		Client: clientcore.Config{CacheAddresses: []string{"a"}}, BudgetBytes: budgetBytes, Metrics: f.metrics,
 	})
 	for index, loop := range f.process.GetLoops() {
 		loop.Listen(rpc.Serve(f.proxy.Handlers()[index]))
@@ -190,4 +192,32 @@ func TestProxyWithoutAnyConnectionIsBypassedUntilItHasOne(t *testing.T) {
 	setBlocked(false)
 	runGets(15 * time.Second)
 	assert.Equal(t, 1, f.frontEnd.CountConnections())
+}
+
+func TestSampledStagesShowTheTimeOfARetry(t *testing.T) {
+	const retryDelay = 100 * time.Millisecond
+	f, attemptCount := newFixture(t), 0
+	f.respond = func(cache string, request *wire.Message) *wire.Message {
+		if attemptCount++; attemptCount%2 == 0 {
+			return echoKey(cache, request)
+		}
+		return rpc.WrapError(&wire.Error{Code: wire.Code_CODE_UNAVAILABLE, RetryAfterMilliseconds: uint32(retryDelay.Milliseconds())})
+	}
+	for range 16 {
+		f.startGet(&zephyrv1.GetRequest{Bucket: "clips", Key: "1"}, 0)
+		f.world.RunFor(2 * time.Second)
+	}
+	families, err := f.metrics.Gather()
+	require.NoError(t, err)
+	seconds := map[string]float64{}
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == "zephyr_proxy_sampled_stage_seconds_total" {
+				seconds[metric.Label[2].GetValue()] += metric.Counter.GetValue()
+			}
+		}
+	}
+	assert.InDelta(t, 1.5*retryDelay.Seconds(), seconds["retry"], 0.6*retryDelay.Seconds())
+	assert.Positive(t, seconds["network"])
+	assert.Less(t, seconds["queue"]+seconds["network"]+seconds["store"], retryDelay.Seconds()/5)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"strings"
@@ -75,30 +76,40 @@ func (p *Proxy) Restart(ctx context.Context) error {
 	return p.waitUntilReady(ctx)
 }
 
-func (p *Proxy) waitUntilReady(ctx context.Context) error {
+// FetchPage returns the body of a successful GET request for path on the HTTP port.
+func (p *Proxy) FetchPage(ctx context.Context, path string) ([]byte, error) {
 	credentials, err := adminclient.LoadCredentials(p.options.CertificateDirectory, certs.RoleClient)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	credentials.TrustProxy(p.HTTPAddress)
 	httpClient := &http.Client{
 		Timeout: requestTimeout, Transport: &http.Transport{TLSClientConfig: credentials.GetDialConfig(p.HTTPAddress), DisableKeepAlives: true},
 	}
-	url := adminclient.GetBaseURL(p.HTTPAddress, p.options.CertificateDirectory) + adminclient.ReadinessPath
+	url := adminclient.GetBaseURL(p.HTTPAddress, p.options.CertificateDirectory) + path
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
+func (p *Proxy) waitUntilReady(ctx context.Context) (err error) {
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		if err := p.GetExitError(); err != nil {
 			return err
 		}
-		if response, err := httpClient.Do(request); err == nil {
-			_ = response.Body.Close()
-			if response.StatusCode == http.StatusOK {
-				return nil
-			}
+		if _, err = p.FetchPage(ctx, adminclient.ReadinessPath); err == nil {
+			return nil
 		}
 	}
-	return fmt.Errorf("wait for the proxy (see %s): %w", p.processes[0].logPath, ctx.Err())
+	return fmt.Errorf("wait for the proxy (see %s): %w", p.processes[0].logPath, errors.Join(ctx.Err(), err))
 }

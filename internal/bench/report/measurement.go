@@ -32,6 +32,10 @@ type Measurement struct {
 	ClientCPUSeconds float64  `json:"client_cpu_s"`
 	// ProxyCPUSeconds is that of the generators' proxies, if they have any.
 	ProxyCPUSeconds float64 `json:"proxy_cpu_s,omitempty"`
+	// ProxyMetrics has the metrics page of the generator's proxy at the start and the end of the interval. Merge ignores it.
+	ProxyMetrics [2]string `json:"proxy_metrics,omitzero"`
+	// ConnectedAt is when the generator's clients were ready. Merge ignores it.
+	ConnectedAt time.Time `json:"connected_at,omitzero"`
 	// BusyCPUSeconds is that of the generator's whole machine. Its host took StealCPUSeconds of it.
 	BusyCPUSeconds  float64 `json:"busy_cpu_s"`
 	StealCPUSeconds float64 `json:"steal_cpu_s"`

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -166,7 +167,7 @@ func (c *cacheConn) callPeer(o *Operation, ticket admission.Ticket) {
 func (c *cacheConn) startAttempt(o *Operation, ticket admission.Ticket, mayBeLost bool) *attempt {
 	now, a := c.loop.Now(), c.allocateAttempt()
 	a.attemptState, a.ticket = attemptState{cache: c, operation: o, sentAt: now, mayBeLost: mayBeLost}, ticket
-	o.sentAt, o.message.MayBeLost = now, mayBeLost
+	o.firstAttemptAt, o.sentAt, o.message.MayBeLost = cmp.Or(o.firstAttemptAt, now), now, mayBeLost
 	c.inFlightCount++
 	timeout := maxAttemptTimeout
 	if o.hasLongAttempts {

@@ -58,7 +58,9 @@ type Config struct {
 	// GetRank selects the cache at which a Get starts, in the key's order of the cell's caches. The
 	// key's writes go through rank 0.
 	GetRank int
-	Logger  *slog.Logger
+	// OnSample, if set, gets the stages of some operations that a cache has answered. Each loop of a Group calls it.
+	OnSample func(Stages)
+	Logger   *slog.Logger
 }
 
 // Client sends operations to caches. All its methods must be called on its loop.
@@ -72,6 +74,8 @@ type Client struct {
 	loop           event.Loop
 	maxOutstanding int
 	getRank        int
+	onSample       func(Stages)
+	successCount   uint
 	// outstandingCount counts the operations that are held, in flight, or waiting for credit or a retry.
 	outstandingCount int
 	longestAttempt   time.Duration
@@ -100,6 +104,7 @@ func newMember(group *Group, loop event.Loop, home homeCell, config Config) *Cli
 		loop:           loop,
 		maxOutstanding: config.MaxOutstanding,
 		getRank:        config.GetRank,
+		onSample:       config.OnSample,
 		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
 		retryBudgets:   map[uint32]*retryBudget{},
 	}
@@ -155,7 +160,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	}
 	timeout = cmp.Or(timeout, rpc.DefaultTimeout)
 	o.deadline, o.latestStart = c.loop.Now()+timeout, c.loop.Now()+timeout/creditWaitDivisor
-	o.client = c
+	o.client, o.startedAt = c, c.loop.Now()
 	c.outstandingCount++
 	c.hedgeCheck.ScheduleAfter(hedgeCheckInterval)
 	if c.proxy != nil && c.proxy.tryCall(o) {
@@ -210,6 +215,7 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	switch {
 	case failure == nil:
 		c.recordSuccess(ended)
+		c.sampleStages(ended, reply)
 		c.deliverReply(o, reply, cache.peer.Address())
 	case failure.Code == wire.Code_CODE_FAILED_PRECONDITION: // It has passed the log like any other write.
 		c.recordSuccess(ended)

@@ -32,8 +32,8 @@ type Operation struct {
 	// account is the hash of the account of the request.
 	account uint32
 	class   admission.Class
-	// sentAt is the start of the latest attempt.
-	sentAt time.Duration
+	// firstAttemptAt and sentAt are the starts of the first and the latest attempt, or 0.
+	startedAt, firstAttemptAt, sentAt time.Duration
 
 	cacheOrder
 
