@@ -12,36 +12,39 @@ import (
 // machine is the copy of one machine's RESULT_DIRECTORY.
 type machine struct {
 	name, directory string
-	// samples is not empty.
-	samples []*sample
-	phases  map[string]interval
+	samples         []*sample
+	phases          map[string]interval
 }
 
 // interval is in Unix seconds.
 type interval struct{ start, end float64 }
 
-// readMachines skips a line that a crash has cut off.
+// readMachine skips a line that a crash has cut off.
+func readMachine(directory string) *machine {
+	m := &machine{name: filepath.Base(directory), directory: directory, phases: map[string]interval{}}
+	for line := range strings.Lines(m.readOptionalFile("samples.jsonl")) {
+		if s := new(sample); json.Unmarshal([]byte(line), s) == nil {
+			m.samples = append(m.samples, s)
+		}
+	}
+	for line := range strings.Lines(m.readOptionalFile("phases.txt")) {
+		var name string
+		var phase interval
+		if _, err := fmt.Sscan(line, &name, &phase.start, &phase.end); err == nil {
+			m.phases[name] = phase
+		}
+	}
+	return m
+}
+
+// readMachines reads the subdirectories of directory that have samples.
 func readMachines(directory string) (machines []*machine, err error) {
-	paths, _ := filepath.Glob(filepath.Join(directory, "*", "samples.jsonl")) // A malformed pattern finds nothing.
-	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		m := &machine{name: filepath.Base(filepath.Dir(path)), directory: filepath.Dir(path), phases: map[string]interval{}}
-		for line := range strings.Lines(string(content)) {
-			if s := new(sample); json.Unmarshal([]byte(line), s) == nil {
-				m.samples = append(m.samples, s)
-			}
-		}
-		for line := range strings.Lines(m.readOptionalFile("phases.txt")) {
-			var name string
-			var phase interval
-			if _, err := fmt.Sscan(line, &name, &phase.start, &phase.end); err == nil {
-				m.phases[name] = phase
-			}
-		}
-		if len(m.samples) > 0 {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if m := readMachine(filepath.Join(directory, entry.Name())); len(m.samples) > 0 {
 			machines = append(machines, m)
 		}
 	}
@@ -49,6 +52,19 @@ func readMachines(directory string) (machines []*machine, err error) {
 		return nil, fmt.Errorf("no subdirectory of %q has a samples.jsonl", directory)
 	}
 	return machines, nil
+}
+
+// readRunPeriods returns the measured intervals of a generator, by the name of the run.
+func (m *machine) readRunPeriods() map[string]interval {
+	periods := map[string]interval{}
+	paths, _ := filepath.Glob(filepath.Join(m.directory, "*.interval")) // A malformed pattern finds nothing.
+	for _, path := range paths {
+		var period interval
+		if _, err := fmt.Sscan(m.readOptionalFile(filepath.Base(path)), &period.start, &period.end); err == nil {
+			periods[strings.TrimSuffix(filepath.Base(path), ".interval")] = period
+		}
+	}
+	return periods
 }
 
 // readOptionalFile returns "" for a file that the machine has not written.

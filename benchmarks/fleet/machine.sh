@@ -176,7 +176,8 @@ run_load() {
     wait "$observer"
     return
   fi
-  ((generator_index > 0)) || echo "$((start + warmup)) $((start + warmup + duration))" >"$RESULT_DIRECTORY/$name.interval"
+  echo "$((start + warmup)) $((start + warmup + duration))" >"$RESULT_DIRECTORY/$name.interval"
+  [[ ! -e $RESULT_DIRECTORY/weight.txt ]] || set -- --generator-weight "$(<"$RESULT_DIRECTORY/weight.txt")" "$@"
   local bench_start=$EPOCHREALTIME
   "${bench[@]}" --skip-preload --limits loaded-fleet --warmup "${warmup}s" --duration "${duration}s" --start-at "$start" \
     --generator-count ${#generators[@]} --generator-index "$generator_index" --result "$RESULT_DIRECTORY/$name.json.gz" "$@" \
@@ -185,13 +186,27 @@ run_load() {
   ((generator_index > 0)) || "$ZEPHYR" status --events "${connection[@]}" >"$RESULT_DIRECTORY/$name.status"
 }
 
+# balance_generators NAME sets the weights of later runs from the steal during the run NAME.
+balance_generators() {
+  local prefix=zephyr-fleet/$1-capacity/ capacity total
+  ((generator_index >= 0)) || return 0
+  capacity=$("$FLEET" capacity "$RESULT_DIRECTORY" "$1")
+  wait_until "$ZEPHYR" put "$prefix$generator_index" --size "$capacity" "${connection[@]}" >/dev/null
+  sum_capacities() {
+    "$ZEPHYR" list "$prefix" "${connection[@]}" | awk -v count=${#generators[@]} '{ sum += $2 } END { if (NR < count) exit 1; print sum }'
+  }
+  total=$(wait_until sum_capacities)
+  awk "BEGIN { print $capacity * ${#generators[@]} / $total }" >"$RESULT_DIRECTORY/weight.txt"
+}
+
 command_start=$EPOCHREALTIME
-command=${1:?expected start, preload, run, stop or erase}
+command=${1:?expected start, preload, run, balance, stop or erase}
 shift
 case $command in
 start) start_nodes ;;
 preload) preload_cells "$@" ;;
 run) run_load "$@" ;;
+balance) balance_generators "$@" ;;
 stop) signal_processes KILL . ;;
 erase) signal_processes KILL . && sleep 1 && rm -rf "$DATA_DIRECTORY/store" "$DATA_DIRECTORY/witness" ;;
 *) echo "unknown command $command" >&2 && exit 2 ;;

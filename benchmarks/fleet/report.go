@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,14 +28,15 @@ func runReport(arguments []string, output io.Writer) error {
 	writeSetupPhase(output, "preload", machines)
 	var runs []*run
 	var failures []error
+	periods := map[string]interval{}
 	for _, m := range machines {
-		paths, _ := filepath.Glob(filepath.Join(m.directory, "*.interval")) // A malformed pattern finds nothing.
-		for _, path := range paths {
-			if r, err := readRun(path, m, machines); err != nil {
-				failures = append(failures, err)
-			} else {
-				runs = append(runs, r)
-			}
+		maps.Copy(periods, m.readRunPeriods())
+	}
+	for name, period := range periods {
+		if r, err := readRun(name, period, machines); err != nil {
+			failures = append(failures, err)
+		} else {
+			runs = append(runs, r)
 		}
 	}
 	slices.SortFunc(runs, func(a, b *run) int { return cmp.Compare(a.period.start, b.period.start) })

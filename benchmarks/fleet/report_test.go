@@ -65,3 +65,9 @@ func TestQuantileIsInterpolatedWithinItsBucket(t *testing.T) {
 func TestReportOfAnEmptyDirectoryNamesWhatIsMissing(t *testing.T) {
 	require.ErrorContains(t, runReport([]string{t.TempDir()}, io.Discard), "samples.jsonl")
 }
+
+func TestCapacityFallsWithSteal(t *testing.T) {
+	for steal, expected := range map[float64]int{0: 100, 0.8: 100, 1.5: 56, 3: minCapacityPercent} {
+		assert.InDelta(t, expected, getCapacityPercent(&usage{Cores: 4, Steal: steal}), 1, "steal %v", steal)
+	}
+}

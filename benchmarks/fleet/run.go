@@ -26,8 +26,8 @@ type run struct {
 	Stages map[string][2]stageMeans `json:"stages_ms,omitempty"`
 	// Counters has the rise of some counters of all servers.
 	Counters map[string]uint64 `json:"counters"`
-	Rankings []*ranking         `json:"rankings"`
-	Result   *report.Result     `json:"result"`
+	Rankings []*ranking        `json:"rankings"`
+	Result   *report.Result    `json:"result"`
 }
 
 // counterPrefixes selects run.Counters.
@@ -37,11 +37,8 @@ var counterPrefixes = []string{
 	"zephyr_transport_missed_datagrams_total",
 }
 
-func readRun(intervalPath string, first *machine, machines []*machine) (*run, error) {
-	r := &run{Name: strings.TrimSuffix(filepath.Base(intervalPath), ".interval")}
-	if _, err := fmt.Sscan(first.readOptionalFile(filepath.Base(intervalPath)), &r.period.start, &r.period.end); err != nil {
-		return nil, fmt.Errorf("read %s: %w", intervalPath, err)
-	}
+func readRun(name string, period interval, machines []*machine) (*run, error) {
+	r := &run{Name: name, period: period}
 	if err := r.addGenerators(machines); err != nil {
 		return nil, fmt.Errorf("run %s: %w", r.Name, err)
 	}

@@ -134,6 +134,7 @@ func (f *benchFlags) addGeneratorFlags(command *cobra.Command) {
 	flags.Var((*positiveCount)(&f.options.ThreadCount), "threads", "event loops of the generator (default: nine tenths of its CPUs for native, otherwise three quarters)")
 	flags.Var((*positiveCount)(&f.options.Share.Count), "generator-count", "number of generator processes that share the run")
 	flags.IntVar(&f.options.Share.Index, "generator-index", 0, "index of this generator, from 0")
+	flags.Float64Var(&f.options.RateWeight, "generator-weight", 1, "multiply this generator's share of the rate; the weights of a run must average 1")
 	flags.StringVar(&f.startAt, "start-at", "", "start the warm-up at `TIME`, in RFC 3339 or Unix seconds")
 	flags.StringVar(&f.profilePath, "cpu-profile", "", "write a CPU profile of the generator to `FILE`")
 	command.MarkFlagsMutuallyExclusive("local", "generator-count")
@@ -230,6 +231,8 @@ func (f *benchFlags) parseRunFlags() (err error) {
 		return fmt.Errorf("--ranges is %d, but the run has only %d preloaded keys", options.RangeCount, options.Workload.CountPreloadedKeys())
 	case share.Index < 0 || share.Index >= share.Count:
 		return fmt.Errorf("--generator-index is %d, expected 0 to %d", share.Index, share.Count-1)
+	case !(options.RateWeight > 0 && options.RateWeight <= float64(share.Count)) || share.Count == 1 && options.RateWeight != 1:
+		return fmt.Errorf("--generator-weight is %v, expected a positive weight with which %d generators can average 1", options.RateWeight, share.Count)
 	case share.Count > options.Workload.ClientCount:
 		return fmt.Errorf("--generator-count is %d, but the run has only %d clients", share.Count, options.Workload.ClientCount)
 	case share.Count > 1 && options.StartAt.IsZero() && !options.PreloadOnly:

@@ -62,6 +62,8 @@ type Options struct {
 	// start of the warm-up. The zero time means as soon as possible.
 	Share   keyspace.Share
 	StartAt time.Time
+	// RateWeight is that of driver.Config.
+	RateWeight float64
 	// ImportsPreload loads the keys as "zephyr import" does, instead of by puts.
 	ImportsPreload bool
 	// ThreadCount, PreloadStreamCount and Timeout are those of driver.Config.
@@ -147,7 +149,7 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 
 func (b *benchmark) connect(ctx context.Context, system target.Target) (err error) {
 	b.driver, err = driver.New(ctx, driver.Config{
-		Target: system, Workload: b.Workload, Dataset: b.dataset, Share: b.Share,
+		Target: system, Workload: b.Workload, Dataset: b.dataset, Share: b.Share, RateWeight: b.RateWeight,
 		ThreadCount: b.ThreadCount, PreloadStreamCount: b.PreloadStreamCount, Timeout: b.Timeout, Progress: b.Progress,
 	})
 	b.connectedAt = time.Now()

@@ -31,6 +31,8 @@ type Config struct {
 	Dataset  keyspace.Dataset
 	// Share is this process's part of the clients, the rates, the preload and the written keys.
 	Share keyspace.Share
+	// RateWeight, unless it is 0, multiplies the share of the rates.
+	RateWeight float64
 	// ThreadCount limits the number of workers. 0 selects most of the CPUs.
 	ThreadCount int
 	// PreloadStreamCount is the number of ascending sequences that the preload writes at once.

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -121,7 +122,7 @@ func (d *Driver) newGenerator(w *worker, trial Trial, results *collector) *gener
 	for _, other := range d.workers {
 		clientCount += len(other.clients)
 	}
-	rateShare := float64(len(w.clients)) / float64(clientCount*g.share.Count)
+	rateShare := cmp.Or(d.config.RateWeight, 1) * float64(len(w.clients)) / float64(clientCount*g.share.Count)
 	for index, class := range d.classes {
 		start, stop := -load.Warmup, load.Duration
 		if class.Start != nil {
