@@ -265,11 +265,12 @@ func (b *benchmark) finishChecking(ctx context.Context, measurement *report.Meas
 	check := &measurement.Check
 	if !b.SkipReadBack {
 		var err error
-		if check.ReadBackKeyCount, check.AddedKeyCount, err = b.driver.ReadBack(ctx, b.checker); err != nil {
+		if check.ReadBackKeyCount, err = b.driver.ReadBack(ctx, b.checker); err != nil {
 			measurement.Failures = append(measurement.Failures, err.Error())
 		}
 	}
 	check.OperationCount += check.ReadBackKeyCount
+	check.AddedKeyCount = b.checker.CountAddedKeys()
 	check.ViolationCounts, check.ViolationExamples = b.checker.GetViolations()
 	measurement.Failures = append(measurement.Failures, b.cluster.getCrashes()...)
 }

@@ -100,6 +100,20 @@ func (c *Checker) GetWrittenKeys(stream keyspace.Share) iter.Seq[keyspace.Key] {
 	}
 }
 
+// CountAddedKeys returns the keys that the run has created, less those that it has deleted. A write without a
+// known outcome counts as a deletion if it is one, and otherwise not at all.
+func (c *Checker) CountAddedKeys() (count int64) {
+	for key := range c.GetWrittenKeys(keyspace.Share{Count: 1}) {
+		switch state := c.table.get(key.GetID()); {
+		case key.IsPreloaded() && state.mayBeDeleted:
+			count--
+		case !key.IsPreloaded() && !state.mayBeDeleted && state.version != 0:
+			count++
+		}
+	}
+	return count
+}
+
 func (c *Checker) report(kind Kind, format string, arguments ...any) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

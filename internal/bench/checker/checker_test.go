@@ -278,3 +278,18 @@ func BenchmarkGet(b *testing.B) {
 		s.get(value)
 	}
 }
+
+func TestAddedKeysAreCountedWithoutReadingThem(t *testing.T) {
+	s := newScript(t, "{seq:8}", 10)
+	account := s.config.Dataset[0].GetAccount(0)
+	s.put(OutcomeApplied, 5)
+	require.Zero(t, s.CountAddedKeys(), "after an overwrite")
+	s.delete(OutcomeApplied)
+	require.EqualValues(t, -1, s.CountAddedKeys())
+	for _, outcome := range []Outcome{OutcomeApplied, OutcomeRefused, OutcomeApplied, OutcomeApplied, OutcomeApplied} {
+		s.key = account.AllocateKey()
+		s.put(outcome, 6)
+	}
+	s.delete(OutcomeApplied)
+	require.EqualValues(t, 2, s.CountAddedKeys())
+}

@@ -80,21 +80,15 @@ func (d *Driver) putKeys(ctx context.Context) error {
 }
 
 // ReadBack checks every key that the run wrote, and a sample of the preloaded keys. It returns
-// the number of keys that it read, and by how many keys the run has grown the dataset.
-func (d *Driver) ReadBack(ctx context.Context, check *checker.Checker) (readCount uint64, addedKeyCount int64, err error) {
-	var growth atomic.Int64
+// the number of keys that it read.
+func (d *Driver) ReadBack(ctx context.Context, check *checker.Checker) (readCount uint64, err error) {
 	newJob := func(name string, getKeys func(keyspace.Share) iter.Seq[keyspace.Key]) *bulkJob {
 		send := func(client target.Client, key keyspace.Key, _ *timestamppb.Timestamp, done func(*wire.Error)) {
 			read := check.BeginRead(key)
 			request := &zephyrv1.GetRequest{Bucket: key.GetBucket(), Key: key.GetText()}
 			client.Get(request, d.config.Timeout, func(reply *wire.GetReply, failure *wire.Error) {
 				if failure == nil {
-					exists := check.EndRead(read, reply.GetValue()) != 0
-					if exists && !key.IsPreloaded() {
-						growth.Add(1)
-					} else if !exists && key.IsPreloaded() {
-						growth.Add(-1)
-					}
+					check.EndRead(read, reply.GetValue())
 				}
 				done(failure)
 			})
@@ -103,11 +97,10 @@ func (d *Driver) ReadBack(ctx context.Context, check *checker.Checker) (readCoun
 	}
 	written := newJob("read-back of written keys", check.GetWrittenKeys)
 	sampled := newJob("read-back of sampled keys", d.samplePreloadedKeys)
-	err = d.runBulkJob(ctx, written)
-	if addedKeyCount = growth.Load(); err == nil {
+	if err = d.runBulkJob(ctx, written); err == nil {
 		err = d.runBulkJob(ctx, sampled)
 	}
-	return written.completedCount.Load() + sampled.completedCount.Load(), addedKeyCount, err
+	return written.completedCount.Load() + sampled.completedCount.Load(), err
 }
 
 func (d *Driver) samplePreloadedKeys(stream keyspace.Share) iter.Seq[keyspace.Key] {
