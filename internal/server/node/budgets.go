@@ -68,10 +68,11 @@ func (c *Config) getBudgetDescriptors(descriptorLimit int) budgetShares {
 	return budgetShares{descriptorLimit / 8, descriptorLimit / 16, descriptorLimit / 16}
 }
 
-// getPoolBytes returns what each loop of a cache may keep for reuse, as buffers and as operations.
+// getPoolBytes returns what each loop of a cache may keep for reuse, as buffers and as operations. The buffers replace
+// most of a cache's garbage, so only a quarter of them counts as its memory.
 func (c *Config) getPoolBytes() (bufferBytes, operationBytes int) {
 	byteCount := min(int(c.MemoryBytes)/poolDivisor/c.getCacheThreadCount(), maxPoolBytes)
-	return byteCount / 4, byteCount - byteCount/4
+	return byteCount, byteCount - byteCount/4
 }
 
 // getCodeBytes counts the binary once per process.
