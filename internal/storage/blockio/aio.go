@@ -86,8 +86,8 @@ func readAsynchronously(reads []*Read) {
 	for index, read := range reads {
 		c.prepareRead(index, uint64(index), read)
 	}
-	for pendingCount := c.submitReads(len(reads)); pendingCount > 0; {
-		for _, event := range c.takeCompletions(pendingCount) {
+	for pendingCount := c.submitReads(len(reads), unix.Syscall6); pendingCount > 0; {
+		for _, event := range c.takeCompletions(pendingCount, unix.Syscall6) {
 			read := reads[event.tag]
 			read.isComplete = event.result == int64(len(read.Data))
 			pendingCount--
@@ -106,9 +106,14 @@ func (c *aioContext) prepareRead(index int, tag uint64, read *Read) *controlBloc
 	return c.pointers[index]
 }
 
+// syscallFunc is unix.Syscall6, or unix.RawSyscall6 for a call that cannot block. The runtime takes the processor from
+// the former after 20 µs, and an event loop would then wait for other threads. An aioContext is on the heap, so its
+// addresses are stable.
+type syscallFunc func(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, errno unix.Errno)
+
 // submitReads returns how many of the first count blocks the kernel has accepted.
-func (c *aioContext) submitReads(count int) int {
-	submittedCount, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.id, uintptr(count), uintptr(unsafe.Pointer(&c.pointers)))
+func (c *aioContext) submitReads(count int, syscall syscallFunc) int {
+	submittedCount, _, errno := syscall(unix.SYS_IO_SUBMIT, c.id, uintptr(count), uintptr(unsafe.Pointer(&c.pointers)), 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
@@ -116,8 +121,8 @@ func (c *aioContext) submitReads(count int) int {
 }
 
 // takeCompletions waits for minCount, or for a signal. The result is valid until the next call.
-func (c *aioContext) takeCompletions(minCount int) []completion {
-	count, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, c.id, uintptr(minCount), queueDepth, uintptr(unsafe.Pointer(&c.completions)), 0, 0)
+func (c *aioContext) takeCompletions(minCount int, syscall syscallFunc) []completion {
+	count, _, errno := syscall(unix.SYS_IO_GETEVENTS, c.id, uintptr(minCount), queueDepth, uintptr(unsafe.Pointer(&c.completions)), 0, 0)
 	if errno == unix.EINTR {
 		return nil
 	}

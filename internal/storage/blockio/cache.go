@@ -194,11 +194,24 @@ func (c *Cache) CopyBlock(destination []byte, key Key, isUse bool) bool {
 // those that are cached, or for which priority allows no space.
 func (c *Cache) Insert(firstKey Key, data []byte, priority Priority) {
 	for key := firstKey; len(data) > 0; key, data = key+1, data[BlockBytes:] {
-		// The first touch of a huge page takes milliseconds, so the copy holds a pin and not the mutex.
-		if frame := c.claimFrame(key, priority); frame != 0 {
-			copy(c.getBlock(frame)[:], data)
-			c.headers[frame].state.Store(isReadable)
-		}
+		c.mutex.Lock()
+		c.insertAndUnlock(key, data, priority)
+	}
+}
+
+// TryInsert is like Insert, but omits blocks instead of waiting for the mutex, whose holder may be preempted for milliseconds.
+func (c *Cache) TryInsert(firstKey Key, data []byte, priority Priority) {
+	for key := firstKey; len(data) > 0 && c.mutex.TryLock(); key, data = key+1, data[BlockBytes:] {
+		c.insertAndUnlock(key, data, priority)
+	}
+}
+
+// insertAndUnlock holds a pin and not the mutex during the copy, because the first touch of a huge page takes milliseconds.
+func (c *Cache) insertAndUnlock(key Key, data []byte, priority Priority) {
+	frame := c.claimFrame(key, priority)
+	if c.mutex.Unlock(); frame != 0 {
+		copy(c.getBlock(frame)[:], data)
+		c.headers[frame].state.Store(isReadable)
 	}
 }
 
@@ -209,10 +222,8 @@ func (c *Cache) HasFreeSpace() bool {
 	return c.queues[freeQueue].length > 0 || c.touchedCount < c.frameLimit
 }
 
-// claimFrame returns a pinned frame for key that is not readable yet, or 0.
+// claimFrame returns a pinned frame for key that is not readable yet, or 0. It requires the mutex.
 func (c *Cache) claimFrame(key Key, priority Priority) Frame {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if c.findExactly(key) != 0 {
 		return 0
 	}

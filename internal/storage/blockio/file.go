@@ -2,6 +2,7 @@ package blockio
 
 import (
 	"container/list"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,9 +20,10 @@ type Disk struct {
 
 	readCount, readBytes atomic.Int64
 
-	// mutex guards the fields below, and the mutable fields of every File.
+	// mutex guards the fields below, and the handle of every File. A ReadQueue never takes it, because its event loop
+	// would wait for as long as the holder is preempted.
 	mutex sync.Mutex
-	// openFiles has each *File with a handle, the most recently used first.
+	// openFiles has each *File with a handle. It is a clock, whose hand is at the back.
 	openFiles list.List
 }
 
@@ -52,12 +54,36 @@ func (d *Disk) GetStatistics() DiskStatistics {
 type File struct {
 	Path string
 
-	// handle, descriptor and element are set while the file is open, and constant while userCount is positive.
+	// handle, descriptor and element are set while the file is open, and constant while it has users.
 	handle     vfs.File
 	descriptor uintptr
 	element    *list.Element
-	userCount  int
+	// state has the number of users, and the flags below.
+	state atomic.Uint32
 }
+
+const (
+	userCountMask = 1<<30 - 1
+	// isRecentlyUsed protects an idle file from being closed once.
+	isRecentlyUsed = 1 << 30
+	// hasDescriptor is set while the file is open and its descriptor is valid.
+	hasDescriptor = 1 << 31
+)
+
+// tryAcquireDescriptor keeps the file open until release, if it has a descriptor already.
+func (f *File) tryAcquireDescriptor() bool {
+	for {
+		state := f.state.Load()
+		if state&hasDescriptor == 0 {
+			return false
+		}
+		if f.state.CompareAndSwap(state, (state+1)|isRecentlyUsed) {
+			return true
+		}
+	}
+}
+
+func (f *File) release() { f.state.Add(math.MaxUint32) }
 
 // acquireFile keeps file open until releaseFiles.
 func (d *Disk) acquireFile(file *File) error {
@@ -79,46 +105,37 @@ func (d *Disk) acquireFile(file *File) error {
 			_ = handle.Close() // nothing was written
 		default:
 			file.handle, file.descriptor, file.element = handle, handle.Fd(), d.openFiles.PushFront(file)
-			enableDirectIO(file.descriptor)
+			if enableDirectIO(file.descriptor); file.descriptor != vfs.InvalidFd {
+				file.state.Or(hasDescriptor)
+			}
 		}
 	}
-	file.userCount++
-	d.openFiles.MoveToFront(file.element)
+	file.state.Add(1)
+	file.state.Or(isRecentlyUsed)
 	return nil
 }
 
-// tryAcquireDescriptor is like acquireFile, for a file that has a descriptor already.
-func (d *Disk) tryAcquireDescriptor(file *File) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if file.handle == nil || file.descriptor == vfs.InvalidFd {
-		return false
-	}
-	file.userCount++
-	d.openFiles.MoveToFront(file.element)
-	return true
-}
-
 func (d *Disk) releaseFiles(reads []*Read) {
+	for _, read := range reads {
+		read.File.release()
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, read := range reads {
-		read.File.userCount--
-	}
 	d.closeIdleFiles(d.maxOpenFiles)
 }
 
-// closeIdleFiles closes the least recently used files that exceed maxOpenFiles.
+// closeIdleFiles closes the files that exceed maxOpenFiles, and prefers those without a recent use.
 func (d *Disk) closeIdleFiles(maxOpenFiles int) {
-	for element := d.openFiles.Back(); element != nil && d.openFiles.Len() > maxOpenFiles; {
-		file := element.Value.(*File)
-		element = element.Prev()
-		d.closeIfIdle(file)
+	for remainingCount := 2 * d.openFiles.Len(); remainingCount > 0 && d.openFiles.Len() > maxOpenFiles; remainingCount-- {
+		file := d.openFiles.Back().Value.(*File)
+		if d.openFiles.MoveToFront(file.element); file.state.And(^uint32(isRecentlyUsed))&isRecentlyUsed == 0 {
+			d.closeIfIdle(file)
+		}
 	}
 }
 
 func (d *Disk) closeIfIdle(file *File) {
-	if file.handle != nil && file.userCount == 0 {
+	if state := file.state.Load(); file.handle != nil && state&userCountMask == 0 && file.state.CompareAndSwap(state, 0) {
 		_ = file.handle.Close() // nothing was written
 		d.openFiles.Remove(file.element)
 		file.handle, file.element = nil, nil

@@ -74,6 +74,7 @@ type cursor struct {
 	watch *spanWatch
 	// firstSkipped is the first of the deleted keys that the cursor is passing.
 	firstSkipped, valueBuffer []byte
+	loader                    table.PageLoader
 	err                       error
 }
 
@@ -85,7 +86,7 @@ func (e *Engine) newCursor(memTables []memtable.View, t tree, span storage.Span,
 	*c = cursor{
 		damage: &e.damage, span: span, remainingSkips: cmp.Or(options.MaxSkipCount, -1),
 		remainingSkipBytes: max(options.MaxSkipCount*skippedBytesPerCost, minSkipBytes),
-		sources:            c.sources[:0], ordered: c.ordered[:0], firstSkipped: c.firstSkipped, valueBuffer: c.valueBuffer,
+		sources:            c.sources[:0], ordered: c.ordered[:0], firstSkipped: c.firstSkipped, valueBuffer: c.valueBuffer, loader: c.loader,
 	}
 	for _, view := range memTables {
 		s := c.addSource(true)
@@ -148,6 +149,7 @@ func (c *cursor) seekSources(target []byte) {
 	}
 	if !c.isStarted {
 		c.isStarted = true
+		c.loadFirstPages(target)
 		for _, s := range c.sources {
 			s.seek(target)
 			c.ordered = slices.Insert(c.ordered, 0, s)
@@ -160,6 +162,19 @@ func (c *cursor) seekSources(target []byte) {
 		c.ordered[0].seek(target)
 		c.restoreOrder(0)
 	}
+}
+
+// loadFirstPages overlaps the disk reads and the misses of the CPU's caches that the first seek causes in all runs.
+func (c *cursor) loadFirstPages(target []byte) {
+	for _, s := range c.sources {
+		if !s.isMemTable {
+			s.run.prepareSeek(target)
+		}
+	}
+	for _, s := range c.sources {
+		c.loader.AddIterator(&s.run.pages)
+	}
+	c.loader.LoadPages()
 }
 
 // restoreOrder moves the source at index, whose key has changed, to its position. After an error no

@@ -15,6 +15,9 @@ type readBatch struct {
 	pending     []*storage.Lookup
 	fileLookups []table.Lookup
 	keys        []memtable.HashedKey
+	// engine and done are set while the batch is in a readQueue, which calls finishQueued. That is bound once.
+	engine             *Engine
+	done, finishQueued func(buffer []byte)
 }
 
 var readBatchPool = sync.Pool{New: func() any { return new(readBatch) }}
@@ -91,7 +94,7 @@ func (b *readBatch) searchMemTables(tables []*memTable, lookups []storage.Lookup
 }
 
 func (b *readBatch) release() {
-	b.version = nil
+	b.version, b.engine, b.done = nil, nil, nil
 	clear(b.pending)
 	clear(b.fileLookups)
 	clear(b.keys)

@@ -22,8 +22,13 @@ func (e *Engine) NewReadQueue() (storage.ReadQueue, error) {
 
 func (q readQueue) StartGet(lookups []storage.Lookup, buffer []byte, done func(buffer []byte)) {
 	b, buffer := q.engine.startReadBatch(lookups, buffer)
-	q.ReadQueue.StartGet(b.fileLookups, buffer, func(buffer []byte) {
-		q.engine.finishReadBatch(b)
-		done(buffer)
-	})
+	if b.finishQueued == nil {
+		b.finishQueued = func(buffer []byte) {
+			e, done := b.engine, b.done
+			e.finishReadBatch(b)
+			done(buffer)
+		}
+	}
+	b.engine, b.done = q.engine, done
+	q.ReadQueue.StartGet(b.fileLookups, buffer, b.finishQueued)
 }

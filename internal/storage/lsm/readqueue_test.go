@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -78,6 +79,15 @@ func TestReadQueueReadsOpenFiles(t *testing.T) {
 		runBatches(t, queue, lookups, 8)
 	}
 	require.Greater(t, e.files.GetStatistics().ReadCount, readCount+20)
+
+	// A backlog beyond the queue's depth, or the largest batch, is not left to Get.
+	for _, batchSize := range []int{50, 2000} {
+		require.Eventually(t, func() bool {
+			lookups := drawLookups(2000)
+			runBatches(t, queue, lookups, batchSize)
+			return len(slices.DeleteFunc(lookups, func(lookup storage.Lookup) bool { return lookup.IsDone })) < 200
+		}, time.Minute, time.Millisecond)
+	}
 }
 
 func TestReadQueueLeavesDamageToGet(t *testing.T) {

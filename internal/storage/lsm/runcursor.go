@@ -43,6 +43,27 @@ func (c *runCursor) seek(target []byte) []byte {
 	if c.encoded != nil && c.records.SeekGE(target) {
 		return c.checkEnd()
 	}
+	if target = c.openExtent(target); target == nil {
+		return nil
+	}
+	if !c.loadPage(c.pages.Seek(target)) {
+		return c.openNextExtent()
+	}
+	if !c.records.SeekGE(target) {
+		return c.nextPage()
+	}
+	return c.checkEnd()
+}
+
+// prepareSeek precedes the first seek, which has the same target.
+func (c *runCursor) prepareSeek(target []byte) {
+	if target = c.openExtent(target); target != nil {
+		c.pages.PrepareSeek(target)
+	}
+}
+
+// openExtent moves to the first extent that ends after target. It returns its lowest key from target on, or nil at the end.
+func (c *runCursor) openExtent(target []byte) []byte {
 	if count := searchExtents(c.extents, target); count > 0 {
 		c.close()
 		c.extents = c.extents[count:]
@@ -55,14 +76,7 @@ func (c *runCursor) seek(target []byte) []byte {
 		c.end = storage.GetMinKey(e.End, c.spanEnd)
 		c.pages.Open(e.file.File, c.end, c.options)
 	}
-	target = storage.GetMaxKey(target, e.Start)
-	if !c.loadPage(c.pages.Seek(target)) {
-		return c.openNextExtent()
-	}
-	if !c.records.SeekGE(target) {
-		return c.nextPage()
-	}
-	return c.checkEnd()
+	return storage.GetMaxKey(target, e.Start)
 }
 
 func (c *runCursor) next() []byte {

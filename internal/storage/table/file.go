@@ -185,7 +185,7 @@ func (f *File) readFrame(blocks extent, visit func(frame)) error {
 	data := buffer.Bytes
 	err := f.readBlocks(blocks.start, data)
 	if err == nil {
-		err = f.admitFrame(blocks.start, data)
+		err = f.admitFrame(blocks.start, data, false)
 	}
 	if err == nil {
 		visit(data)
@@ -205,16 +205,16 @@ func (f *File) verifyFrame(start uint32, data frame) error {
 	return nil
 }
 
-// admitFrame verifies a frame from the disk, and keeps it in memory.
-func (f *File) admitFrame(start uint32, data frame) error {
+// admitFrame verifies a frame from the disk, and keeps it in memory. With isOnLoop it may omit a block instead of waiting.
+func (f *File) admitFrame(start uint32, data frame, isOnLoop bool) error {
 	if err := f.verifyFrame(start, data); err != nil {
 		return err
 	}
 	switch {
-	case start < f.indexStart:
-		f.store.cache.Insert(f.getCacheKey(start), data, blockio.Probation)
+	case start < f.rootStart && isOnLoop:
+		f.store.cache.TryInsert(f.getCacheKey(start), data, f.getPriority(start))
 	case start < f.rootStart:
-		f.store.cache.Insert(f.getCacheKey(start), data, f.getIndexPriority(start))
+		f.store.cache.Insert(f.getCacheKey(start), data, f.getPriority(start))
 	case !bytes.HasSuffix(data, f.appendTrailer(nil)):
 		return f.wrapError(start, errOtherMetadata)
 	default:
@@ -224,12 +224,15 @@ func (f *File) admitFrame(start uint32, data frame) error {
 	return nil
 }
 
-// getIndexPriority takes a block of the index or of the filter.
-func (f *File) getIndexPriority(block uint32) blockio.Priority {
-	if block >= f.filterStart {
+// getPriority takes a block that a request has read.
+func (f *File) getPriority(block uint32) blockio.Priority {
+	switch {
+	case block >= f.filterStart:
 		return blockio.Filter
+	case block >= f.indexStart:
+		return blockio.Essential
 	}
-	return blockio.Essential
+	return blockio.Probation
 }
 
 func (f *File) setRoot(encoded []byte) {

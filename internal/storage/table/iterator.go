@@ -39,6 +39,10 @@ type PageIterator struct {
 	// readAheadCount is the number of blocks of the next disk read.
 	readAheadCount uint32
 
+	// preparedStart is the page that PrepareSeek has found, if isPrepared is set.
+	preparedStart uint32
+	isPrepared    bool
+
 	// boundKey is the last argument of IsPageBelow, and boundStart its page.
 	boundKey   []byte
 	boundStart uint32
@@ -63,11 +67,14 @@ func (it *PageIterator) Close() {
 // Seek moves to the only page that may have key, or to the first if key is below it. All keys of
 // the page may be below key, and those of the next page are above it.
 func (it *PageIterator) Seek(key []byte) ([]byte, error) {
-	start, err := it.file.findStartBlock(key)
-	if err != nil {
-		return nil, err
+	start := it.preparedStart
+	if !it.isPrepared {
+		var err error
+		if start, err = it.file.findStartBlock(key); err != nil {
+			return nil, err
+		}
 	}
-	if it.current != nil && start == it.currentStart {
+	if it.isPrepared = false; it.current != nil && start == it.currentStart {
 		return it.current.getPayload(), nil
 	}
 	if it.current != nil && start != it.nextStart && !it.isBulk() {
@@ -75,6 +82,48 @@ func (it *PageIterator) Seek(key []byte) ([]byte, error) {
 		it.readAheadCount = 1
 	}
 	return it.moveToBlock(start)
+}
+
+// PrepareSeek is the first step of the first Seek after Open, which must follow with the same key and reports any error.
+func (it *PageIterator) PrepareSeek(key []byte) {
+	start, err := it.file.findStartBlock(key)
+	if it.preparedStart, it.isPrepared = start, err == nil; it.isPrepared {
+		it.file.store.cache.PrefetchKey(it.file.getCacheKey(start))
+	}
+}
+
+// PageLoader overlaps the first reads of the iterators of one scan. One submission to the disk costs about as much CPU as five reads.
+type PageLoader struct {
+	iterators []*PageIterator
+	reads     []blockio.Read
+}
+
+// AddIterator follows PrepareSeek. The reads of a bulk scan are left to it, because together they would delay requests.
+func (l *PageLoader) AddIterator(it *PageIterator) {
+	if !it.isPrepared || it.preparedStart >= it.file.indexStart || it.isBulk() {
+		return
+	}
+	cache := it.file.store.cache
+	if frame := cache.Find(it.file.getCacheKey(it.preparedStart)); frame != 0 {
+		prefetch.BytesForRead(cache.PrefetchFrame(frame), pagePrefetchBytes)
+	} else if data, err := it.prepareWindow(extent{it.preparedStart, 1}); err == nil {
+		l.iterators, l.reads = append(l.iterators, it), append(l.reads, it.file.newRead(it.preparedStart, data))
+	}
+}
+
+// LoadPages performs the disk reads of the added iterators, which belong to one Store. Seek repeats one that fails.
+func (l *PageLoader) LoadPages() {
+	if len(l.reads) == 0 {
+		return
+	}
+	l.iterators[0].file.store.disk.ReadBatch(l.reads)
+	for index, it := range l.iterators {
+		if read := &l.reads[index]; read.Err == nil {
+			it.window = extent{it.preparedStart, uint32(len(read.Data) / blockBytes)}
+		}
+	}
+	clear(l.reads)
+	l.iterators, l.reads = l.iterators[:0], l.reads[:0]
 }
 
 // Next moves to the next page.
@@ -166,7 +215,7 @@ func (it *PageIterator) readFromDisk(start uint32) (frame, error) {
 			continue
 		}
 		if !it.isBulk() {
-			return data, it.file.admitFrame(start, data)
+			return data, it.file.admitFrame(start, data, false)
 		}
 		return data, it.file.verifyFrame(start, data)
 	}
@@ -174,23 +223,31 @@ func (it *PageIterator) readFromDisk(start uint32) (frame, error) {
 
 // fillWindow reads needed and the blocks after it.
 func (it *PageIterator) fillWindow(needed extent) error {
+	data, err := it.prepareWindow(needed)
+	if err == nil {
+		err = it.file.readBlocks(needed.start, data)
+	}
+	if err == nil {
+		it.window = extent{needed.start, uint32(len(data) / blockBytes)}
+	}
+	return err
+}
+
+// prepareWindow empties the window, and returns the memory for needed and the read-ahead.
+func (it *PageIterator) prepareWindow(needed extent) ([]byte, error) {
 	// The root proves that this is the expected file, even if the scan needs no index.
 	if err := it.file.loadRoot(); err != nil {
-		return err
+		return nil, err
 	}
 	limit := it.file.indexStart
 	if it.end != nil && it.readAheadCount > needed.count {
 		lastStart, err := it.file.findStartBlock(it.end)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		limit = min(limit, lastStart+1)
 	}
 	blockCount := max(needed.start+needed.count, min(needed.start+it.readAheadCount, limit)) - needed.start
 	it.readAheadCount = min(it.readAheadCount*readAheadGrowth, maxReadAheadBlocks)
-	err := it.file.readBlocks(needed.start, it.resetBuffer(blockCount))
-	if err == nil {
-		it.window = extent{needed.start, blockCount}
-	}
-	return err
+	return it.resetBuffer(blockCount), nil
 }

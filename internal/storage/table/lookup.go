@@ -89,6 +89,9 @@ type lookupBatch struct {
 	// readers has a cursor for each of reads, and readIndexes the read for each of blocked.
 	readers     []*cursor
 	readIndexes []int
+	// isOnLoop means that the caller must not wait for the cache's mutex.
+	isOnLoop bool
+	queuedLookups
 }
 
 var batchPool = sync.Pool{New: func() any { return &lookupBatch{} }}
@@ -109,7 +112,7 @@ func (b *lookupBatch) runLookups(lookups []Lookup, mayWait bool) {
 
 func (s *Store) acquireBatch(values []byte) *lookupBatch {
 	b := batchPool.Get().(*lookupBatch)
-	b.store, b.values = s, values
+	b.store, b.values, b.blocked, b.isOnLoop = s, values, b.blocked[:0], false
 	return b
 }
 
@@ -226,7 +229,7 @@ func (b *lookupBatch) finishReads() {
 		if read := &b.reads[index]; read.Err != nil {
 			read.Err = c.file.wrapError(c.needed.start, read.Err)
 		} else {
-			read.Err = c.file.admitFrame(c.needed.start, read.Data)
+			read.Err = c.file.admitFrame(c.needed.start, read.Data, b.isOnLoop)
 		}
 	}
 	for position, c := range b.blocked {

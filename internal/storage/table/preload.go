@@ -34,7 +34,7 @@ func (f *File) PreloadIndexes(reportWork func(byteCount int) error) error {
 			if err := f.verifyFrame(block, data); err != nil {
 				return err
 			}
-			if err := f.preloadFrame(block, data, f.getIndexPriority(block), reportWork); err != nil {
+			if err := f.preloadFrame(block, data, f.getPriority(block), reportWork); err != nil {
 				return err
 			}
 			block++

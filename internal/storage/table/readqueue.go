@@ -18,17 +18,36 @@ func (s *Store) NewReadQueue() (*ReadQueue, error) {
 // leave any lookup incomplete, and then ignore it or set Err.
 func (q *ReadQueue) StartGet(lookups []Lookup, buffer []byte, done func(buffer []byte)) {
 	b := q.store.acquireBatch(buffer)
-	b.startLookups(lookups[:min(len(lookups), readBatchSize)])
-	q.readBlocked(b, done)
+	if b.queued.Done == nil {
+		b.queued.Done = func() {
+			b.finishReads()
+			b.continueQueued()
+		}
+	}
+	b.queue, b.unstarted, b.done, b.isOnLoop = q.ReadQueue, lookups, done, true
+	b.continueQueued()
 }
 
-func (q *ReadQueue) readBlocked(b *lookupBatch, done func(buffer []byte)) {
-	if len(b.blocked) == 0 {
-		done(b.release())
+// queuedLookups is the state of a lookupBatch in a ReadQueue.
+type queuedLookups struct {
+	queue     *blockio.ReadQueue
+	queued    blockio.QueuedBatch
+	unstarted []Lookup
+	done      func(buffer []byte)
+}
+
+func (b *lookupBatch) continueQueued() {
+	for len(b.blocked) == 0 && len(b.unstarted) > 0 {
+		count := min(len(b.unstarted), readBatchSize)
+		b.startLookups(b.unstarted[:count])
+		b.unstarted = b.unstarted[count:]
+	}
+	if len(b.blocked) > 0 {
+		b.queued.Reads = b.prepareReads()
+		b.queue.Start(&b.queued)
 		return
 	}
-	q.Start(b.prepareReads(), func() {
-		b.finishReads()
-		q.readBlocked(b, done)
-	})
+	done := b.done
+	b.queue, b.unstarted, b.done = nil, nil, nil
+	done(b.release())
 }

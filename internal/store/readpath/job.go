@@ -2,7 +2,6 @@ package readpath
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -14,10 +13,12 @@ const maxPooledValueBytes = 64 << 10
 type readJob struct {
 	items []*Read
 	cost  int
+	kind  *kindQueue
 	lookupBatch
+	// The functions are bound once.
+	runOnWorker, finish func()
+	onLookedUp          func(values []byte)
 }
-
-var readJobPool = sync.Pool{New: func() any { return &readJob{} }}
 
 func (j *readJob) run(source *Source) {
 	for _, item := range j.items {
@@ -32,11 +33,10 @@ func (j *readJob) run(source *Source) {
 	}
 }
 
-func (j *readJob) recycle() {
+func (j *readJob) resetJob() {
 	clear(j.items)
 	j.items, j.cost = j.items[:0], 0
 	j.reset()
-	readJobPool.Put(j)
 }
 
 // lookupBatch joins the keys of point reads, so that their CPU cache misses and disk reads overlap. The

@@ -11,7 +11,7 @@ import (
 
 // The unit of read cost is one point lookup.
 const (
-	// maxQueuedCost bounds the reads that wait for a job.
+	// maxQueuedCost bounds the reads of each kind that wait for a job.
 	maxQueuedCost = 32 << 10
 	// maxScanCost is the most that one scan counts for.
 	maxScanCost = 256
@@ -19,6 +19,8 @@ const (
 	// ten lookups, so the reads of an iteration share a job. Jobs grow with the backlog: with a fixed
 	// size, a busy loop would cap the read rate while CPUs are idle.
 	minReadJobCost, maxReadJobCost = 64, 512
+	// maxSpareJobCount covers the jobs that run at once while the disk keeps up.
+	maxSpareJobCount = 16
 	// typicalItemBytes sizes the buffer of a page. Its first objects may be plain.
 	typicalItemBytes = 256
 )
@@ -28,32 +30,42 @@ type jobQueue struct {
 	reader *Reader
 	config *Config
 
-	queue *admission.Queue[*Read]
-	// lanes numbers the connections of the queued reads, because a backlog of replies blocks only one of them.
-	lanes     map[event.Conn]uint32
-	scans     *scanGate
-	diskQueue *loopReadQueue
-	scanCosts scanCostTable
-	// jobCount includes newJobs, which startJobs is filling. openJobs has those of them, for lookups and for scans, that are not full.
-	jobCount int
-	newJobs  []*readJob
-	openJobs [2]*readJob
-	// runningCost is that of the reads in jobs.
-	runningCost int
+	// A scan takes as long as dozens of lookups, and has other limits. With one queue for both, each free slot would
+	// cost a pass over all the waiting reads of the other kind.
+	lookups, scans kindQueue
+	scanGate       *scanGate
+	diskQueue      *loopReadQueue
+	scanCosts      scanCostTable
 	// freeLookupCount is how many more lookups jobs may start. Each may find a value of the largest size.
 	freeLookupCount int
+	// newJobs is those that startJobs is filling, and spareJobs those that have ended.
+	newJobs, spareJobs []*readJob
 	// onClosed is set from close until the last job has ended.
 	onClosed func()
+}
+
+// kindQueue is the waiting and the running reads of one kind.
+type kindQueue struct {
+	*admission.Queue[*Read]
+	// lanes numbers the connections of the waiting reads, because a backlog of replies blocks only one of them.
+	lanes map[event.Conn]uint32
+	// jobCount includes those in jobQueue.newJobs. openJob, unless it is nil, is one of them that is not full.
+	jobCount int
+	openJob  *readJob
+	// runningCost is that of the reads in jobs.
+	runningCost int
 }
 
 func newJobQueue(reader *Reader) *jobQueue {
 	config := &reader.source.config
 	q := &jobQueue{
-		reader: reader, config: config, lanes: map[event.Conn]uint32{},
-		scans:           newScanGate(reader.loop, config.MaxPageBytes, reader.trigger.Schedule),
+		reader: reader, config: config,
+		scanGate:        newScanGate(reader.loop, config.MaxPageBytes, reader.trigger.Schedule),
 		freeLookupCount: int(config.MaxLookupBytes / keys.MaxValueBytes),
 	}
-	q.queue = admission.NewQueue(maxQueuedCost, admission.MaxStandingWait, q.shed)
+	for _, kind := range q.listKinds() {
+		kind.Queue, kind.lanes = admission.NewQueue(maxQueuedCost, admission.MaxStandingWait, q.shed), map[event.Conn]uint32{}
+	}
 	var err error
 	q.diskQueue, err = newLoopReadQueue(reader.loop, config.Engine)
 	if err != nil {
@@ -62,8 +74,17 @@ func newJobQueue(reader *Reader) *jobQueue {
 	return q
 }
 
+func (q *jobQueue) listKinds() [2]*kindQueue { return [2]*kindQueue{&q.lookups, &q.scans} }
+
+func (q *jobQueue) getKind(item *Read) *kindQueue {
+	if item.Request.Scan != nil {
+		return &q.scans
+	}
+	return &q.lookups
+}
+
 func (q *jobQueue) admit(item *Read) {
-	accounts := item.Request.Accounts
+	accounts, kind := item.Request.Accounts, q.getKind(item)
 	work := admission.Work{
 		Account: admission.FindMajorityAccount(len(accounts), func(index int) uint32 { return accounts[index] }),
 		Class:   item.Call.GetClass(), Cost: len(accounts), Deadline: item.Call.Deadline,
@@ -74,14 +95,14 @@ func (q *jobQueue) admit(item *Read) {
 			work.Class = admission.ClassBackground
 		}
 	}
-	lane, isKnown := q.lanes[item.Call.Conn]
+	lane, isKnown := kind.lanes[item.Call.Conn]
 	if !isKnown {
-		lane = uint32(len(q.lanes))
-		q.lanes[item.Call.Conn] = lane
+		lane = uint32(len(kind.lanes))
+		kind.lanes[item.Call.Conn] = lane
 	}
-	work.Lane = 2*lane + uint32(item.getJobKind())
+	work.Lane = lane
 	item.work = work
-	q.queue.Push(work, item, q.reader.loop.Now())
+	kind.Push(work, item, q.reader.loop.Now())
 }
 
 // shed refuses the keys of the account under which item has waited. Those of other accounts get one more turn.
@@ -106,19 +127,25 @@ func (q *jobQueue) shed(item *Read, wait time.Duration) {
 	}
 	q.config.CountShed(len(item.Response.ShedIndexes))
 	item.work.Account = accounts[otherIndex]
-	q.queue.Push(item.work, item, q.reader.loop.Now())
+	q.getKind(item).Push(item.work, item, q.reader.loop.Now())
 }
 
 func (q *jobQueue) startJobs() {
-	if q.queue.IsEmpty() {
-		return
+	for _, kind := range q.listKinds() {
+		if kind.IsEmpty() {
+			continue
+		}
+		jobCost := min(max((kind.GetCost()+kind.runningCost)/q.config.WorkerCount, minReadJobCost), maxReadJobCost)
+		kind.Serve(q.reader.loop.Now(), func(item *Read, wait time.Duration) admission.Verdict { return q.tryAddToJob(item, wait, jobCost) })
+		if kind.openJob = nil; kind.IsEmpty() {
+			clear(kind.lanes)
+		} else {
+			q.scanGate.scheduleRetry()
+		}
 	}
-	jobCost := min(max((q.queue.GetCost()+q.runningCost)/q.config.WorkerCount, minReadJobCost), maxReadJobCost)
-	q.queue.Serve(q.reader.loop.Now(), func(item *Read, wait time.Duration) admission.Verdict { return q.tryAddToJob(item, wait, jobCost) })
-	q.openJobs = [2]*readJob{}
 	for _, job := range q.newJobs {
 		switch {
-		case job.items[0].Request.Scan != nil:
+		case job.kind == &q.scans:
 			q.startScans(job)
 		case q.diskQueue == nil:
 			q.startOnWorker(job)
@@ -128,39 +155,33 @@ func (q *jobQueue) startJobs() {
 	}
 	clear(q.newJobs)
 	q.newJobs = q.newJobs[:0]
-	if q.queue.IsEmpty() {
-		clear(q.lanes)
-	} else {
-		q.scans.scheduleRetry()
-	}
 }
 
-// tryAddToJob never mixes the two kinds, because a scan takes as long as dozens of lookups.
 func (q *jobQueue) tryAddToJob(item *Read, wait time.Duration, jobCost int) admission.Verdict {
-	isScan, open, hasFreeWorker := item.Request.Scan != nil, &q.openJobs[item.getJobKind()], q.jobCount < q.config.WorkerCount
+	isScan, kind := item.Request.Scan != nil, q.getKind(item)
 	switch {
-	case !hasFreeWorker && q.openJobs == [2]*readJob{}:
+	case kind.openJob == nil && kind.jobCount >= q.config.WorkerCount, isScan && q.scanGate.isFull(), !isScan && q.freeLookupCount <= 0:
 		return admission.ResourceFull
 	case !isScan && item.hasReplyBacklog():
 		return admission.FlowPaused
-	case !hasFreeWorker && *open == nil, isScan && !q.scans.canStart(item.Call.Conn), !isScan && q.freeLookupCount <= 0:
+	case isScan && !q.scanGate.canStart(item.Call.Conn):
 		return admission.FlowBlocked
 	case isScan:
-		q.scans.acquire()
+		q.scanGate.acquire()
 	default:
 		q.freeLookupCount -= item.work.Cost
 	}
-	if *open == nil {
-		*open = readJobPool.Get().(*readJob)
-		q.newJobs = append(q.newJobs, *open)
-		q.jobCount++
+	if kind.openJob == nil {
+		kind.openJob = q.takeJob(kind)
+		q.newJobs = append(q.newJobs, kind.openJob)
+		kind.jobCount++
 	}
-	job := *open
+	job := kind.openJob
 	job.items, job.cost = append(job.items, item), job.cost+item.work.Cost
 	if job.cost >= jobCost {
-		*open = nil
+		kind.openJob = nil
 	}
-	q.runningCost += item.work.Cost
+	kind.runningCost += item.work.Cost
 	item.Call.QueueWait += wait
 	for _, key := range GetKeys(item.Request) {
 		q.reader.load.record(item, key, 1, false)
@@ -168,21 +189,35 @@ func (q *jobQueue) tryAddToJob(item *Read, wait time.Duration, jobCost int) admi
 	return admission.Started
 }
 
-// startOnLoop leaves the lookups that the disk queue does not complete to a worker.
+func (q *jobQueue) takeJob(kind *kindQueue) (job *readJob) {
+	if last := len(q.spareJobs) - 1; last >= 0 {
+		job, q.spareJobs = q.spareJobs[last], q.spareJobs[:last]
+	} else {
+		job = &readJob{}
+		job.runOnWorker, job.finish = func() { job.run(q.reader.source) }, func() { q.finishJob(job) }
+		job.onLookedUp = func(values []byte) { q.finishOnLoop(job, values) }
+	}
+	job.kind = kind
+	return job
+}
+
 func (q *jobQueue) startOnLoop(job *readJob) {
 	for _, item := range job.items {
 		job.addRead(item)
 	}
-	q.diskQueue.StartGet(job.lookups, job.values, func(values []byte) {
-		job.values = values
-		job.returnLookups()
-		if hasPendingLookup(job.lookups) {
-			job.reads, job.lookups = job.reads[:0], job.lookups[:0]
-			q.startOnWorker(job)
-		} else {
-			q.finishJob(job)
-		}
-	})
+	q.diskQueue.StartGet(job.lookups, job.values, job.onLookedUp)
+}
+
+// finishOnLoop leaves the lookups that the disk queue has not completed to a worker.
+func (q *jobQueue) finishOnLoop(job *readJob, values []byte) {
+	job.values = values
+	job.returnLookups()
+	if hasPendingLookup(job.lookups) {
+		job.reads, job.lookups = job.reads[:0], job.lookups[:0]
+		q.startOnWorker(job)
+	} else {
+		q.finishJob(job)
+	}
 }
 
 // startScans answers the scans whose whole page is cached and small, which costs the loop less than waking a worker, and
@@ -197,7 +232,7 @@ func (q *jobQueue) startScans(job *readJob) {
 			uncached = append(uncached, item)
 			continue
 		}
-		q.scans.release()
+		q.scanGate.release()
 		q.reader.finish(item)
 	}
 	clear(job.items[len(uncached):])
@@ -208,39 +243,40 @@ func (q *jobQueue) startScans(job *readJob) {
 	}
 }
 
-func (q *jobQueue) startOnWorker(job *readJob) {
-	q.reader.loop.Go(func() { job.run(q.reader.source) }, func() { q.finishJob(job) })
-}
+func (q *jobQueue) startOnWorker(job *readJob) { q.reader.loop.Go(job.runOnWorker, job.finish) }
 
 func (q *jobQueue) finishJob(job *readJob) {
 	for _, item := range job.items {
 		if item.Request.Scan != nil {
-			q.scans.release()
+			q.scanGate.release()
 		} else {
 			q.freeLookupCount += item.work.Cost
 		}
 		q.reader.finish(item)
 	}
-	q.runningCost -= job.cost
-	job.recycle()
-	q.jobCount--
-	if !q.queue.IsEmpty() {
+	job.kind.runningCost -= job.cost
+	if job.kind.jobCount--; !job.kind.IsEmpty() {
 		q.reader.trigger.Schedule()
+	}
+	if job.resetJob(); len(q.spareJobs) < maxSpareJobCount {
+		q.spareJobs = append(q.spareJobs, job)
 	}
 	q.continueClose()
 }
 
 // close requires that no read is admitted afterwards.
 func (q *jobQueue) close(done func()) {
-	for _, item := range q.queue.Extract(func(*Read) bool { return true }) {
-		q.reader.fail(item, ErrMismatch)
+	for _, kind := range q.listKinds() {
+		for _, item := range kind.Extract(func(*Read) bool { return true }) {
+			q.reader.fail(item, ErrMismatch)
+		}
 	}
 	q.onClosed = done
 	q.continueClose()
 }
 
 func (q *jobQueue) continueClose() {
-	if done := q.onClosed; done != nil && q.jobCount == 0 {
+	if done := q.onClosed; done != nil && q.lookups.jobCount+q.scans.jobCount == 0 {
 		q.onClosed = nil
 		q.diskQueue.close(q.reader.loop, done)
 	}

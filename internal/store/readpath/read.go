@@ -105,14 +105,6 @@ func GetKeys(request *wire.ReadRequest) [][]byte {
 // HasNeededJob reports whether the read has needed the disk or a worker.
 func (i *Read) HasNeededJob() bool { return i.work.Cost > 0 }
 
-// getJobKind returns 0 for lookups and 1 for a scan.
-func (i *Read) getJobKind() int {
-	if i.Request.Scan != nil {
-		return 1
-	}
-	return 0
-}
-
 func (i *Read) shedKey(index int) {
 	i.Response.ShedIndexes = append(i.Response.ShedIndexes, uint32(index))
 	if i.Request.Scan == nil {

@@ -33,8 +33,10 @@ func newScanGate(loop event.Loop, maxPageBytes int64, retry func()) *scanGate {
 // canStart reports whether a scan for conn, which may be nil, may start. If it does, the caller calls acquire,
 // and release once it has replied.
 func (g *scanGate) canStart(conn event.Conn) bool {
-	return g.freeCount > 0 && (conn == nil || conn.BufferedBytes() < maxScanBacklogBytes)
+	return !g.isFull() && (conn == nil || conn.BufferedBytes() < maxScanBacklogBytes)
 }
+
+func (g *scanGate) isFull() bool { return g.freeCount <= 0 }
 
 func (g *scanGate) acquire() { g.freeCount-- }
 

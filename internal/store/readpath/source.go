@@ -19,7 +19,7 @@ type Config struct {
 	Loop    event.Loop
 	Engine  storage.Engine
 	Machine *apply.StateMachine
-	// WorkerCount bounds the concurrent jobs of each Reader.
+	// WorkerCount bounds the concurrent jobs of each Reader, for lookups and for scans.
 	WorkerCount int
 	// MaxLookupBytes and MaxPageBytes bound the values and the pages that a Reader has started to read and
 	// not delivered. PageCacheBytes bounds the encoded pages that all readers keep for the next scan.
