@@ -14,7 +14,7 @@ func addBucketFlags(command *cobra.Command) *backupclient.BucketOptions {
 	options, flags := &backupclient.BucketOptions{}, command.Flags()
 	flags.StringVar(&options.Bucket, "bucket", "", "restore only the bucket with this `NAME`, into a live cluster")
 	flags.StringVar(&options.TargetBucket, "as", "", "with --bucket, load the objects into the bucket with this `NAME`")
-	flags.BoolVar(&options.ResumesVersions, "resume", false, "with --bucket, continue an interrupted run, although the bucket has versions")
+	flags.BoolVar(&options.Resumes, "resume", false, "with --bucket, continue an interrupted run, although the bucket is not empty")
 	flags.StringVar(&options.Import.TemporaryDirectory, "temp-dir", os.TempDir(), "with --bucket, `DIR` for a copy of its objects")
 	flags.Var((*positiveCount)(&options.Import.MaxRate), "max-rate", "with --bucket, load at most this many objects per second (default: no limit)")
 	flags.BoolVar(&options.Import.RecreatesDeleted, "recreate-deleted", false, "with --bucket, also load objects that were deleted after an earlier restore or import")

@@ -25,6 +25,7 @@ func (s *Store) adoptClusterVersion(version clusterversion.Version) (isAdopted b
 func (s *Store) publishClusterVersion() {
 	if version := s.config.Identity.GetClusterVersion(); version > s.replicaEnvironment.ClusterVersion {
 		s.logger.Info("raised the cluster version", "version", version)
+		s.markDataDirectory()
 		s.replicaEnvironment.ClusterVersion = version
 		for _, r := range s.replicas.list() {
 			r.execute(r.HandleClusterVersionChange())

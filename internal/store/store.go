@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -157,8 +158,13 @@ func (s *Store) adoptIdentity() {
 	identity := s.config.Identity.Get()
 	s.self = &wire.Member{Id: identity.NodeId, Address: s.self.Address}
 	member.BindLoop(s.loop, identity)
-	if err := datadir.MarkCell(s.config.getDataConfig()); err != nil { // The next boot repeats it.
-		s.logger.Warn("recording the cell in the data directory failed", "error", err)
+	s.markDataDirectory()
+}
+
+func (s *Store) markDataDirectory() {
+	config := s.config.getDataConfig()
+	if err := errors.Join(datadir.MarkCell(config), datadir.MarkClusterVersion(config)); err != nil { // The next boot repeats it.
+		s.logger.Warn("recording the cell and its version in the data directory failed", "error", err)
 	}
 }
 

@@ -58,6 +58,7 @@ func TestBucketRestoresIntoALiveCluster(t *testing.T) {
 		}
 	}
 
+	runRestore("--bucket", "clips").requireFailure(t, 1, "bucket clips is not empty") // It equals the backup.
 	newer := putObject("clips", "07", "newer location")
 	runRestore("--bucket", "clips").requireFailure(t, 1, "bucket clips is not empty")
 	require.Len(t, listAllGarbage(t, dialed, client.ListGarbageRequest{}), 1, "a refused restore changes nothing")
@@ -88,8 +89,9 @@ func TestBucketRestoresIntoALiveCluster(t *testing.T) {
 	require.Len(t, garbage, 1)
 	require.Equal(t, newer.Version, garbage[0].Object.Version)
 
+	runRestore("--bucket", "clips").requireFailure(t, 1, "bucket clips is not empty")
 	deleteObject("07")
-	require.Contains(t, runRestore("--bucket", "clips").requireSuccess(t), "29 existed and 1 have been deleted")
+	require.Contains(t, runRestore("--bucket", "clips", "--resume").requireSuccess(t), "29 existed and 1 have been deleted")
 	require.Len(t, listObjects("clips"), keyCount-1)
 
 	runRestore("--bucket", "clips", "--as", "copy").requireSuccess(t)

@@ -71,11 +71,30 @@ func TestNewCallsAndFieldsNeedFinalizationOnEveryInterface(t *testing.T) {
 
 	c.runClientCommand("upgrade", "finalize").requireSuccess(t)
 	c.runClientCommand("import", input).requireSuccess(t)
-	require.EqualValues(t, 4, c.writeBackup(directory).FormatVersion)
-	output, err := exec.CommandContext(newContext(t), previousPath, "import", writeInput(t, `{"bucket":"c","key":"k"}`),
-		"--endpoint", c.Endpoints()[0], "--certs-dir", c.CertificateDirectory()).CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(output), "use the cluster's release of zephyr")
+	c.runClientCommand("put", "old/k", "--versioning", "enabled").requireSuccess(t)
+	requirePreviousFailure := func(expectedMessage string, arguments ...string) {
+		if arguments[0] != "salvage" {
+			arguments = append(arguments, "--endpoint", c.Endpoints()[0], "--certs-dir", c.CertificateDirectory())
+		}
+		output, err := exec.CommandContext(newContext(t), previousPath, arguments...).CombinedOutput()
+		require.Error(t, err, "%v: %s", arguments, output)
+		require.Contains(t, string(output), expectedMessage)
+	}
+	const releaseAdvice = "use the cluster's release of zephyr"
+	url := "file://" + directory
+	requirePreviousFailure(releaseAdvice, "import", writeInput(t, `{"bucket":"c","key":"k"}`))
+	requirePreviousFailure(releaseAdvice, "restore", "--from", url)
+	requirePreviousFailure(releaseAdvice, "backup", "--to", url, "--keep", "1")
+	requirePreviousFailure(releaseAdvice, "backup", "--to", url, "--allow-partial")
+	requirePreviousFailure(releaseAdvice, "backup", "--to", "file://"+t.TempDir())
+
+	manifest := c.writeBackup(directory)
+	require.EqualValues(t, 2, manifest.Number)
+	require.EqualValues(t, 4, manifest.FormatVersion)
+	requirePreviousFailure("the format version is 4", "restore", "--from", url, "--verify-only")
+	requirePreviousFailure("the format version is 4", "backup", "--to", url, "--full", "--keep", "1")
+	require.NoError(t, c.Kill("store-1"))
+	requirePreviousFailure("format version 5", "salvage", c.getNode("store-1").DataDirectory, "--to", "file://"+t.TempDir())
 }
 
 func (c *testCluster) writeBackup(directory string) *zephyrv1.BackupManifest {

@@ -44,8 +44,11 @@ type ExportPartRequest struct {
 	AcceptsPatches bool `protobuf:"varint,10,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
 	// With accepts_patches, files of previous that backups up to this one have written are reused without being read.
 	TrustedBackupNumber uint32 `protobuf:"varint,11,opt,name=trusted_backup_number,json=trustedBackupNumber,proto3" json:"trusted_backup_number,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest cluster version that the caller's release supports. 0 means 4. A cluster of a later version refuses
+	// the request, because the caller would label the part with a format whose readers skip some of its records.
+	ReleaseVersion uint32 `protobuf:"varint,12,opt,name=release_version,json=releaseVersion,proto3" json:"release_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportPartRequest) Reset() {
@@ -151,6 +154,13 @@ func (x *ExportPartRequest) GetAcceptsPatches() bool {
 func (x *ExportPartRequest) GetTrustedBackupNumber() uint32 {
 	if x != nil {
 		return x.TrustedBackupNumber
+	}
+	return 0
+}
+
+func (x *ExportPartRequest) GetReleaseVersion() uint32 {
+	if x != nil {
+		return x.ReleaseVersion
 	}
 	return 0
 }
@@ -819,7 +829,7 @@ var File_zephyr_v1_backup_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x16zephyr/v1/backup.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd7\x03\n" +
+	"\x16zephyr/v1/backup.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x80\x04\n" +
 	"\x11ExportPartRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.zephyr.v1.BackupLocationR\blocation\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x1d\n" +
@@ -834,7 +844,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\rretained_view\x18\t \x01(\v2\x18.zephyr.v1.RangePositionR\fretainedView\x12'\n" +
 	"\x0faccepts_patches\x18\n" +
 	" \x01(\bR\x0eacceptsPatches\x122\n" +
-	"\x15trusted_backup_number\x18\v \x01(\rR\x13trustedBackupNumber\"\x88\x01\n" +
+	"\x15trusted_backup_number\x18\v \x01(\rR\x13trustedBackupNumber\x12'\n" +
+	"\x0frelease_version\x18\f \x01(\rR\x0ereleaseVersion\"\x88\x01\n" +
 	"\x12ExportPartResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12)\n" +

@@ -23,9 +23,8 @@ type BucketOptions struct {
 	RestoreOptions
 	// Bucket is the name in the backup, and TargetBucket that in the cluster, unless it is empty.
 	Bucket, TargetBucket string
-	// ResumesVersions skips the check that the target has no versions. No range records a restore of versions, so
-	// those of an interrupted run look like a client's.
-	ResumesVersions bool
+	// Resumes skips the check that the target is empty.
+	Resumes bool
 	// Import needs neither the fields that RestoreOptions has nor BeforeLoad.
 	Import   importer.Config
 	Metadata zephyrv1connect.MetadataServiceClient
@@ -83,6 +82,9 @@ func RestoreBucket(ctx context.Context, files repository.Repository, options Buc
 	if _, err := r.Loader.ListCells(ctx, r.Admin); err != nil {
 		return nil, err
 	}
+	if err := r.checkTargetIsEmpty(ctx); err != nil {
+		return nil, err
+	}
 	fmt.Fprintf(r.Progress, "restoring bucket %s of backup %d\n", r.Bucket, manifest.Number)
 	err = backup.VisitKeyspace(ctx, files, r.parts, keys.History, nil, func(_, _ []byte) error { return errStopped })
 	if errors.Is(err, errStopped) {
@@ -98,9 +100,10 @@ func getBucketSpan(bucket string, keyspace *keys.Keyspace) storage.Span {
 	return storage.Span{Start: keyspace.GetBound(span.Start), End: keyspace.GetBound(span.End)}
 }
 
-// checkNoVersions returns an error if the target bucket has a record in any of keyspaces, unless r.ResumesVersions is set.
-func (r *bucketRestorer) checkNoVersions(ctx context.Context, keyspaces ...*keys.Keyspace) (err error) {
-	for index := 0; index < len(keyspaces) && err == nil && !r.ResumesVersions; index++ {
+// checkTargetIsEmpty returns an error if the target bucket has an object or a version, unless r.Resumes is set.
+func (r *bucketRestorer) checkTargetIsEmpty(ctx context.Context) (err error) {
+	keyspaces := []*keys.Keyspace{keys.Objects, keys.History}
+	for index := 0; index < len(keyspaces) && err == nil && !r.Resumes; index++ {
 		err = r.Loader.VisitRecords(ctx, getBucketSpan(r.TargetBucket, keyspaces[index]), func(storageKey, _ []byte) error {
 			return fmt.Errorf("bucket %s is not empty: it has a version of %s, and nothing was changed; --as names another bucket, "+
 				"and --resume continues an interrupted restore", r.TargetBucket, keys.Format(keys.GetOwnerKey(storageKey)))
@@ -110,9 +113,6 @@ func (r *bucketRestorer) checkNoVersions(ctx context.Context, keyspaces ...*keys
 }
 
 func (r *bucketRestorer) restoreObjects(ctx context.Context) error {
-	if err := r.checkNoVersions(ctx, keys.History); err != nil {
-		return err
-	}
 	config := r.Import
 	config.Admin, config.Loader, config.Progress, config.BeforeLoad = r.Admin, r.Loader, r.Progress, func() error { return r.prepareLoad(ctx) }
 	result, err := importer.RunStored(ctx, config, fmt.Sprint("backup ", r.result.Number), func(_ []byte, visit func(key, value []byte) error) error {
@@ -134,9 +134,6 @@ func (r *bucketRestorer) restoreObjects(ctx context.Context) error {
 
 // restoreVersions makes one write per version, because only a range can assign the number that is in the key of a version's record.
 func (r *bucketRestorer) restoreVersions(ctx context.Context) error {
-	if err := r.checkNoVersions(ctx, keys.Objects, keys.History); err != nil {
-		return err
-	}
 	visitWrites := func(visit func(writes []*zephyrv1.BatchOperation) error) error {
 		for history, err := range r.listHistories(ctx) {
 			if err != nil {

@@ -13,6 +13,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -94,7 +95,7 @@ func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReq
 	if c.SkipsOutages && listed == nil {
 		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
-	request.Cell = listed.GetCell()
+	request.Cell, request.ReleaseVersion = listed.GetCell(), uint32(clusterversion.Latest)
 	var response *connect.Response[zephyrv1.ExportPartResponse]
 	err := adminclient.CallWithRetries(ctx, c.Timeout, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, c.Timeout/minAttemptCount)

@@ -10,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 )
 
 // exportTimeout applies if the caller's deadline is later.
@@ -21,6 +22,11 @@ func (s *service) ExportPart(
 	if err := backup.ValidateRequest(request.Msg); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	release := clusterversion.Decode(request.Msg.ReleaseVersion)
+	if _, err := s.checkRelease(ctx, release); err != nil {
+		return nil, err
+	}
+	request.Msg.ReleaseVersion = 0 // The store may be of version 4.
 	key, _ := backup.DecodeBound(request.Msg.StartBound)
 	rangeID, leader, err := s.findLeader(ctx, key, request.Msg.Cell)
 	if err != nil {
@@ -30,6 +36,10 @@ func (s *service) ExportPart(
 	reply, err := s.callStore(ctx, leader.Address, export, exportTimeout)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeOf(err), fmt.Errorf("store %s: %s", leader.Address, getMessage(err)))
+	}
+	// The range may have been finalized before this cache.
+	if reply.GetExportPartResponse().GetPart().GetMayHaveRevisions() && release < clusterversion.V5 {
+		return nil, newOldReleaseError(release, clusterversion.V5)
 	}
 	return connect.NewResponse(reply.GetExportPartResponse()), nil
 }

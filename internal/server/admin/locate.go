@@ -25,21 +25,36 @@ func (s *service) LocateKey(
 	if err != nil {
 		return nil, err
 	}
+	// The stores would close the connections of an older importer, which it retries until its timeout.
+	identity, err := s.checkRelease(ctx, clusterversion.Decode(request.Msg.ReleaseVersion))
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&zephyrv1.LocateKeyResponse{
+		ClusterId: identity.ClusterID, RangeId: rangeID, LeaderId: leader.Id, LeaderAddress: leader.Address,
+	}), nil
+}
+
+// checkRelease returns the cache's identity, unless the cluster has a later version than a caller of release supports.
+// Each call that gives a command access to stored records needs it.
+func (s *service) checkRelease(ctx context.Context, release clusterversion.Version) (event.Identity, error) {
 	identities := make(chan event.Identity, 1)
 	s.loop.Post(func() { identities <- s.loop.GetIdentity() })
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return event.Identity{}, ctx.Err()
 	case identity := <-identities:
-		// The stores would close the connections of such an importer, which it retries until its timeout.
-		if release := clusterversion.Decode(request.Msg.ReleaseVersion); release < identity.ClusterVersion {
-			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(
-				"the command is from a release of version %d, and the cluster has version %d; use the cluster's release of zephyr", release, identity.ClusterVersion))
+		if release < identity.ClusterVersion {
+			return identity, newOldReleaseError(release, identity.ClusterVersion)
 		}
-		return connect.NewResponse(&zephyrv1.LocateKeyResponse{
-			ClusterId: identity.ClusterID, RangeId: rangeID, LeaderId: leader.Id, LeaderAddress: leader.Address,
-		}), nil
+		return identity, nil
 	}
+}
+
+func newOldReleaseError(release, clusterVersion clusterversion.Version) error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(
+		"the command is from a release of version %d, and would lose the records and fields of cluster version %d; use the cluster's release of zephyr",
+		release, clusterVersion))
 }
 
 func (s *service) findLeader(ctx context.Context, key []byte, likelyCell uint32) (rangeID uint64, store *wire.Member, err error) {

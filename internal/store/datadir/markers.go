@@ -7,6 +7,9 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
 
 // A marker is an empty file in the directory of an incarnation. Its name says something about the data that
@@ -31,6 +34,14 @@ func MarkCell(config Config) error {
 		return nil
 	}
 	return createMarker(config, getCellMarkerName(config))
+}
+
+// MarkClusterVersion keeps earlier releases from reading the data of the current incarnation once the identity has version 5.
+func MarkClusterVersion(config Config) error {
+	if config.Identity.GetClusterVersion() < clusterversion.V5 {
+		return nil
+	}
+	return createMarker(config, config.FS.PathJoin("log", raftlog.Version5MarkerName))
 }
 
 // ReadClusterID returns the cluster of the data in the directory of an incarnation, or 0 if it is unknown.
@@ -72,13 +83,13 @@ func countDivergenceMarkers(names []string) (count int) {
 
 func createMarker(config Config, name string) error {
 	fs := config.FS
-	directory := fs.PathJoin(config.Directory, getDataDirectoryName(config))
-	if _, err := fs.Stat(fs.PathJoin(directory, name)); !errors.Is(err, os.ErrNotExist) {
+	path := fs.PathJoin(config.Directory, getDataDirectoryName(config), name)
+	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	file, err := fs.Create(fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), syncDirectory(fs, directory))
+	return errors.Join(file.Sync(), file.Close(), syncDirectory(fs, fs.PathDir(path)))
 }

@@ -63,7 +63,7 @@ func openDirectory(fs vfs.FS, path string) (*segmentDirectory, []segmentID, erro
 		}
 		var id segmentID
 		var version int
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &id.number, &id.salt, &version); err != nil {
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &id.number, &id.salt, &version); err != nil || name == Version5MarkerName {
 			continue
 		}
 		if version != formatVersion {
@@ -75,6 +75,10 @@ func openDirectory(fs vfs.FS, path string) (*segmentDirectory, []segmentID, erro
 	}
 	return directory, segments, nil
 }
+
+// Version5MarkerName is an empty file in the log's directory of a store of cluster version 5. The salvage of earlier
+// releases reads no identity file, and would skip the records that it does not know. It refuses this name as a segment of a later format.
+const Version5MarkerName = "0-0.v5.needs-a-later-release"
 
 // createDirectory creates path and its missing ancestors durably.
 func createDirectory(fs vfs.FS, path string) error {
