@@ -65,6 +65,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Where threads run](scheduling.md)
 - [A cache in its store's process](colocation.md)
 - [Doubling the main job's rate](request-path.md)
+- [Where the main job's time goes](time-budget.md)
 - [Garbage collection pacing](gc-pacing.md)
 - [The periodic spikes were garbage collections](garbage.md)
 - [The cache's request path](cache-request-path.md)

@@ -1,0 +1,73 @@
+# Where the main job's time goes
+
+## Method
+```sh
+zephyr bench --local --workload workloads/main.json --import --skip-read-back --server-cpus 0-11 \
+  --rate 600000 --ramp-up 5s --warmup 22s --duration 150s
+```
+
+This is the full size: 20 million keys, 256 clients, and three stores with a cache each. The machine was a 32-core EPYC guest of family 25, which ran nothing else.
+Its host took 1.3% of the busy time. An EPYC of family 26 does the same work in about 0.6 of the time, so a figure means little without the family.
+
+A patch gave every call a unique ID. For one call in 64, the generator and each node recorded the time of each stage, and a program joined the records.
+The CPU shares are from `perf record -e cpu-clock -g -C 0-11` for 3 s of the warm-up, with each stack classified. The waits for a CPU are from `/proc/PID/task/*/schedstat`.
+
+## The first table
+The build was 8da65ff7. It served 611,000 operations per second, refused 205 requests, and **missed the limits** with a get p99 of 40 ms.
+
+### Time and limit
+An open loop fixes the duration, so the measure is the CPU time per operation. The 12 cores have 20 µs for each arrival, and the run used 16.1 without polling.
+
+The limit is about **7.5 µs**. It counts only the work that the job itself requires, at its cost in this profile: one datagram out per five operations
+and one in per two (2.0), encryption (0.9), lookups of the 58% of gets that miss (1.4), applying each write three times (1.0), flushes and merges (1.1), LIST scans (0.8)
+and the log (0.3). It has no wake-up, no check, no decoding and no bookkeeping. The latency limits allow about 70% utilization, so it corresponds to 93,000 operations per second per core.
+
+| µs per operation | Computing | Sending and receiving | Disk | Waking and sleeping | Sum | Waiting for input |
+| --- | --- | --- | --- | --- | --- | --- |
+| Six cache loops | 5.8 | 2.6 | 0 | 0.1 | 8.5 | 1.3, polling |
+| Three store loops | 2.1 | 0.5 | 0 | 0.15 | 2.7 | |
+| Workers | 2.4 | 0.3 | 0.25 | 0.4 | 3.3 | |
+| Three witnesses | 0.8 | 0.5 | 0 | 0.3 | 1.6 | |
+| The six CPUs of the last three rows | | | | | 7.6 | 2.3, idle |
+
+The cache loops' CPUs had no work for 7 to 16% of the time, and the others for 19 to 27%. On average 5.1 threads of the stores and 0.75 of the witnesses were waiting for a CPU.
+A cache loop computes 1.4 µs in the engine, 0.6 in the codec, 0.5 in the entry table and 0.4 in the cipher, and the remaining 2.9 have a flat profile.
+The generator took 21 µs per operation on its own 20 CPUs.
+
+### Requests
+Each cell is the mean in µs of the typical requests, from the 45th to the 55th percentile, and then of the slowest 1%.
+
+| Stage | Get, hit | Get, miss | Write | LIST |
+| --- | --- | --- | --- | --- |
+| The generator is late | 109 / 1,469 | 107 / 1,215 | 114 / 1,002 | 110 / 1,175 |
+| The client holds it for a batch or for credit, and sends it | 566 / 26,503 | 552 / 23,504 | 698 / 38,591 | 287 / 21,241 |
+| In the socket, until the cache's iteration starts | 352 / 5,333 | 352 / 4,896 | 311 / 5,441 | 319 / 8,318 |
+| Behind the earlier requests of that iteration | 198 / 4,295 | 195 / 4,281 | 223 / 3,846 | 236 / 5,078 |
+| Admission, table and engine, until the check or the write leaves | 284 / 25,149 | 284 / 19,058 | 2,829 / 20,008 | 250 / 24,127 |
+| The witnesses' check | 719 / 9,778 | 703 / 9,201 | | 747 / 7,986 |
+| The store: a write in flight, the commit, or the scan | 1 / 1 | 6 / 1,239 | 6,120 / 137,737 | 1,633 / 69,681 |
+| The reply is held | 1,104 / 12,319 | 1,097 / 11,675 | 1,344 / 13,275 | 1,252 / 8,845 |
+| It returns to the generator, which then checks it | 215 / 1,513 | 213 / 1,238 | 222 / 1,930 | 206 / 1,700 |
+| **p50 / p99, ms** | **3.5 / 42** | **3.5 / 38** | **11.9 / 78** | **5.0 / 66** |
+
+A check took 0.37 ms at the median, 1.1 at the p90 and 2.9 at the p99, and a get waits for the slower of two. Of the slowest 1% of the checks, 55% waited longest for the witness's CPU, and 39% for the cache's own loop.
+
+### Phases
+With three nodes, the second is the half, and the third is both the 90% and the last. The times are seconds, to 0.1.
+
+| Phase | Half | 90% and last | Measured by |
+| --- | --- | --- | --- |
+| Preload, from the start of the process | 9.5 | 9.5 | 99% of the process's allocations |
+| Warm-up, with a ramp of 5 s | 7.0 | 7.0 | The first second with 95% of the node's mean rate |
+| Run of 150 s | 150.0 | 150.1 | The node's last reply |
+
+The nodes' replies differed by under 3%, so no node was the slow one.
+
+### Why the slowest were slowest
+1. **The machines were busy.** 24% of the gets took over 5 ms, and only 3% were scheduled near a collection. With both halves of the CPUs over 75% busy, each flush or merge starts a backlog.
+2. **The answer to a backlog multiplies it.** Once checks are late, the [packet budget](packet-budget.md) and the credits make clients and replies wait. Those waits were the longest stage of half of the slowest gets.
+3. **The generator collected 33 times in 150 s,** for about 100 ms each. That is 2% of the time, and so more than a p99 allows. Its live heap grew to 2 GB, and each mark takes longer as it grows.
+   A store collected six times, for 45 ms each.
+4. **Waking a thread on another CPU costs the sender about 15 µs** in these guests. Each check wakes a witness, which was 0.4 of the 1.6 µs that a cache loop spent in `sendmmsg` on the family 26.
+
+At 750,000 arrivals/s the same build served 63,600 per core with 13.6 µs per operation, because batches grow. Its get p50 was 11 ms.
