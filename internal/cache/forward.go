@@ -13,9 +13,11 @@ const (
 	maxHopCount = 3
 	// maxSpanHintDelay lets a span share a packet with the reply to the request that it was sent for.
 	maxSpanHintDelay = 50 * time.Millisecond
+	// minLeaderOutage exceeds an election, during which no other cache would reach a leader either.
+	minLeaderOutage = time.Second
 )
 
-// nextHop is where a request goes on its way to another cell: to cache or, if that is nil, to the
+// nextHop is where a request goes on its way to another cache: to cache or, if that is nil, to the
 // worker at workerIndex.
 type nextHop struct {
 	cache       *remoteCache
@@ -23,13 +25,16 @@ type nextHop struct {
 }
 
 // routeKey returns the range that the operation should ask for key. It returns nil if it has
-// instead forwarded the operation to another cell, or scheduled a retry.
+// instead forwarded the operation to another cache, or scheduled a retry.
 //
 // Cells are only a matter of efficiency: a descriptor names its own witnesses and stores, so a
 // request that cannot be forwarded is served through whichever route is known or can be looked up.
 func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 	router := o.worker.router
 	o.target, o.routesVersion = router.findRange(key), router.routes.GetVersion()
+	if o.tryForwardWithinCell(keyHash) {
+		return nil
+	}
 	if router.isOwnRange(o.target) {
 		return o.target
 	}
@@ -54,6 +59,20 @@ func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 		o.retryLater("no route to the key's range is known")
 	}
 	return o.target
+}
+
+// tryForwardWithinCell passes every second attempt to the cell's next cache while this one cannot reach the range's
+// leader. The attempts in between learn of a new leader or cell.
+func (o *operation) tryForwardWithinCell(keyHash uint64) bool {
+	router := o.worker.router
+	if o.retryCount%2 == 0 || o.hopCount >= maxHopCount || o.target == nil || o.target.cell != router.cell || !o.target.isCutOff(minLeaderOutage) {
+		return false
+	}
+	cache := router.pickNextCache(keyHash)
+	if cache != nil {
+		o.task.forwardTo(nextHop{cache: cache})
+	}
+	return cache != nil
 }
 
 // findNextHop returns false if this worker forwards to cell, and no cache of that is responsive.

@@ -66,7 +66,7 @@ func newMembership(workers []*worker, config *Config) *membership {
 		Logger:          config.Logger,
 		Monitor:         m.monitor,
 		FillHeartbeat:   m.fillHeartbeat,
-		OnResponse:      m.handleResponse,
+		OnResponse:      m.distributeSettings,
 		OnClusterFound:  m.bindWorkers,
 		OnRoutingUpdate: m.distributeUpdate,
 
@@ -105,13 +105,8 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 	heartbeat.Cache = proto.CloneOf(&m.report)
 }
 
-func (m *membership) handleResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
-	m.probeStores(response)
-	m.distributeSettings(response)
-}
-
 // distributeSettings passes the settings, and the usage of the limits in response, to the workers.
-func (m *membership) distributeSettings(response *wire.HeartbeatResponse) {
+func (m *membership) distributeSettings(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
 	current := m.link.GetSettings()
 	if len(current.GetLimits()) == 0 && response.Settings == nil {
 		return

@@ -26,7 +26,7 @@ type task interface {
 	startAttempt()
 	// pollAttempt hedges or abandons an attempt that is taking long.
 	pollAttempt(now time.Duration)
-	// forwardTo sends the request, or what remains of it, to a cache of another cell.
+	// forwardTo sends the request, or what remains of it, to another cache.
 	forwardTo(hop nextHop)
 	// recycle returns the task to its pool.
 	recycle()

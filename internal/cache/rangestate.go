@@ -105,6 +105,19 @@ func (s *rangeState) pickLeader() *storeClient {
 	return s.pickReplica(s.leaderIndex, func(store *storeClient) bool { return store.peer.CheckResponsiveness() })
 }
 
+// isCutOff reports whether the leader that the route names, or most of the replicas, have not answered for minOutage.
+func (s *rangeState) isCutOff(minOutage time.Duration) bool {
+	count := 0
+	for _, store := range s.replicas {
+		if store.peer.GetOutage() >= minOutage {
+			if count++; store.id == s.route.LeaderStoreId {
+				return true
+			}
+		}
+	}
+	return 2*count > len(s.replicas)
+}
+
 // checkMajority reports whether most replicas are responsive. Otherwise the route counts as denied until
 // the next success, because the range may have left the cell and its old stores may be gone.
 func (s *rangeState) checkMajority() bool {

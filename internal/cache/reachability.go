@@ -3,12 +3,9 @@ package cache
 import (
 	"maps"
 	"slices"
-	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
-
-const storeProbeTimeout = 2 * time.Second
 
 // updateUnreachableStores collects CacheReport.unreachable_store_ids for the next heartbeat.
 func (m *membership) updateUnreachableStores() {
@@ -36,20 +33,4 @@ func (r *router) listUnreachableStores(members []*wire.Node) (ids []uint32) {
 		}
 	}
 	return ids
-}
-
-// probeStores collects CacheReport.reachable_store_ids for the next heartbeats.
-func (m *membership) probeStores(response *wire.HeartbeatResponse) {
-	m.report.ReachableStoreIds = slices.DeleteFunc(m.report.ReachableStoreIds, func(id uint32) bool {
-		return !slices.ContainsFunc(response.ProbedStores, func(store *wire.Member) bool { return store.Id == id })
-	})
-	for _, member := range response.ProbedStores {
-		store := m.workers[0].router.getStore(member)
-		store.peer.Call(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, storeProbeTimeout, func(reply *wire.Message) {
-			m.report.ReachableStoreIds = slices.DeleteFunc(m.report.ReachableStoreIds, func(id uint32) bool { return id == store.id })
-			if reply.GetError() == nil {
-				m.report.ReachableStoreIds = append(m.report.ReachableStoreIds, store.id)
-			}
-		})
-	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
-// remoteCache is one loop's connection to a cache of another cell.
+// remoteCache is one loop's connection to another cache.
 type remoteCache struct {
 	loop   event.Loop
 	peer   *rpc.Peer

@@ -15,6 +15,9 @@ import (
 // rangeSweepInterval is how often the router forgets the state of tags that are no longer in use.
 const rangeSweepInterval = time.Minute
 
+// maxUnlistedCacheCount bounds router.unlistedCaches.
+const maxUnlistedCacheCount = 8
+
 // router holds one loop's routing tables and outbound connections. Routes are hints: a wrong one
 // costs a retry.
 type router struct {
@@ -22,7 +25,11 @@ type router struct {
 	onStoreWait func(wait time.Duration)
 
 	loop event.Loop
-	cell uint32
+	// cell and address are those of this cache.
+	cell    uint32
+	address string
+	// unlistedCaches are the addresses that have left the cell's list, the latest first. Such a cache may still reach a leader.
+	unlistedCaches []string
 
 	routes *routing.Table
 	finder *routeFinder
@@ -48,6 +55,7 @@ func newRouter(loop event.Loop, node *wire.Node, spans *sharedSpans, grants *gra
 	r := &router{
 		loop:      loop,
 		cell:      node.Cell,
+		address:   node.Address,
 		routes:    routing.NewTable(),
 		spans:     spans,
 		ranges:    map[routing.Tag]*rangeState{},
@@ -130,6 +138,23 @@ func (r *router) pickCache(cell *wire.Cell, keyHash uint64) *remoteCache {
 	return nil
 }
 
+// pickNextCache returns the first responsive cache of the cell that follows this one in the order of keyHash, or nil.
+// A request that each cache passes on thus visits all of them before it returns.
+func (r *router) pickNextCache(keyHash uint64) *remoteCache {
+	addresses := slices.Concat(r.cells.GetCell(r.cell).GetCacheAddresses(), r.unlistedCaches)
+	ranked := make([]string, len(addresses))
+	for rank := range addresses {
+		ranked[rank] = addresses[routing.PickCache(keyHash, addresses, rank)]
+	}
+	ownRank := slices.Index(ranked, r.address)
+	for _, address := range slices.Concat(ranked[ownRank+1:], ranked[:max(0, ownRank)]) {
+		if cache := r.getCache(address); cache.peer.CheckResponsiveness() {
+			return cache
+		}
+	}
+	return nil
+}
+
 // recordFailure learns from the error that store returned for a call to the range of state.
 func (r *router) recordFailure(state *rangeState, store *storeClient, failure *wire.Error) {
 	switch failure.Code {
@@ -162,7 +187,11 @@ func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 	for _, route := range update.Routes {
 		r.routes.Update(route)
 	}
+	previous := r.cells.GetCell(r.cell).GetCacheAddresses()
 	r.feed.applyUpdate(update)
+	listed := r.cells.GetCell(r.cell).GetCacheAddresses()
+	unlisted := slices.DeleteFunc(slices.Concat(previous, r.unlistedCaches), func(address string) bool { return slices.Contains(listed, address) })
+	r.unlistedCaches = unlisted[:min(len(unlisted), maxUnlistedCacheCount)]
 }
 
 // listNodeAddresses returns the stores of other cells' controllers, and the stores and witnesses of some routes.

@@ -28,9 +28,9 @@ type StoreRow struct {
 	DownStoreIDs []uint32
 }
 
-// CacheRow has the stores that one cache fails to reach, and those not working that answer it.
+// CacheRow has the stores that one cache fails to reach.
 type CacheRow struct {
-	UnreachableStoreIDs, ReachableStoreIDs []uint32
+	UnreachableStoreIDs []uint32
 }
 
 func (c CacheRow) missesStore(store StoreRow) bool {
@@ -70,7 +70,7 @@ func DeriveVerdict(m *ConnectivityMatrix) Verdict {
 		isNamed := m.countReporters(store) > 0
 		isFaulty := m.mustHandOff(store) || areNamedStoresFaulty && store.IsWorking && isNamed
 		// A leader may reach no successor, or be out of the controller's reach.
-		isHandOffPending := store.IsCutOff && m.mayLead(store)
+		isHandOffPending := store.IsCutOff && store.HasFollower
 		for index, cache := range m.Caches {
 			if isNamed && cache.missesStore(store) && (!isFaulty || isHandOffPending) {
 				verdict.IsCacheBlamed[index] = true
@@ -83,14 +83,9 @@ func DeriveVerdict(m *ConnectivityMatrix) Verdict {
 	return verdict
 }
 
-// mayLead reports whether there is a sign that store runs and leads a range.
-func (m *ConnectivityMatrix) mayLead(store StoreRow) bool {
-	return store.HasFollower || slices.ContainsFunc(m.Caches, func(cache CacheRow) bool { return slices.Contains(cache.ReachableStoreIDs, store.ID) })
-}
-
 // countReporters returns how many caches miss store. It is 0 for a store that seems to have stopped.
 func (m *ConnectivityMatrix) countReporters(store StoreRow) int {
-	if !store.IsWorking && !m.mayLead(store) {
+	if !store.IsWorking && !store.HasFollower {
 		return 0
 	}
 	reporterCount := countMatches(m.Caches, func(cache CacheRow) bool { return cache.missesStore(store) })

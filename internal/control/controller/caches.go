@@ -18,8 +18,6 @@ type cacheSet struct {
 	published *wire.Cell
 	// searches has, by address, the caches that stores have redirected since their last heartbeat here.
 	searches map[string]*controllerSearch
-	// probedStores is from listUnobservedStores. It is replaced and never modified.
-	probedStores []*wire.Member
 	// confirmedAt is the controller uptime at the start of the last ReadIndex round that tick has completed. Only
 	// silence before it counts against a cache. A controller that is partitioned with one cache would otherwise
 	// unlist all others before it steps down, and that cache would pass the list on to its clients.

@@ -100,9 +100,7 @@ func (c *cellController) newConnectivityMatrix(stores []*node, caches []*cacheNo
 		matrix.Stores = append(matrix.Stores, row)
 	}
 	for _, cache := range caches {
-		matrix.Caches = append(matrix.Caches, health.CacheRow{
-			UnreachableStoreIDs: cache.report.UnreachableStoreIds, ReachableStoreIDs: cache.report.ReachableStoreIds,
-		})
+		matrix.Caches = append(matrix.Caches, health.CacheRow{UnreachableStoreIDs: cache.report.UnreachableStoreIds})
 	}
 	return matrix
 }
@@ -112,7 +110,6 @@ func (c *cellController) updateConnectivity() {
 	stores := slices.DeleteFunc(slices.Clone(c.members.nodes), func(n *node) bool { return !n.isStore() })
 	serving := slices.DeleteFunc(slices.Clone(c.caches.caches), func(cache *cacheNode) bool { return !c.caches.isServing(cache) })
 	c.caches.pruneSearches()
-	c.caches.probedStores = c.liveness.listUnobservedStores()
 	for _, store := range stores {
 		c.liveness.pruneBrokenLinks(store)
 	}
@@ -152,19 +149,6 @@ func (c *cellController) applyStoreVerdict(store *node, verdict health.StoreVerd
 		!slices.Equal(verdict.UnreachableStoreIDs, previous.UnreachableStoreIDs) {
 		c.scheduler.requestPlan()
 	}
-}
-
-// listUnobservedStores returns the stores that do not work, and belong to a user range without a working majority.
-// They may serve it among themselves, so only a cache can tell whether they are running.
-func (t *livenessTracker) listUnobservedStores() (stores []*wire.Member) {
-	for _, n := range t.members.nodes {
-		if n.isStore() && !n.isWorking() && slices.ContainsFunc(t.cell.ranges.summaries, func(summary *placement.Range) bool {
-			return !summary.IsSystem && slices.Contains(summary.Stores, n.Id) && placement.AssessRange(summary, len(summary.Stores), t.members.isWorking).IsUnavailable
-		}) {
-			stores = append(stores, n.getMember())
-		}
-	}
-	return stores
 }
 
 // hasWorkingFollower reports whether a replica of a user range follows the store with leaderStoreID.

@@ -20,31 +20,17 @@ func (f *fixture) requireFailingWrite(connected, cutOff *simulation.Client) {
 	require.NoError(f.t, connected.PutAndWait("key"))
 }
 
+// separateCaches keeps the caches of cell 1 from forwarding to each other.
+func (f *fixture) separateCaches() {
+	caches := f.GetNodes(1, simulation.RoleCache)
+	for index := range caches {
+		f.partitionNodes(caches[:index], caches[index:index+1])
+	}
+}
+
 // listStoresWithoutController returns the stores of cell 1 that do not run its controller.
 func (f *fixture) listStoresWithoutController() []*simulation.Node {
 	return slices.DeleteFunc(f.GetNodes(1, simulation.RoleStore), func(n *simulation.Node) bool { return n == f.findController(1) })
-}
-
-func TestCacheIsUnlistedForASilentLeaderWithASilentFollower(t *testing.T) {
-	f := newFixture(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true})
-	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
-	f.blockPlannedMoves()
-	f.moveRange("key", stores[3:]...)
-	f.transferLeadership("key", stores[3])
-	cutOff, connected := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
-	f.partitionNodes(stores[3:5], slices.Concat(stores[:3], stores[5:]))
-	f.partitionNodes(stores[3:4], caches[:1])
-	f.keepRangeAwake(25*time.Second, connected, cutOff)
-	f.requireFailingWrite(connected, cutOff)
-	require.False(t, caches[0].IsReady())
-	require.True(t, caches[1].IsReady())
-
-	stores[3].CutPower()
-	f.waitUntil("the return of the cache", caches[0].IsReady)
-	for second := range 30 {
-		f.RunFor(time.Second)
-		require.True(t, caches[0].IsReady() && caches[1].IsReady(), "no cache is at fault for a stopped store, second %d", second)
-	}
 }
 
 func TestMostCachesAreUnlistedForALeaderWithoutASuccessor(t *testing.T) {
@@ -57,6 +43,7 @@ func TestMostCachesAreUnlistedForALeaderWithoutASuccessor(t *testing.T) {
 			f.moveRange("key", stores[3:]...)
 			f.transferLeadership("key", stores[3])
 			require.Nil(t, f.drain(stores[4]).GetError()) // The only follower that the leader reaches is no successor.
+			f.separateCaches()
 			f.partitionNodes(stores[3:4], slices.Concat(stores[5:], caches[:2]))
 			if isSilent {
 				f.partitionNodes(stores[3:4], stores[:3])
@@ -147,39 +134,4 @@ func TestCacheThatReachesOnlyAStoreWithoutTheControllerIsNotReady(t *testing.T) 
 	}
 	f.Heal()
 	f.waitUntil("the return of the cache", caches[0].IsReady)
-}
-
-// See journal/bugs/ready-cache-fails-ranges.md.
-func TestKnownBugCacheMissesALeaderAndStaysReadyWithoutAController(t *testing.T) {
-	f := newFixture(t, simulation.Options{StoreCount: 6})
-	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
-	f.blockPlannedMoves()
-	f.moveRange("key", stores[3:]...)
-	f.transferLeadership("key", stores[3])
-	cutOff, connected := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
-	stores[0].Kill()
-	stores[1].Kill()
-	f.partitionNodes(stores[3:4], caches[:1])
-	f.keepRangeAwake(time.Minute, connected, cutOff)
-	f.requireFailingWrite(connected, cutOff)
-	require.True(t, caches[0].IsReady())
-}
-
-func TestKnownBugCachesStayReadyIfEachMissesALeaderWithoutASuccessor(t *testing.T) {
-	f := newFixture(t, simulation.Options{StoreCount: 6})
-	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
-	f.blockPlannedMoves()
-	f.moveRange("key", stores[3:]...)
-	f.split(1, 1)
-	f.transferLeadership("key", stores[3])
-	f.transferLeadership("0", stores[4])
-	cutOff, connected := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
-	f.partitionNodes(stores[3:4], []*simulation.Node{caches[0], stores[5]})
-	f.partitionNodes(stores[4:5], []*simulation.Node{caches[1], stores[5]})
-	for range 30 {
-		connected.AttemptWrite(connected.NewWrite(simulation.Operation{Key: "0", Value: f.History.NewValue()}), func(*wire.Error) {})
-		f.keepRangeAwake(time.Second, connected, cutOff)
-	}
-	f.requireFailingWrite(connected, cutOff)
-	require.True(t, caches[0].IsReady())
 }

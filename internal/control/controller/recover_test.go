@@ -49,7 +49,8 @@ func TestRecoverInvalidatesACacheThatMissesTheNewRoute(t *testing.T) {
 		for range 100 { // until all three witnesses have initialized the tag
 			require.NoError(t, outdated.GetAndWait("key"))
 		}
-		// The cache keeps its lease, and learns no route.
+		// The cache keeps its lease, learns no route, and cannot forward.
+		f.separateCaches()
 		f.Filter = func(packet *simloop.Packet) bool {
 			isFromStore := slices.ContainsFunc(f.GetNodes(1, simulation.RoleStore), func(store *simulation.Node) bool { return store.Address == packet.From })
 			return !isFromStore || packet.To != cache.Address || packet.Message.GetControlResponse() != nil
@@ -269,6 +270,7 @@ func TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow(t *testing.T
 	f.waitUntilDead(stores[4:]...)
 	f.removeNodes(stores[4:]...)
 	f.waitUntil("the survivor", func() bool { return f.getNodeState(stores[3]) == "live" })
+	f.separateCaches()
 	f.Filter = func(packet *simloop.Packet) bool {
 		return packet.To != caches[1].Address || !strings.HasPrefix(packet.From, "store") || packet.Message.GetControlResponse() != nil
 	}

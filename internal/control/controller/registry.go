@@ -84,7 +84,7 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	c.revoker.finishConfirmedRevocations()
 	response := &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: c.revoker.getCacheRoster(), Members: m.listNodesSince(heartbeat.ConfirmedRosterVersion)}
 	if heartbeat.Cache != nil {
-		response.ProbedStores, response.LimitUsages = c.caches.probedStores, c.caches.getLimitUsages()
+		response.LimitUsages = c.caches.getLimitUsages()
 	}
 	c.grantLease(r, response)
 }

@@ -55,6 +55,8 @@ type Peer struct {
 	// lastError is why the last connection ended. It is nil once a message has arrived since.
 	lastError error
 	redialAt  time.Duration
+	// outageStart is when the peer stopped answering. It is valid while lastError is set.
+	outageStart time.Duration
 	// failurePenaltyEnd is when a HealthTracker stops avoiding the peer after a failed connection.
 	failurePenaltyEnd time.Duration
 
@@ -101,6 +103,14 @@ func (p *Peer) GetLastError() error { return p.lastError }
 
 // GetSilence returns for how long the peer has owed a reply and sent nothing.
 func (p *Peer) GetSilence() time.Duration { return p.silence }
+
+// GetOutage is like GetSilence, but continues across failed connections.
+func (p *Peer) GetOutage() time.Duration {
+	if p.lastError == nil {
+		return p.silence
+	}
+	return p.loop.Now() - p.outageStart
+}
 
 // IsIdle reports whether no call or ping awaits its reply.
 func (p *Peer) IsIdle() bool { return p.calls.count == 0 }
@@ -279,6 +289,7 @@ func (p *Peer) disconnect(err error) {
 // detachConnection forgets the connection and returns a function that fails its calls.
 func (p *Peer) detachConnection(err error) (failCalls func()) {
 	calls := p.calls.removeAll()
+	p.outageStart = p.loop.Now() - p.GetOutage()
 	p.conn, p.silence, p.handshakeSilence = nil, 0, 0
 	p.extraDelay, p.streamCheckAt = 0, 0
 	p.lastError, p.redialAt = err, p.loop.Now()+redialDelay

@@ -1673,8 +1673,6 @@ type HeartbeatResponse struct {
 	RestoreVersion uint64 `protobuf:"varint,70,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	// For a store: a range needs another replica, for which neither this store nor any other has the space.
 	LacksRepairSpace bool `protobuf:"varint,71,opt,name=lacks_repair_space,json=lacksRepairSpace,proto3" json:"lacks_repair_space,omitempty"`
-	// For a cache of the cell: the stores to ping for CacheReport.reachable_store_ids.
-	ProbedStores []*Member `protobuf:"bytes,80,rep,name=probed_stores,json=probedStores,proto3" json:"probed_stores,omitempty"`
 	// For a store: the position holders that it should change to. Unset if it should keep those that it has.
 	PositionHolders *PositionHolders `protobuf:"bytes,170,opt,name=position_holders,json=positionHolders,proto3" json:"position_holders,omitempty"`
 	// For a store: those of StoreReport.silent_holder_ids that are no longer members.
@@ -1866,13 +1864,6 @@ func (x *HeartbeatResponse) GetLacksRepairSpace() bool {
 		return x.LacksRepairSpace
 	}
 	return false
-}
-
-func (x *HeartbeatResponse) GetProbedStores() []*Member {
-	if x != nil {
-		return x.ProbedStores
-	}
-	return nil
 }
 
 func (x *HeartbeatResponse) GetPositionHolders() *PositionHolders {
@@ -2847,12 +2838,10 @@ type CacheReport struct {
 	Buckets          []*v1.NamedLoad `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	Keys             []*v1.NamedLoad `protobuf:"bytes,141,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The stores of the cell to which the last connection of one of the cache's loops has failed. Ascending.
-	UnreachableStoreIds []uint32 `protobuf:"varint,20,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
-	// Those of HeartbeatResponse.probed_stores that have answered their last ping.
-	ReachableStoreIds []uint32      `protobuf:"varint,21,rep,packed,name=reachable_store_ids,json=reachableStoreIds,proto3" json:"reachable_store_ids,omitempty"`
-	LimitUsages       []*LimitUsage `protobuf:"bytes,140,rep,name=limit_usages,json=limitUsages,proto3" json:"limit_usages,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	UnreachableStoreIds []uint32      `protobuf:"varint,20,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
+	LimitUsages         []*LimitUsage `protobuf:"bytes,140,rep,name=limit_usages,json=limitUsages,proto3" json:"limit_usages,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CacheReport) Reset() {
@@ -2958,13 +2947,6 @@ func (x *CacheReport) GetKeys() []*v1.NamedLoad {
 func (x *CacheReport) GetUnreachableStoreIds() []uint32 {
 	if x != nil {
 		return x.UnreachableStoreIds
-	}
-	return nil
-}
-
-func (x *CacheReport) GetReachableStoreIds() []uint32 {
-	if x != nil {
-		return x.ReachableStoreIds
 	}
 	return nil
 }
@@ -4918,7 +4900,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x125\n" +
 	"\x06health\x18\xd3\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
-	"\fRosterChange\"\xb5\v\n" +
+	"\fRosterChange\"\xfe\n" +
+	"\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -4944,15 +4927,14 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\x12E\n" +
 	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\x12'\n" +
 	"\x0frestore_version\x18F \x01(\x04R\x0erestoreVersion\x12,\n" +
-	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\x12;\n" +
-	"\rprobed_stores\x18P \x03(\v2\x16.zephyr.wire.v1.MemberR\fprobedStores\x12K\n" +
+	"\x12lacks_repair_space\x18G \x01(\bR\x10lacksRepairSpace\x12K\n" +
 	"\x10position_holders\x18\xaa\x01 \x01(\v2\x1f.zephyr.wire.v1.PositionHoldersR\x0fpositionHolders\x12-\n" +
 	"\x12retired_holder_ids\x18\xab\x01 \x03(\rR\x10retiredHolderIds\x12*\n" +
 	"\x10unix_nanoseconds\x18\xd3\x01 \x01(\x03R\x0funixNanoseconds\x12B\n" +
 	"\rsystem_epochs\x18\xd2\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12>\n" +
-	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsages\"+\n" +
+	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\bP\x10Q\"+\n" +
 	"\x0eListRecoveries\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\":\n" +
 	"\fRecoveryList\x12*\n" +
@@ -5033,7 +5015,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xd0\x04\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa6\x04\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
@@ -5046,9 +5028,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\baccounts\x18\b \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
 	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x12)\n" +
 	"\x04keys\x18\x8d\x01 \x03(\v2\x14.zephyr.v1.NamedLoadR\x04keys\x122\n" +
-	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\x12.\n" +
-	"\x13reachable_store_ids\x18\x15 \x03(\rR\x11reachableStoreIds\x12>\n" +
-	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsages\"[\n" +
+	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\x12>\n" +
+	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\b\x15\x10\x16\"[\n" +
 	"\tListCells\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
 	"\x0ebrief_for_cell\x18d \x01(\rH\x00R\fbriefForCell\x88\x01\x01B\x11\n" +
@@ -5394,66 +5375,65 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	7,   // 59: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
 	39,  // 60: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
 	74,  // 61: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	74,  // 62: zephyr.wire.v1.HeartbeatResponse.probed_stores:type_name -> zephyr.wire.v1.Member
-	75,  // 63: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	48,  // 64: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	67,  // 65: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	76,  // 66: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	54,  // 67: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	65,  // 68: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	19,  // 69: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	17,  // 70: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	18,  // 71: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,   // 72: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,   // 73: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	20,  // 74: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
-	77,  // 75: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
-	23,  // 76: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
-	78,  // 77: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	78,  // 78: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	78,  // 79: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
-	76,  // 80: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	79,  // 81: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	80,  // 82: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	81,  // 83: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	79,  // 84: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	36,  // 85: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	54,  // 86: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	76,  // 87: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	34,  // 88: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
-	66,  // 89: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
-	66,  // 90: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	36,  // 91: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	36,  // 92: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	81,  // 93: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	36,  // 94: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	67,  // 95: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	76,  // 96: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	19,  // 97: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	36,  // 98: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	36,  // 99: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	46,  // 100: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	45,  // 101: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	44,  // 102: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	82,  // 103: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	39,  // 104: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	46,  // 105: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	54,  // 106: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	81,  // 107: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	83,  // 108: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	63,  // 109: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	81,  // 110: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	42,  // 111: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	57,  // 112: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	43,  // 113: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	74,  // 114: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	8,   // 115: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	7,   // 116: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	75,  // 62: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	48,  // 63: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	67,  // 64: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	76,  // 65: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	54,  // 66: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	65,  // 67: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	19,  // 68: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	17,  // 69: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	18,  // 70: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 71: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 72: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	20,  // 73: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	77,  // 74: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	23,  // 75: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	78,  // 76: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	78,  // 77: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	78,  // 78: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
+	76,  // 79: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	79,  // 80: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	80,  // 81: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	81,  // 82: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	79,  // 83: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	36,  // 84: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	54,  // 85: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	76,  // 86: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	34,  // 87: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
+	66,  // 88: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
+	66,  // 89: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	36,  // 90: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	36,  // 91: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	81,  // 92: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	36,  // 93: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	67,  // 94: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	76,  // 95: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	19,  // 96: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	36,  // 97: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	36,  // 98: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	46,  // 99: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	45,  // 100: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	44,  // 101: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	82,  // 102: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	39,  // 103: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	46,  // 104: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	54,  // 105: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	81,  // 106: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	83,  // 107: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	63,  // 108: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	81,  // 109: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	42,  // 110: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	57,  // 111: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	43,  // 112: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	74,  // 113: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	8,   // 114: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	7,   // 115: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

@@ -411,11 +411,6 @@ func (m *HeartbeatResponse) CheckKnownFields() error {
 			return err
 		}
 	}
-	for _, element := range m.ProbedStores {
-		if err := element.CheckKnownFields(); err != nil {
-			return err
-		}
-	}
 	if err := m.GetPositionHolders().CheckKnownFields(); err != nil {
 		return err
 	}
