@@ -134,7 +134,7 @@ func (p *proposer) tryAdmit(batch *writeBatch, wait time.Duration) admission.Ver
 		batch.call.Fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", p.self.Address)
 	case p.runningCost >= p.maxRunningCost:
 		return admission.ResourceFull
-	case p.runningCost >= minRunningCost && r.leader.writes.isFull(p.maxRunningCost-p.runningCost):
+	case p.runningCost >= minRunningCost && r.leader.writes.checkFullness(p.maxRunningCost-p.runningCost, p.loop.Now()):
 		return admission.FlowBlocked
 	default:
 		if verdict := p.throttle.checkTokens(batch.cost, p.loop.Now()-batch.arrivedAt, p.loop.Now()); verdict != admission.Started {

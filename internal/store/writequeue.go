@@ -1,6 +1,10 @@
 package store
 
-import "github.com/zephyrline/zephyr/internal/base/admission"
+import (
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/admission"
+)
 
 type indexedProposal struct {
 	*proposal
@@ -14,17 +18,17 @@ type writeQueue struct {
 	proposals   []indexedProposal
 	isScheduled bool
 	// pipeline bounds runningCost, the cost of pending and proposals, by the rate at which the quorum applies them.
-	pipeline    admission.Pipeline
+	pipeline    admission.CommitPipeline
 	runningCost int
 	// These back the slices, if they are large enough.
 	pendingStorage  [2]*writeBatch
 	proposalStorage [2]indexedProposal
 }
 
-// isFull reports whether the range may admit no further write. It takes at most as much as it leaves of the store's
+// checkFullness reports whether the range may admit no further write. It takes at most as much as it leaves of the store's
 // freeCost, so that a range that cannot commit blocks no other.
-func (q *writeQueue) isFull(freeCost int) bool {
-	return q.runningCost >= min(q.pipeline.GetLimit(), freeCost)
+func (q *writeQueue) checkFullness(freeCost int, now time.Duration) bool {
+	return q.pipeline.CheckFullness(q.runningCost, now) || q.runningCost >= freeCost
 }
 
 // releaseMemory requires that the queue is empty.

@@ -61,8 +61,8 @@ func (w *window) adjust(cost, usedCost int, wait, target, now time.Duration, min
 	w.limit = max(minLimit, w.limit+gain*float64(cost))
 }
 
-// Pipeline bounds the work in stages that serve it in order, and that therefore cannot have a Queue: a connection, or
-// the log of a range. Its wait is the latency beyond that of work which had the pipeline to itself.
+// Pipeline bounds the work in stages that serve it in order, and that therefore cannot have a Queue, such as
+// a connection. Its wait is the latency beyond that of work which had the pipeline to itself.
 // The zero value has the limit initialPipelineCost.
 type Pipeline struct {
 	window      window
