@@ -72,12 +72,12 @@ func newCacheConn(client *Client, address string) *cacheConn {
 	return c
 }
 
-// getLatency returns the latency of the operations of o's type.
-func (c *cacheConn) getLatency(o *Operation) *rpc.LatencyEstimator {
-	switch {
-	case o.method.Kind == method.KindLookup:
+// getLatency returns the latency of the operations of kind.
+func (c *cacheConn) getLatency(kind method.Kind) *rpc.LatencyEstimator {
+	switch kind {
+	case method.KindLookup:
 		return &c.health.Latency
-	case o.isWrite():
+	case method.KindWrite:
 		return &c.writeLatency
 	default:
 		return &c.listLatency
@@ -86,8 +86,8 @@ func (c *cacheConn) getLatency(o *Operation) *rpc.LatencyEstimator {
 
 // getHedgeDelay is at least that of gets. In a large fleet a connection carries less than one LIST per
 // second, whose own estimate would lag behind a queue, and every page would then be fetched twice.
-func (c *cacheConn) getHedgeDelay(o *Operation) time.Duration {
-	return max(c.getLatency(o).GetHedgeDelay(), c.health.Latency.GetHedgeDelay())
+func (c *cacheConn) getHedgeDelay(kind method.Kind) time.Duration {
+	return max(c.getLatency(kind).GetHedgeDelay(), c.health.Latency.GetHedgeDelay())
 }
 
 // recordLatency records the success of an attempt of o.
@@ -95,7 +95,7 @@ func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
 	if now := c.loop.Now(); o.method.Kind == method.KindLookup {
 		c.health.RecordReply(sentAt, now)
 	} else {
-		c.getLatency(o).Record(now - sentAt)
+		c.getLatency(o.method.Kind).Record(now - sentAt)
 	}
 }
 

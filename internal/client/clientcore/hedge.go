@@ -3,6 +3,7 @@ package clientcore
 import (
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -33,27 +34,29 @@ func (c *Client) hedgeOverdueAttempts() {
 		for kind := range cache.unhedged {
 			c.hedgeOldestAttempts(&cache.unhedged[kind])
 		}
-		// One call stands for the backlog, which can be too long to test in every check.
-		if !cache.sender.IsEmpty() && c.shouldLeaveQueue(cache, cache.sender.Peek()) {
-			cache.redirectWaitingAttempts(func(o *Operation) bool { return c.shouldLeaveQueue(cache, o) })
+		// One call stands for the backlog, which can be too long to test in every check. It is tested as a get, which leaves first.
+		if !cache.sender.IsEmpty() && c.shouldLeaveQueue(cache, cache.sender.Peek(), method.KindLookup) {
+			cache.redirectWaitingAttempts(func(o *Operation) bool { return c.shouldLeaveQueue(cache, o, o.method.Kind) })
 		}
 	}
 }
 
 // shouldLeaveQueue reports whether o, which waits for credit from cache, should go elsewhere. A silent cache grants
-// none, so o has no attempt to hedge. It moves on by the rule of a get's hedge, whatever its kind: it leaves no
-// copy behind, and a write that stayed would hide the gets behind it. It then skips cache.
-func (c *Client) shouldLeaveQueue(cache *cacheConn, o *Operation) bool {
+// none, so o has no attempt to hedge. It moves on by the rule of a hedge of the given kind, and then skips cache.
+func (c *Client) shouldLeaveQueue(cache *cacheConn, o *Operation, kind method.Kind) bool {
 	if !cache.peer.CheckResponsiveness() || c.router.pickCache(&o.cacheOrder) != cache {
 		return true
 	}
 	order, silence := o.cacheOrder, cache.peer.GetSilence()
 	order.skipCache(cache, c.loop.Now()-silence)
 	next := c.router.pickCache(&order)
-	if next == cache || silence < next.health.Latency.GetHedgeDelay() || !next.sender.IsEmpty() || next.peer.GetSilence() >= hedgePolicy.MinDelay {
+	delay := next.getHedgeDelay(kind) + next.sender.GetSendInterval() // o would wait for a packet there too.
+	if next == cache || silence < delay || !next.sender.IsEmpty() || next.peer.GetSilence() >= hedgePolicy.MinDelay {
 		return false
 	}
-	o.cacheOrder = order
+	if kind == o.method.Kind {
+		o.cacheOrder = order
+	}
 	return true
 }
 
@@ -76,7 +79,7 @@ func (c *Client) tryHedge(first *attempt) bool {
 	order, budget := o.cacheOrder, c.getRetryBudget(o.cell)
 	order.skipCache(first.cache, first.sentAt)
 	next := c.router.pickCache(&order)
-	delay := next.getHedgeDelay(o)
+	delay := next.getHedgeDelay(o.method.Kind)
 	if first.cache.peer.GetSilence() < delay { // Both caches answer, and next may have no packet to spare.
 		delay += next.sender.GetSendInterval()
 	}
@@ -99,7 +102,7 @@ func (c *Client) tryHedge(first *attempt) bool {
 func (c *Client) recordSuccess(winner *attemptState) {
 	o, now, tokens := winner.operation, c.loop.Now(), retryTokensPerSuccess
 	// A late success proves nothing: an election, for example, delays a write at every cache.
-	if o.skippedCache != nil && now-winner.sentAt < winner.cache.getHedgeDelay(o) {
+	if o.skippedCache != nil && now-winner.sentAt < winner.cache.getHedgeDelay(o.method.Kind) {
 		if o.skippedCache != winner.cache {
 			o.skippedCache.health.Penalize(o.skippedSentAt, now)
 		}
