@@ -110,37 +110,6 @@ func (g *generator) sendRace(o operation, key keyspace.Key, race *checker.Race) 
 	}
 }
 
-// sendPut writes key, with the condition of race unless that is nil.
-func (g *generator) sendPut(o operation, key keyspace.Key, race *checker.Race) {
-	put := g.checker.BeginPut(key, o.class.UserMetadataBytes, race)
-	request := put.Write.NewRequest()
-	request.EnqueuePrevious = o.class.EnqueuePrevious
-	if race != nil && race.IfVersion == 0 {
-		request.IfAbsent = true
-	} else if race != nil {
-		request.IfVersion = &race.IfVersion
-	}
-	g.clients[o.clientIndex].Put(request, g.beginRequest(o), func(reply *wire.WriteReply, failure *wire.Error) {
-		g.endRequest(o, report.KindWrite, failure, false)
-		g.checker.EndPut(put, getOutcome(failure), reply.GetVersion())
-		if failure == nil {
-			g.followWrite(o, key)
-		}
-	})
-}
-
-func (g *generator) sendDelete(o operation, key keyspace.Key) {
-	deletion := g.checker.BeginDelete(key)
-	request := &zephyrv1.DeleteRequest{Bucket: key.GetBucket(), Key: key.GetText(), EnqueuePrevious: o.class.EnqueuePrevious}
-	g.clients[o.clientIndex].Delete(request, g.beginRequest(o), func(_ *wire.WriteReply, failure *wire.Error) {
-		g.endRequest(o, report.KindWrite, failure, false)
-		g.checker.EndDelete(deletion, getOutcome(failure))
-		if failure == nil {
-			g.followWrite(o, key)
-		}
-	})
-}
-
 func getOutcome(failure *wire.Error) checker.Outcome {
 	switch {
 	case failure == nil:

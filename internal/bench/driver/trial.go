@@ -89,9 +89,11 @@ type generator struct {
 	inFlightCount, maxInFlight int
 	writeCount                 uint64
 	check                      report.Check
-	// getRequest is reused by all point reads.
-	getRequest zephyrv1.GetRequest
-	freeGets   []*pendingGet
+	// The requests are reused by all point reads and deletes.
+	getRequest    zephyrv1.GetRequest
+	deleteRequest zephyrv1.DeleteRequest
+	freeGets      []*pendingGet
+	freeWrites    []*pendingWrite
 }
 
 // stream is the Poisson process of one class on one worker.

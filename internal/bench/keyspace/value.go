@@ -3,6 +3,7 @@ package keyspace
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -74,16 +75,30 @@ func (w Write) appendFields(buffer []byte) Fields {
 }
 
 // NewRequest returns an unconditional request for the write.
-func (w Write) NewRequest() *zephyrv1.PutRequest {
-	fields := w.appendFields(make([]byte, 0, checksumBytes+locationBytes+(w.UserMetadataBytes+7)&^7))
-	request := &zephyrv1.PutRequest{
+func (w Write) NewRequest() *zephyrv1.PutRequest { return new(RequestBuilder).Build(w) }
+
+// RequestBuilder builds the requests of writes, and reuses their slices and maps.
+type RequestBuilder struct {
+	request  zephyrv1.PutRequest
+	fields   []byte
+	metadata map[string]string
+}
+
+// Build returns an unconditional request for w. It is valid until the next call.
+func (b *RequestBuilder) Build(w Write) *zephyrv1.PutRequest {
+	b.fields = slices.Grow(b.fields, checksumBytes+locationBytes+(w.UserMetadataBytes+7)&^7)
+	fields := w.appendFields(b.fields)
+	b.request = zephyrv1.PutRequest{
 		Bucket: w.Key.GetBucket(), Key: w.Key.GetText(),
 		Size: fields.Size, Checksum: fields.Checksum, Location: fields.Location,
 	}
 	if w.UserMetadataBytes > 0 {
-		request.UserMetadata = map[string]string{MetadataName: string(fields.UserMetadata)}
+		if b.metadata == nil {
+			b.metadata = map[string]string{}
+		}
+		b.metadata[MetadataName], b.request.UserMetadata = string(fields.UserMetadata), b.metadata
 	}
-	return request
+	return &b.request
 }
 
 // BodyEncoder encodes writes in their stored form, without allocating.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -80,8 +81,9 @@ type Client struct {
 	outstandingCount int
 	longestAttempt   time.Duration
 	isClosed         bool
-	// freeGets holds zeroed allocations, at most as many as were once outstanding.
-	freeGets []*getAllocation
+	freeGets         freeList[wire.Message_Get, zephyrv1.GetRequest]
+	freePuts         freeList[wire.Message_Put, zephyrv1.PutRequest]
+	freeDeletes      freeList[wire.Message_Delete, zephyrv1.DeleteRequest]
 
 	// proxy is nil without Config.ProxyAddress, and watcher in all members of a Group but the first.
 	proxy        *proxyConn
@@ -194,7 +196,9 @@ func (c *Client) removeOutstanding(o *Operation) {
 func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wire.Error) {
 	c.removeOutstanding(o)
 	o.complete(reply, failure)
-	c.recycleOperation(o)
+	if o.allocation != nil {
+		o.allocation.recycle()
+	}
 }
 
 func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {

@@ -51,8 +51,8 @@ type Operation struct {
 	hasLongAttempts bool
 	isCanceled      bool
 
-	// getAllocation contains the operation if that is a Get.
-	getAllocation *getAllocation
+	// allocation contains the operation, or is nil if that is not reused.
+	allocation interface{ recycle() }
 }
 
 // Cancel prevents further attempts and the callback. The client no longer reads the request.
@@ -116,34 +116,6 @@ func (r listReceiver) receive(reply *wire.Message, failure *wire.Error) {
 	r(reply.GetListReply(), failure)
 }
 
-// allocation holds an operation and its copy of the request in one heap object.
-type allocation[Body, Request any] struct {
-	operation   Operation
-	body        Body
-	request     Request
-	firstSentAt timestamppb.Timestamp
-}
-
-type getAllocation = allocation[wire.Message_Get, zephyrv1.GetRequest]
-
-func (c *Client) allocateGet() (a *getAllocation) {
-	if last := len(c.freeGets) - 1; last >= 0 {
-		a, c.freeGets = c.freeGets[last], c.freeGets[:last]
-	} else {
-		a = &getAllocation{}
-	}
-	a.operation.getAllocation = a
-	return a
-}
-
-// recycleOperation keeps the finished o for reuse, if it is a Get.
-func (c *Client) recycleOperation(o *Operation) {
-	if a := o.getAllocation; a != nil {
-		*a = getAllocation{}
-		c.freeGets = append(c.freeGets, a)
-	}
-}
-
 // Get reads a key. A missing key is a reply with an empty value, not an error. The reply and its value
 // are valid only until done returns.
 func (c *Client) Get(
@@ -152,7 +124,7 @@ func (c *Client) Get(
 	if err := keys.ValidateGet(request); err != nil {
 		return c.rejectInvalidRequest(getReceiver(done), err)
 	}
-	a := c.allocateGet()
+	a := c.freeGets.take()
 	a.request.Bucket, a.request.Key, a.request.Account, a.request.IsBackground = request.Bucket, request.Key, request.Account, request.IsBackground
 	o := &a.operation
 	a.body.Get, o.message.Body, o.receiver = &a.request, &a.body, getReceiver(done)
@@ -167,7 +139,8 @@ func (c *Client) Put(
 	if err := keys.ValidatePut(request); err != nil {
 		return c.rejectInvalidRequest(writeReceiver(done), err)
 	}
-	a := &allocation[wire.Message_Put, zephyrv1.PutRequest]{request: zephyrv1.PutRequest{
+	a := c.freePuts.take()
+	a.request = zephyrv1.PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account, IsBackground: request.IsBackground,
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
 		Attributes: request.Attributes, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
@@ -175,7 +148,7 @@ func (c *Client) Put(
 		ChangeLabel: request.ChangeLabel, Attachments: request.Attachments,
 		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
-	}}
+	}
 	o := &a.operation
 	a.body.Put, o.message.Body, o.receiver = &a.request, &a.body, writeReceiver(done)
 	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
@@ -191,13 +164,14 @@ func (c *Client) Delete(
 	if err := keys.ValidateDelete(request); err != nil {
 		return c.rejectInvalidRequest(writeReceiver(done), err)
 	}
-	a := &allocation[wire.Message_Delete, zephyrv1.DeleteRequest]{request: zephyrv1.DeleteRequest{
+	a := c.freeDeletes.take()
+	a.request = zephyrv1.DeleteRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account, IsBackground: request.IsBackground,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
 		ChangeLabel: request.ChangeLabel, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
 		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId), Attachments: request.Attachments,
-	}}
+	}
 	o := &a.operation
 	a.body.Delete, o.message.Body, o.receiver = &a.request, &a.body, writeReceiver(done)
 	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
