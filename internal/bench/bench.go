@@ -130,6 +130,11 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 	if err := b.connect(ctx, b.cluster.target); err != nil {
 		return nil, err
 	}
+	if b.Local != nil && len(b.Local.ServerCPUs) > 0 && target.IsAsynchronous(b.cluster.target) {
+		if err := b.driver.PinWorkers(); err != nil {
+			return nil, fmt.Errorf("pin the generator's loops: %w", err)
+		}
+	}
 	if err := b.prepareChecker(ctx); err != nil {
 		return nil, err
 	}

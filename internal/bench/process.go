@@ -24,9 +24,9 @@ func readMachineCPUSeconds() (busy, steal float64) {
 }
 
 const (
-	// headroomBytesPerOperation spaces collections about 8 seconds apart. A mark phase takes tens of
+	// headroomBytesPerOperation spaces collections about 30 seconds apart. A mark phase takes tens of
 	// milliseconds at high rates, and must stay well under 1% of the time to stay out of the p99.
-	headroomBytesPerOperation = 2 << 10
+	headroomBytesPerOperation = 4 << 10
 	// The other interfaces decode each object, and so allocate at least this many times as much.
 	blockingGarbageFactor = 4
 	minHeadroomBytes      = 64 << 20

@@ -302,10 +302,10 @@ func (l *Loop) waitForEvents() {
 	timeout := l.timers.getNextDeadline(l.now+time.Hour) - now
 	switch tickInterval := l.ticker.getInterval(); {
 	case tickInterval > 0:
-		// sleepThread would keep the processor from the callers that the loop has just woken.
+		// poller.sleep would keep the processor from the callers that the loop has just woken.
 		time.Sleep(l.now + tickInterval - now)
 	case l.config.PollInterval > 0 && now-l.lastEventAt < pollCount*l.config.PollInterval:
-		sleepThread(min(timeout, l.now+l.config.PollInterval-now))
+		l.poller.sleep(min(timeout, l.now+l.config.PollInterval-now))
 	case timeout <= 0 || !l.inbox.trySleep():
 	case now < nextReadAt:
 		l.poller.wait(min(timeout, nextReadAt-now), false)

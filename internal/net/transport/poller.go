@@ -97,10 +97,13 @@ func (p *poller) close() {
 	p.wakeFD = -1
 }
 
-// sleepThread blocks the thread for up to duration. A signal ends the sleep early.
-func sleepThread(duration time.Duration) {
-	if duration > 0 {
-		timespec := unix.NsecToTimespec(int64(duration))
+// sleep blocks the thread for up to duration, which is short. Only a signal ends it early.
+func (p *poller) sleep(duration time.Duration) {
+	switch timespec := unix.NsecToTimespec(int64(duration)); {
+	case duration <= 0:
+	case p.hasOwnThread: // See wait.
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+	default:
 		_ = unix.Nanosleep(&timespec, nil)
 	}
 }
