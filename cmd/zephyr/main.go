@@ -86,7 +86,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage or invalid argument, 3 not found,
 	addGroup("Run a cluster:", newDevCommand(), newStoreCommand(), newWitnessCommand(), newCacheCommand(),
 		newProxyCommand(), newInitCommand(), newCertsCommand())
 	addGroup("Read and write:", newPutCommand(), newGetCommand(), newUpdateCommand(), newDeleteCommand(), newBatchCommand(), newListCommand(), newVersionsCommand(),
-		newAttachmentsCommand(), newGarbageCommand(), newChangesCommand(), newSpansCommand())
+		newAttachmentsCommand(), newScanCommand(), newGarbageCommand(), newChangesCommand(), newSpansCommand())
 	addGroup("Operate:", newStatusCommand(), newRangesCommand(), newSplitCommand(), newScatterCommand(), newImportCommand(), newDrainCommand(),
 		newMaintenanceCommand(), newRemoveCommand(), newVerifyCommand(), newRecoverCommand(), newRebuildCommand(),
 		newUpgradeCommand(), newSettingsCommand(), newLimitCommand(), newDumpCommand(), newBenchCommand())

@@ -27,6 +27,7 @@ func (w *worker) registerHandlers() {
 	registerHandler(&w.handlers, method.ListSpans, w.startListSpans)
 	registerHandler(&w.handlers, method.WriteAttachments, w.startWriteAttachments)
 	registerHandler(&w.handlers, method.ListAttachments, w.startListAttachments)
+	registerHandler(&w.handlers, method.Scan, w.startScan)
 }
 
 func registerHandler[Body any](handlers *handlerTable, m method.Typed[Body], start func(request, *Body)) {

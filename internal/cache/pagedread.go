@@ -40,6 +40,8 @@ type pagePlan struct {
 	startKey, endKey []byte
 	// maxItems is 0 for keys.MaxListKeys, which is also the cap.
 	maxItems int32
+	// isFiltered makes the page cost as much as a full one, because its work does not depend on maxItems.
+	isFiltered bool
 	// routingHash selects the cache of another cell.
 	routingHash uint64
 	// staysInCell ends a page that has begun at the boundary of its cell.
@@ -72,7 +74,11 @@ func (w *worker) startPagedRead(r request, message *wire.Message, plan pagePlan)
 	}
 	maxItems := min(cmp.Or(int(plan.maxItems), keys.MaxListKeys), keys.MaxListKeys)
 	target, p := r.method.GetTarget(message), &pagedRead{plan: plan}
-	p.initialize(w, p, r, w.hashAccount(target.Account, target.Bucket), admission.GetPageCost(maxItems))
+	cost := admission.GetPageCost(maxItems)
+	if plan.isFiltered {
+		cost = admission.GetPageCost(keys.MaxListKeys)
+	}
+	p.initialize(w, p, r, w.hashAccount(target.Account, target.Bucket), cost)
 	p.reader = p
 	if plan.startKey == nil {
 		p.finishPage("")

@@ -151,8 +151,8 @@ type Status struct {
 // View is an immutable state of an engine. It belongs to one goroutine at a time. It pins memtables
 // and files until Close. The span of each call must lie within one of the spans of the view.
 type View interface {
-	// NewIterator returns an iterator over span, which it aliases. A view has at most one open
-	// iterator, and none during Export.
+	// NewIterator returns an iterator over span, which it aliases. A view may have several open
+	// iterators, but none during Export.
 	NewIterator(span Span, options IteratorOptions) Iterator
 	// Export encodes the first keys of span as a chunk for Ingestion.AddChunk of the same kind of
 	// engine. The chunk may exceed targetBytes by a page or a record, and may be empty. The next

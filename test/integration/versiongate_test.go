@@ -57,7 +57,7 @@ func TestNewCallsAndFieldsNeedFinalizationOnEveryInterface(t *testing.T) {
 		{"put", "b/k", "--versioning", "enabled"}, {"put", "b/k", "--attributes", "cold"}, {"put", "b/k", "--change-label", "l"}, {"delete", "b/k", "--if-exists"},
 		{"update", "b/k"}, {"batch", writeInput(t, `{"operations":[{"put":{"bucket":"b","key":"k"}}]}`)}, {"changes", "list"},
 		{"versions", "get", "b/k"}, {"versions", "delete", "b/k", "--null-version"}, {"versions", "list", "b"},
-		{"attachments", "put", "b/k", "n"}, {"attachments", "list"}, {"delete", "b/k", "--attachment", `{"name":"n","action":"ATTACHMENT_ACTION_PUT"}`},
+		{"attachments", "put", "b/k", "n"}, {"attachments", "list"}, {"scan"}, {"delete", "b/k", "--attachment", `{"name":"n","action":"ATTACHMENT_ACTION_PUT"}`},
 		{"versions", "import", writeInput(t, `{"bucket":"b","key":"k","modified_at":"2001-01-01T00:00:00Z"}`)},
 	} {
 		c.runClientCommand(arguments...).requireFailure(t, 2, finalizationAdvice)
@@ -124,6 +124,7 @@ func requireServiceRefusals(t *testing.T, service zephyrv1connect.MetadataServic
 		getError(service.Put(ctx, connect.NewRequest(&zephyrv1.PutRequest{Bucket: "b", Key: "k", Attachments: attachments}))),
 		getError(service.WriteAttachments(ctx, connect.NewRequest(&zephyrv1.WriteAttachmentsRequest{Bucket: "b", Key: "k", Attachments: attachments}))),
 		getError(service.ListAttachments(ctx, connect.NewRequest(&zephyrv1.ListAttachmentsRequest{}))),
+		getError(service.Scan(ctx, connect.NewRequest(&zephyrv1.ScanRequest{}))),
 	} {
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), "call %d: %v", index, err)
 		require.ErrorContains(t, err, finalizationAdvice)
@@ -151,6 +152,7 @@ func requireClientRefusals(t *testing.T, c *client.Client) {
 		getError(c.Put(ctx, client.PutRequest{Bucket: "b", Key: "k", Attachments: attachments})),
 		getError(c.WriteAttachments(ctx, client.WriteAttachmentsRequest{Bucket: "b", Key: "k", Attachments: attachments})),
 		getError(c.ListAttachments(ctx, client.ListAttachmentsRequest{})),
+		getError(c.Scan(ctx, client.ScanRequest{})),
 	} {
 		require.ErrorIs(t, err, client.ErrInvalidArgument, "call %d", index)
 		require.ErrorContains(t, err, finalizationAdvice)

@@ -26,12 +26,15 @@ func (s *scenario) markRestore(i *simulation.Importer, isComplete bool) {
 func TestWritesOnVersionsWaitForTheEndOfARestore(t *testing.T) {
 	const key, enabled = "versioned", zephyrv1.Versioning_VERSIONING_ENABLED
 	s := newScenario(t, simulation.Options{})
+	attachments := []*zephyrv1.AttachmentWrite{{Name: "n", Action: zephyrv1.AttachmentAction_ATTACHMENT_ACTION_PUT}}
 	newRequests := func() []*wire.Message {
 		return []*wire.Message{
 			method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: key, Versioning: zephyrv1.Versioning_VERSIONING_SUSPENDED}),
 			method.Delete.Wrap(&zephyrv1.DeleteRequest{Bucket: simulation.Bucket, Key: key, Versioning: enabled}),
 			method.Update.Wrap(&zephyrv1.UpdateRequest{Bucket: simulation.Bucket, Key: key, NullVersion: true, Attributes: []byte("new")}),
 			method.DeleteVersion.Wrap(&zephyrv1.DeleteVersionRequest{Bucket: simulation.Bucket, Key: key, NullVersion: true}),
+			method.WriteAttachments.Wrap(&zephyrv1.WriteAttachmentsRequest{Bucket: simulation.Bucket, Key: key, Attachments: attachments}),
+			method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: key, Attachments: attachments}),
 		}
 	}
 	restorer := s.NewImporter(throughLog)

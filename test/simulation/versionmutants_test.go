@@ -16,7 +16,7 @@ var versionMutants = []mutant{
 	{"versions-is-not-in-snapshots", simulationPackage, replace("store/apply", "remainingSpans: GetSpans(state.Range)", "remainingSpans: GetSpans(state.Range)[:min(2, len(GetSpans(state.Range)))]")},
 	{"versions-is-not-in-backups", simulationPackage, replace("base/keys", `End: UserEnd + "i", IsBackedUp: true`, `End: UserEnd + "i"`)},
 	{"versions-page-ignores-range-end", simulationPackage, replace("store/apply", "storage.GetMinKey(keys.GetPrefixEnd(scan.Prefix), rangeEnd)", "keys.GetPrefixEnd(scan.Prefix)")},
-	{"versions-page-repeats-the-object", simulationPackage, replace("store/apply", "bytes.Compare(position, s.next) >= 0", "true")},
+	{"versions-page-repeats-the-object", simulationPackage, replace("store/apply", "c.owner.latestVersion), start) < 0", "c.owner.latestVersion), start) < -1")},
 	{"versions-seek-misses-earlier-write", statePackage, replace("store/apply", "!buffered.IsDelete && span.Contains(buffered.Key)", "false")},
 	{"versions-seek-finds-removed-record", statePackage, replace("store/apply", "r.writes.findWrite(key) == nil", "true")},
 	{"versions-lookup-misses-earlier-write", statePackage, replace("store/apply", "r.writes.findWrite(key); buffered != nil", "r.writes.findWrite(key); false")},

@@ -209,8 +209,11 @@ type Object struct {
 	IsVersioned    bool   `protobuf:"varint,10,opt,name=is_versioned,json=isVersioned,proto3" json:"is_versioned,omitempty"`
 	IsDeleteMarker bool   `protobuf:"varint,11,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
 	SourceVersion  string `protobuf:"bytes,12,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only Scan sets these two, and noncurrent_at only for a version that is not the latest: the modified_at of the next one.
+	Bucket        *string                `protobuf:"bytes,13,opt,name=bucket,proto3,oneof" json:"bucket,omitempty"`
+	NoncurrentAt  *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=noncurrent_at,json=noncurrentAt,proto3" json:"noncurrent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -325,6 +328,20 @@ func (x *Object) GetSourceVersion() string {
 		return x.SourceVersion
 	}
 	return ""
+}
+
+func (x *Object) GetBucket() string {
+	if x != nil && x.Bucket != nil {
+		return *x.Bucket
+	}
+	return ""
+}
+
+func (x *Object) GetNoncurrentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NoncurrentAt
+	}
+	return nil
 }
 
 type GetRequest struct {
@@ -4006,11 +4023,355 @@ func (x *ListAttachmentsResponse) GetNextPageToken() string {
 	return ""
 }
 
+// ScanRequest selects the keys that match all of bucket, prefix and span.
+type ScanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all buckets.
+	Bucket  string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// Requires bucket.
+	Prefix string   `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Span   *KeySpan `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
+	// Adds the noncurrent versions and the delete markers, newest first within a key.
+	IncludesHistory bool        `protobuf:"varint,5,opt,name=includes_history,json=includesHistory,proto3" json:"includes_history,omitempty"`
+	Filter          *ScanFilter `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Returns usage in place of objects.
+	Aggregate bool `protobuf:"varint,7,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
+	// These two are as in ListRequest, and have no effect with aggregate.
+	MaxKeys     int32  `protobuf:"varint,8,opt,name=max_keys,json=maxKeys,proto3" json:"max_keys,omitempty"`
+	SummaryOnly bool   `protobuf:"varint,9,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
+	PageToken   string `protobuf:"bytes,10,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Without effect: the call is always background work.
+	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRequest) Reset() {
+	*x = ScanRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRequest) ProtoMessage() {}
+
+func (x *ScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
+func (*ScanRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ScanRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetIncludesHistory() bool {
+	if x != nil {
+		return x.IncludesHistory
+	}
+	return false
+}
+
+func (x *ScanRequest) GetFilter() *ScanFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetAggregate() bool {
+	if x != nil {
+		return x.Aggregate
+	}
+	return false
+}
+
+func (x *ScanRequest) GetMaxKeys() int32 {
+	if x != nil {
+		return x.MaxKeys
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetSummaryOnly() bool {
+	if x != nil {
+		return x.SummaryOnly
+	}
+	return false
+}
+
+func (x *ScanRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
+// ScanFilter selects the objects that match all its fields.
+type ScanFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are exclusive. noncurrent_before requires includes_history, and never selects the latest version.
+	ModifiedBefore   *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=modified_before,json=modifiedBefore,proto3" json:"modified_before,omitempty"`
+	NoncurrentBefore *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=noncurrent_before,json=noncurrentBefore,proto3" json:"noncurrent_before,omitempty"`
+	// Both are inclusive.
+	MinSize uint64  `protobuf:"varint,3,opt,name=min_size,json=minSize,proto3" json:"min_size,omitempty"`
+	MaxSize *uint64 `protobuf:"varint,4,opt,name=max_size,json=maxSize,proto3,oneof" json:"max_size,omitempty"`
+	// user_metadata must have each of these entries.
+	MetadataEquals map[string]string `protobuf:"bytes,5,rep,name=metadata_equals,json=metadataEquals,proto3" json:"metadata_equals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ScanFilter) Reset() {
+	*x = ScanFilter{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanFilter) ProtoMessage() {}
+
+func (x *ScanFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanFilter.ProtoReflect.Descriptor instead.
+func (*ScanFilter) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ScanFilter) GetModifiedBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ModifiedBefore
+	}
+	return nil
+}
+
+func (x *ScanFilter) GetNoncurrentBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NoncurrentBefore
+	}
+	return nil
+}
+
+func (x *ScanFilter) GetMinSize() uint64 {
+	if x != nil {
+		return x.MinSize
+	}
+	return 0
+}
+
+func (x *ScanFilter) GetMaxSize() uint64 {
+	if x != nil && x.MaxSize != nil {
+		return *x.MaxSize
+	}
+	return 0
+}
+
+func (x *ScanFilter) GetMetadataEquals() map[string]string {
+	if x != nil {
+		return x.MetadataEquals
+	}
+	return nil
+}
+
+type ScanResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by bucket and key.
+	Objects []*Object `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	// The totals of the objects that this page would have had. Add those of all pages. One bucket and class may occur repeatedly.
+	Usage []*Usage `protobuf:"bytes,2,rep,name=usage,proto3" json:"usage,omitempty"`
+	// Empty at the end of the scan. A page before the end may be short or empty.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanResponse) Reset() {
+	*x = ScanResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanResponse) ProtoMessage() {}
+
+func (x *ScanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
+func (*ScanResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ScanResponse) GetObjects() []*Object {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetUsage() []*Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type Usage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The first byte of the objects' attributes, or empty for the objects without any.
+	AttributeClass []byte `protobuf:"bytes,2,opt,name=attribute_class,json=attributeClass,proto3" json:"attribute_class,omitempty"`
+	ObjectCount    uint64 `protobuf:"varint,3,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	// The sum of their sizes, or the highest uint64 if it is more.
+	TotalBytes    uint64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Usage) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Usage) GetAttributeClass() []byte {
+	if x != nil {
+		return x.AttributeClass
+	}
+	return nil
+}
+
+func (x *Usage) GetObjectCount() uint64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *Usage) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
 var File_zephyr_v1_metadata_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x03\n" +
+	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe7\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -4027,10 +4388,13 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\fis_versioned\x18\n" +
 	" \x01(\bR\visVersioned\x12(\n" +
 	"\x10is_delete_marker\x18\v \x01(\bR\x0eisDeleteMarker\x12%\n" +
-	"\x0esource_version\x18\f \x01(\tR\rsourceVersion\x1a?\n" +
+	"\x0esource_version\x18\f \x01(\tR\rsourceVersion\x12\x1b\n" +
+	"\x06bucket\x18\r \x01(\tH\x00R\x06bucket\x88\x01\x01\x12?\n" +
+	"\rnoncurrent_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\fnoncurrentAt\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x0f\x10\x10\"u\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
+	"\a_bucketJ\x04\b\x0f\x10\x10\"u\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
@@ -4408,7 +4772,42 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x17ListAttachmentsResponse\x127\n" +
 	"\vattachments\x18\x01 \x03(\v2\x15.zephyr.v1.AttachmentR\vattachments\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken*Z\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xf9\x02\n" +
+	"\vScanRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12&\n" +
+	"\x04span\x18\x04 \x01(\v2\x12.zephyr.v1.KeySpanR\x04span\x12)\n" +
+	"\x10includes_history\x18\x05 \x01(\bR\x0fincludesHistory\x12-\n" +
+	"\x06filter\x18\x06 \x01(\v2\x15.zephyr.v1.ScanFilterR\x06filter\x12\x1c\n" +
+	"\taggregate\x18\a \x01(\bR\taggregate\x12\x19\n" +
+	"\bmax_keys\x18\b \x01(\x05R\amaxKeys\x12!\n" +
+	"\fsummary_only\x18\t \x01(\bR\vsummaryOnly\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\n" +
+	" \x01(\tR\tpageToken\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackground\"\xf9\x02\n" +
+	"\n" +
+	"ScanFilter\x12C\n" +
+	"\x0fmodified_before\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x0emodifiedBefore\x12G\n" +
+	"\x11noncurrent_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x10noncurrentBefore\x12\x19\n" +
+	"\bmin_size\x18\x03 \x01(\x04R\aminSize\x12\x1e\n" +
+	"\bmax_size\x18\x04 \x01(\x04H\x00R\amaxSize\x88\x01\x01\x12R\n" +
+	"\x0fmetadata_equals\x18\x05 \x03(\v2).zephyr.v1.ScanFilter.MetadataEqualsEntryR\x0emetadataEquals\x1aA\n" +
+	"\x13MetadataEqualsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
+	"\t_max_size\"\x8b\x01\n" +
+	"\fScanResponse\x12+\n" +
+	"\aobjects\x18\x01 \x03(\v2\x11.zephyr.v1.ObjectR\aobjects\x12&\n" +
+	"\x05usage\x18\x02 \x03(\v2\x10.zephyr.v1.UsageR\x05usage\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x8c\x01\n" +
+	"\x05Usage\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12'\n" +
+	"\x0fattribute_class\x18\x02 \x01(\fR\x0eattributeClass\x12!\n" +
+	"\fobject_count\x18\x03 \x01(\x04R\vobjectCount\x12\x1f\n" +
+	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
+	"totalBytes*Z\n" +
 	"\n" +
 	"Versioning\x12\x1a\n" +
 	"\x16VERSIONING_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -4426,7 +4825,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x1dATTACHMENT_ACTION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ATTACHMENT_ACTION_PUT\x10\x01\x12\x1c\n" +
 	"\x18ATTACHMENT_ACTION_DELETE\x10\x02\x12\x1b\n" +
-	"\x17ATTACHMENT_ACTION_CHECK\x10\x032\x91\t\n" +
+	"\x17ATTACHMENT_ACTION_CHECK\x10\x032\xca\t\n" +
 	"\x0fMetadataService\x124\n" +
 	"\x03Get\x12\x15.zephyr.v1.GetRequest\x1a\x16.zephyr.v1.GetResponse\x124\n" +
 	"\x03Put\x12\x15.zephyr.v1.PutRequest\x1a\x16.zephyr.v1.PutResponse\x12=\n" +
@@ -4446,7 +4845,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"AckChanges\x12\x1c.zephyr.v1.AckChangesRequest\x1a\x1d.zephyr.v1.AckChangesResponse\x12F\n" +
 	"\tListSpans\x12\x1b.zephyr.v1.ListSpansRequest\x1a\x1c.zephyr.v1.ListSpansResponse\x12[\n" +
 	"\x10WriteAttachments\x12\".zephyr.v1.WriteAttachmentsRequest\x1a#.zephyr.v1.WriteAttachmentsResponse\x12X\n" +
-	"\x0fListAttachments\x12!.zephyr.v1.ListAttachmentsRequest\x1a\".zephyr.v1.ListAttachmentsResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
+	"\x0fListAttachments\x12!.zephyr.v1.ListAttachmentsRequest\x1a\".zephyr.v1.ListAttachmentsResponse\x127\n" +
+	"\x04Scan\x12\x16.zephyr.v1.ScanRequest\x1a\x17.zephyr.v1.ScanResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
 var (
 	file_zephyr_v1_metadata_proto_rawDescOnce sync.Once
@@ -4461,7 +4861,7 @@ func file_zephyr_v1_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_zephyr_v1_metadata_proto_goTypes = []any{
 	(Versioning)(0),                  // 0: zephyr.v1.Versioning
 	(ChangeKind)(0),                  // 1: zephyr.v1.ChangeKind
@@ -4510,110 +4910,125 @@ var file_zephyr_v1_metadata_proto_goTypes = []any{
 	(*WriteAttachmentsResponse)(nil), // 44: zephyr.v1.WriteAttachmentsResponse
 	(*ListAttachmentsRequest)(nil),   // 45: zephyr.v1.ListAttachmentsRequest
 	(*ListAttachmentsResponse)(nil),  // 46: zephyr.v1.ListAttachmentsResponse
-	nil,                              // 47: zephyr.v1.Object.UserMetadataEntry
-	nil,                              // 48: zephyr.v1.PutRequest.UserMetadataEntry
-	nil,                              // 49: zephyr.v1.UpdateRequest.SetMetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 50: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 51: google.protobuf.Duration
+	(*ScanRequest)(nil),              // 47: zephyr.v1.ScanRequest
+	(*ScanFilter)(nil),               // 48: zephyr.v1.ScanFilter
+	(*ScanResponse)(nil),             // 49: zephyr.v1.ScanResponse
+	(*Usage)(nil),                    // 50: zephyr.v1.Usage
+	nil,                              // 51: zephyr.v1.Object.UserMetadataEntry
+	nil,                              // 52: zephyr.v1.PutRequest.UserMetadataEntry
+	nil,                              // 53: zephyr.v1.UpdateRequest.SetMetadataEntry
+	nil,                              // 54: zephyr.v1.ScanFilter.MetadataEqualsEntry
+	(*timestamppb.Timestamp)(nil),    // 55: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 56: google.protobuf.Duration
 }
 var file_zephyr_v1_metadata_proto_depIdxs = []int32{
-	50, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
-	47, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
-	3,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
-	48, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
-	50, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	50, // 5: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
-	0,  // 6: zephyr.v1.PutRequest.versioning:type_name -> zephyr.v1.Versioning
-	42, // 7: zephyr.v1.PutRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
-	3,  // 8: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
-	3,  // 9: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
-	50, // 10: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	0,  // 11: zephyr.v1.DeleteRequest.versioning:type_name -> zephyr.v1.Versioning
-	50, // 12: zephyr.v1.DeleteRequest.modified_at:type_name -> google.protobuf.Timestamp
-	42, // 13: zephyr.v1.DeleteRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
-	3,  // 14: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
-	3,  // 15: zephyr.v1.DeleteResponse.delete_marker:type_name -> zephyr.v1.Object
-	49, // 16: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
-	50, // 17: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	3,  // 18: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
-	13, // 19: zephyr.v1.BatchRequest.operations:type_name -> zephyr.v1.BatchOperation
-	4,  // 20: zephyr.v1.BatchOperation.get:type_name -> zephyr.v1.GetRequest
-	6,  // 21: zephyr.v1.BatchOperation.put:type_name -> zephyr.v1.PutRequest
-	8,  // 22: zephyr.v1.BatchOperation.delete:type_name -> zephyr.v1.DeleteRequest
-	10, // 23: zephyr.v1.BatchOperation.update:type_name -> zephyr.v1.UpdateRequest
-	21, // 24: zephyr.v1.BatchOperation.delete_version:type_name -> zephyr.v1.DeleteVersionRequest
-	15, // 25: zephyr.v1.BatchResponse.results:type_name -> zephyr.v1.BatchResult
-	5,  // 26: zephyr.v1.BatchResult.get:type_name -> zephyr.v1.GetResponse
-	7,  // 27: zephyr.v1.BatchResult.put:type_name -> zephyr.v1.PutResponse
-	9,  // 28: zephyr.v1.BatchResult.delete:type_name -> zephyr.v1.DeleteResponse
-	11, // 29: zephyr.v1.BatchResult.update:type_name -> zephyr.v1.UpdateResponse
-	22, // 30: zephyr.v1.BatchResult.delete_version:type_name -> zephyr.v1.DeleteVersionResponse
-	16, // 31: zephyr.v1.BatchResult.error:type_name -> zephyr.v1.BatchError
-	3,  // 32: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
-	3,  // 33: zephyr.v1.GetVersionResponse.object:type_name -> zephyr.v1.Object
-	50, // 34: zephyr.v1.DeleteVersionRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	3,  // 35: zephyr.v1.DeleteVersionResponse.previous:type_name -> zephyr.v1.Object
-	25, // 36: zephyr.v1.ListVersionsResponse.versions:type_name -> zephyr.v1.VersionEntry
-	3,  // 37: zephyr.v1.VersionEntry.object:type_name -> zephyr.v1.Object
-	51, // 38: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
-	28, // 39: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
-	3,  // 40: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
-	50, // 41: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
-	30, // 42: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
-	32, // 43: zephyr.v1.ListChangesRequest.span:type_name -> zephyr.v1.KeySpan
-	35, // 44: zephyr.v1.ListChangesResponse.changes:type_name -> zephyr.v1.Change
-	1,  // 45: zephyr.v1.Change.kind:type_name -> zephyr.v1.ChangeKind
-	3,  // 46: zephyr.v1.Change.object:type_name -> zephyr.v1.Object
-	3,  // 47: zephyr.v1.Change.previous:type_name -> zephyr.v1.Object
-	50, // 48: zephyr.v1.Change.committed_at:type_name -> google.protobuf.Timestamp
-	37, // 49: zephyr.v1.AckChangesRequest.entries:type_name -> zephyr.v1.ObjectRevision
-	32, // 50: zephyr.v1.ListSpansRequest.span:type_name -> zephyr.v1.KeySpan
-	32, // 51: zephyr.v1.ListSpansResponse.spans:type_name -> zephyr.v1.KeySpan
-	50, // 52: zephyr.v1.Attachment.modified_at:type_name -> google.protobuf.Timestamp
-	2,  // 53: zephyr.v1.AttachmentWrite.action:type_name -> zephyr.v1.AttachmentAction
-	42, // 54: zephyr.v1.WriteAttachmentsRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
-	50, // 55: zephyr.v1.WriteAttachmentsRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	50, // 56: zephyr.v1.WriteAttachmentsResponse.modified_at:type_name -> google.protobuf.Timestamp
-	32, // 57: zephyr.v1.ListAttachmentsRequest.span:type_name -> zephyr.v1.KeySpan
-	50, // 58: zephyr.v1.ListAttachmentsRequest.modified_before:type_name -> google.protobuf.Timestamp
-	41, // 59: zephyr.v1.ListAttachmentsResponse.attachments:type_name -> zephyr.v1.Attachment
-	4,  // 60: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
-	6,  // 61: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
-	8,  // 62: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
-	10, // 63: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
-	12, // 64: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
-	17, // 65: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
-	19, // 66: zephyr.v1.MetadataService.GetVersion:input_type -> zephyr.v1.GetVersionRequest
-	21, // 67: zephyr.v1.MetadataService.DeleteVersion:input_type -> zephyr.v1.DeleteVersionRequest
-	23, // 68: zephyr.v1.MetadataService.ListVersions:input_type -> zephyr.v1.ListVersionsRequest
-	26, // 69: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
-	29, // 70: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
-	33, // 71: zephyr.v1.MetadataService.ListChanges:input_type -> zephyr.v1.ListChangesRequest
-	36, // 72: zephyr.v1.MetadataService.AckChanges:input_type -> zephyr.v1.AckChangesRequest
-	39, // 73: zephyr.v1.MetadataService.ListSpans:input_type -> zephyr.v1.ListSpansRequest
-	43, // 74: zephyr.v1.MetadataService.WriteAttachments:input_type -> zephyr.v1.WriteAttachmentsRequest
-	45, // 75: zephyr.v1.MetadataService.ListAttachments:input_type -> zephyr.v1.ListAttachmentsRequest
-	5,  // 76: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
-	7,  // 77: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
-	9,  // 78: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
-	11, // 79: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
-	14, // 80: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
-	18, // 81: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
-	20, // 82: zephyr.v1.MetadataService.GetVersion:output_type -> zephyr.v1.GetVersionResponse
-	22, // 83: zephyr.v1.MetadataService.DeleteVersion:output_type -> zephyr.v1.DeleteVersionResponse
-	24, // 84: zephyr.v1.MetadataService.ListVersions:output_type -> zephyr.v1.ListVersionsResponse
-	27, // 85: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
-	31, // 86: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
-	34, // 87: zephyr.v1.MetadataService.ListChanges:output_type -> zephyr.v1.ListChangesResponse
-	38, // 88: zephyr.v1.MetadataService.AckChanges:output_type -> zephyr.v1.AckChangesResponse
-	40, // 89: zephyr.v1.MetadataService.ListSpans:output_type -> zephyr.v1.ListSpansResponse
-	44, // 90: zephyr.v1.MetadataService.WriteAttachments:output_type -> zephyr.v1.WriteAttachmentsResponse
-	46, // 91: zephyr.v1.MetadataService.ListAttachments:output_type -> zephyr.v1.ListAttachmentsResponse
-	76, // [76:92] is the sub-list for method output_type
-	60, // [60:76] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	55, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
+	51, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
+	55, // 2: zephyr.v1.Object.noncurrent_at:type_name -> google.protobuf.Timestamp
+	3,  // 3: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
+	52, // 4: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
+	55, // 5: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	55, // 6: zephyr.v1.PutRequest.modified_at:type_name -> google.protobuf.Timestamp
+	0,  // 7: zephyr.v1.PutRequest.versioning:type_name -> zephyr.v1.Versioning
+	42, // 8: zephyr.v1.PutRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
+	3,  // 9: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
+	3,  // 10: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
+	55, // 11: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	0,  // 12: zephyr.v1.DeleteRequest.versioning:type_name -> zephyr.v1.Versioning
+	55, // 13: zephyr.v1.DeleteRequest.modified_at:type_name -> google.protobuf.Timestamp
+	42, // 14: zephyr.v1.DeleteRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
+	3,  // 15: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
+	3,  // 16: zephyr.v1.DeleteResponse.delete_marker:type_name -> zephyr.v1.Object
+	53, // 17: zephyr.v1.UpdateRequest.set_metadata:type_name -> zephyr.v1.UpdateRequest.SetMetadataEntry
+	55, // 18: zephyr.v1.UpdateRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	3,  // 19: zephyr.v1.UpdateResponse.object:type_name -> zephyr.v1.Object
+	13, // 20: zephyr.v1.BatchRequest.operations:type_name -> zephyr.v1.BatchOperation
+	4,  // 21: zephyr.v1.BatchOperation.get:type_name -> zephyr.v1.GetRequest
+	6,  // 22: zephyr.v1.BatchOperation.put:type_name -> zephyr.v1.PutRequest
+	8,  // 23: zephyr.v1.BatchOperation.delete:type_name -> zephyr.v1.DeleteRequest
+	10, // 24: zephyr.v1.BatchOperation.update:type_name -> zephyr.v1.UpdateRequest
+	21, // 25: zephyr.v1.BatchOperation.delete_version:type_name -> zephyr.v1.DeleteVersionRequest
+	15, // 26: zephyr.v1.BatchResponse.results:type_name -> zephyr.v1.BatchResult
+	5,  // 27: zephyr.v1.BatchResult.get:type_name -> zephyr.v1.GetResponse
+	7,  // 28: zephyr.v1.BatchResult.put:type_name -> zephyr.v1.PutResponse
+	9,  // 29: zephyr.v1.BatchResult.delete:type_name -> zephyr.v1.DeleteResponse
+	11, // 30: zephyr.v1.BatchResult.update:type_name -> zephyr.v1.UpdateResponse
+	22, // 31: zephyr.v1.BatchResult.delete_version:type_name -> zephyr.v1.DeleteVersionResponse
+	16, // 32: zephyr.v1.BatchResult.error:type_name -> zephyr.v1.BatchError
+	3,  // 33: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
+	3,  // 34: zephyr.v1.GetVersionResponse.object:type_name -> zephyr.v1.Object
+	55, // 35: zephyr.v1.DeleteVersionRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	3,  // 36: zephyr.v1.DeleteVersionResponse.previous:type_name -> zephyr.v1.Object
+	25, // 37: zephyr.v1.ListVersionsResponse.versions:type_name -> zephyr.v1.VersionEntry
+	3,  // 38: zephyr.v1.VersionEntry.object:type_name -> zephyr.v1.Object
+	56, // 39: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
+	28, // 40: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
+	3,  // 41: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
+	55, // 42: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
+	30, // 43: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
+	32, // 44: zephyr.v1.ListChangesRequest.span:type_name -> zephyr.v1.KeySpan
+	35, // 45: zephyr.v1.ListChangesResponse.changes:type_name -> zephyr.v1.Change
+	1,  // 46: zephyr.v1.Change.kind:type_name -> zephyr.v1.ChangeKind
+	3,  // 47: zephyr.v1.Change.object:type_name -> zephyr.v1.Object
+	3,  // 48: zephyr.v1.Change.previous:type_name -> zephyr.v1.Object
+	55, // 49: zephyr.v1.Change.committed_at:type_name -> google.protobuf.Timestamp
+	37, // 50: zephyr.v1.AckChangesRequest.entries:type_name -> zephyr.v1.ObjectRevision
+	32, // 51: zephyr.v1.ListSpansRequest.span:type_name -> zephyr.v1.KeySpan
+	32, // 52: zephyr.v1.ListSpansResponse.spans:type_name -> zephyr.v1.KeySpan
+	55, // 53: zephyr.v1.Attachment.modified_at:type_name -> google.protobuf.Timestamp
+	2,  // 54: zephyr.v1.AttachmentWrite.action:type_name -> zephyr.v1.AttachmentAction
+	42, // 55: zephyr.v1.WriteAttachmentsRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
+	55, // 56: zephyr.v1.WriteAttachmentsRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	55, // 57: zephyr.v1.WriteAttachmentsResponse.modified_at:type_name -> google.protobuf.Timestamp
+	32, // 58: zephyr.v1.ListAttachmentsRequest.span:type_name -> zephyr.v1.KeySpan
+	55, // 59: zephyr.v1.ListAttachmentsRequest.modified_before:type_name -> google.protobuf.Timestamp
+	41, // 60: zephyr.v1.ListAttachmentsResponse.attachments:type_name -> zephyr.v1.Attachment
+	32, // 61: zephyr.v1.ScanRequest.span:type_name -> zephyr.v1.KeySpan
+	48, // 62: zephyr.v1.ScanRequest.filter:type_name -> zephyr.v1.ScanFilter
+	55, // 63: zephyr.v1.ScanFilter.modified_before:type_name -> google.protobuf.Timestamp
+	55, // 64: zephyr.v1.ScanFilter.noncurrent_before:type_name -> google.protobuf.Timestamp
+	54, // 65: zephyr.v1.ScanFilter.metadata_equals:type_name -> zephyr.v1.ScanFilter.MetadataEqualsEntry
+	3,  // 66: zephyr.v1.ScanResponse.objects:type_name -> zephyr.v1.Object
+	50, // 67: zephyr.v1.ScanResponse.usage:type_name -> zephyr.v1.Usage
+	4,  // 68: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
+	6,  // 69: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
+	8,  // 70: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
+	10, // 71: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
+	12, // 72: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
+	17, // 73: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
+	19, // 74: zephyr.v1.MetadataService.GetVersion:input_type -> zephyr.v1.GetVersionRequest
+	21, // 75: zephyr.v1.MetadataService.DeleteVersion:input_type -> zephyr.v1.DeleteVersionRequest
+	23, // 76: zephyr.v1.MetadataService.ListVersions:input_type -> zephyr.v1.ListVersionsRequest
+	26, // 77: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
+	29, // 78: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
+	33, // 79: zephyr.v1.MetadataService.ListChanges:input_type -> zephyr.v1.ListChangesRequest
+	36, // 80: zephyr.v1.MetadataService.AckChanges:input_type -> zephyr.v1.AckChangesRequest
+	39, // 81: zephyr.v1.MetadataService.ListSpans:input_type -> zephyr.v1.ListSpansRequest
+	43, // 82: zephyr.v1.MetadataService.WriteAttachments:input_type -> zephyr.v1.WriteAttachmentsRequest
+	45, // 83: zephyr.v1.MetadataService.ListAttachments:input_type -> zephyr.v1.ListAttachmentsRequest
+	47, // 84: zephyr.v1.MetadataService.Scan:input_type -> zephyr.v1.ScanRequest
+	5,  // 85: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
+	7,  // 86: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
+	9,  // 87: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
+	11, // 88: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
+	14, // 89: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
+	18, // 90: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
+	20, // 91: zephyr.v1.MetadataService.GetVersion:output_type -> zephyr.v1.GetVersionResponse
+	22, // 92: zephyr.v1.MetadataService.DeleteVersion:output_type -> zephyr.v1.DeleteVersionResponse
+	24, // 93: zephyr.v1.MetadataService.ListVersions:output_type -> zephyr.v1.ListVersionsResponse
+	27, // 94: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
+	31, // 95: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
+	34, // 96: zephyr.v1.MetadataService.ListChanges:output_type -> zephyr.v1.ListChangesResponse
+	38, // 97: zephyr.v1.MetadataService.AckChanges:output_type -> zephyr.v1.AckChangesResponse
+	40, // 98: zephyr.v1.MetadataService.ListSpans:output_type -> zephyr.v1.ListSpansResponse
+	44, // 99: zephyr.v1.MetadataService.WriteAttachments:output_type -> zephyr.v1.WriteAttachmentsResponse
+	46, // 100: zephyr.v1.MetadataService.ListAttachments:output_type -> zephyr.v1.ListAttachmentsResponse
+	49, // 101: zephyr.v1.MetadataService.Scan:output_type -> zephyr.v1.ScanResponse
+	85, // [85:102] is the sub-list for method output_type
+	68, // [68:85] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_metadata_proto_init() }
@@ -4621,6 +5036,7 @@ func file_zephyr_v1_metadata_proto_init() {
 	if File_zephyr_v1_metadata_proto != nil {
 		return
 	}
+	file_zephyr_v1_metadata_proto_msgTypes[0].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[3].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[5].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[7].OneofWrappers = []any{}
@@ -4643,13 +5059,14 @@ func file_zephyr_v1_metadata_proto_init() {
 	file_zephyr_v1_metadata_proto_msgTypes[18].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[20].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[39].OneofWrappers = []any{}
+	file_zephyr_v1_metadata_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_metadata_proto_rawDesc), len(file_zephyr_v1_metadata_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

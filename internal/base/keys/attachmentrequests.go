@@ -94,14 +94,12 @@ func ValidateListAttachments(request *zephyrv1.ListAttachmentsRequest) error {
 	}
 	return cmp.Or(
 		validateMaxEntries(request.GetMaxEntries()),
-		validatePagedRequest(request),
+		validateSelectedKeys(request),
 		validateText("key", request.GetKey(), MaxKeyBytes),
-		validateText("prefix", request.GetPrefix(), MaxKeyBytes),
 		validateText("delimiter", request.GetDelimiter(), MaxKeyBytes),
 		validateText("start_after", request.GetStartAfter(), MaxKeyBytes),
 		validateText("start_after_name", request.GetStartAfterName(), MaxAttachmentNameBytes),
 		validateText("name_prefix", request.GetNamePrefix(), MaxAttachmentNameBytes),
-		validateSpan(request.GetSpan()),
 		validateTime("modified_before", request.GetModifiedBefore()),
 	)
 }

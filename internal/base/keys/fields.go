@@ -21,6 +21,9 @@ const (
 	IsVersionedField    = 10
 	IsDeleteMarkerField = 11
 	SourceVersionField  = 12
+
+	BucketField       = 13
+	NoncurrentAtField = 14
 )
 
 // Field numbers of zephyr.v1.ListResponse.

@@ -110,8 +110,13 @@ func (k *Keyspace) DecodeKey(storageKey []byte) (owner, suffix []byte) {
 	if k == Objects {
 		return storageKey, nil
 	}
+	return k.DecodeKeyInto(nil, storageKey)
+}
+
+// DecodeKeyInto is like DecodeKey for a dependent record. The owner overwrites buffer if it fits.
+func (k *Keyspace) DecodeKeyInto(buffer, storageKey []byte) (owner, suffix []byte) {
 	shifted, suffix, _ := bytes.Cut(storageKey[len(k.Start):], []byte{ownerTerminator})
-	owner = make([]byte, len(shifted), len(shifted)+1)
+	owner = slices.Grow(buffer[:0], len(shifted)+1)[:len(shifted)]
 	for index, c := range shifted {
 		owner[index] = c
 		if c != 0xff {

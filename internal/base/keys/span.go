@@ -31,7 +31,18 @@ func SelectKeys(bucket, prefix string, span *zephyrv1.KeySpan) (start, end []byt
 // ValidateListSpans returns an error that names the first invalid field of request. It checks only the
 // length of the page token.
 func ValidateListSpans(request *zephyrv1.ListSpansRequest) error {
-	if request.GetPrefix() != "" && request.Bucket == "" {
+	return validateSelectedKeys(request)
+}
+
+// keySelectingRequest has the arguments of SelectKeys.
+type keySelectingRequest interface {
+	pagedRequest
+	GetPrefix() string
+	GetSpan() *zephyrv1.KeySpan
+}
+
+func validateSelectedKeys(request keySelectingRequest) error {
+	if request.GetPrefix() != "" && request.GetBucket() == "" {
 		return errors.New("prefix is set without bucket")
 	}
 	return cmp.Or(validatePagedRequest(request), validateText("prefix", request.GetPrefix(), MaxKeyBytes), validateSpan(request.GetSpan()))

@@ -130,6 +130,7 @@ var (
 	})
 	WriteAttachments = define(writeAttachmentsDefinition)
 	ListAttachments  = define(listAttachmentsDefinition)
+	Scan             = define(scanDefinition)
 )
 
 func estimateObjectBytes[Request any](*Request) int { return keys.MaxObjectBytes }

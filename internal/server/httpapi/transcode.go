@@ -72,6 +72,10 @@ func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
 		w.writeVersionPage(fields, response.NextPageToken)
 	case *zephyrv1.ListAttachmentsResponse:
 		w.writeAttachmentPage(fields, response.NextPageToken)
+	case *zephyrv1.ScanResponse:
+		w.writeField(fields, keys.ObjectsField, `"objects":[`, "]", w.writeObject)
+		w.writeField(fields, usageField, `"usage":[`, "]", w.writeUsage)
+		w.writePageToken(response.NextPageToken)
 	case *zephyrv1.BatchResponse:
 		w.writeField(fields, batchResultsField, `"results":[`, "]", w.writeBatchResult)
 	case *zephyrv1.ListResponse:
@@ -199,6 +203,12 @@ func (w *jsonWriter) writeObject(object []byte) {
 			w.writeBytes(`"location":"`, reader.Data)
 		case keys.ModifiedAtField:
 			w.beginElement(`"modifiedAt":`)
+			w.writeTimestamp(reader.Data)
+		case keys.BucketField:
+			w.beginElement(`"bucket":`)
+			w.writeString(reader.Data)
+		case keys.NoncurrentAtField:
+			w.beginElement(`"noncurrentAt":`)
 			w.writeTimestamp(reader.Data)
 		}
 	}

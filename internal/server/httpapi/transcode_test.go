@@ -28,11 +28,13 @@ func drawObject(t *rapid.T) *zephyrv1.Object {
 		Location:     rapid.SliceOf(rapid.Byte()).Draw(t, "location"),
 		ModifiedAt:   timestamppb.New(time.Unix(0, rapid.Int64().Draw(t, "modified_at")).Truncate(precision)),
 		UserMetadata: rapid.MapOf(rapid.String(), rapid.String()).Draw(t, "user_metadata"),
+		Bucket:       rapid.Ptr(rapid.String(), true).Draw(t, "bucket"),
+		NoncurrentAt: rapid.SampledFrom([]*timestamppb.Timestamp{nil, {Seconds: -1, Nanos: 1000}}).Draw(t, "noncurrent_at"),
 	}
 }
 
 func TestPageJSONEqualsTheProtobufMapping(t *testing.T) {
-	require.Equal(t, keys.SourceVersionField, new(zephyrv1.Object).ProtoReflect().Descriptor().Fields().Len(), "writeObject must write every field")
+	require.Equal(t, keys.NoncurrentAtField, new(zephyrv1.Object).ProtoReflect().Descriptor().Fields().Len(), "writeObject must write every field")
 	rapid.Check(t, func(t *rapid.T) {
 		// The items of a real page are interleaved, as are those of concatenated parts.
 		var items []byte

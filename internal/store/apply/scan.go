@@ -69,6 +69,9 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 	if records := m.findRecordScan(scan); records != nil {
 		return m.scanRecords(records, getMaxItems(scan), rangeEnd, buffer)
 	}
+	if scan.Filtered != nil {
+		return m.scanFiltered(scan, rangeEnd, buffer)
+	}
 	if !isInBucket(scan.Prefix) {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
@@ -89,7 +92,7 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *lis
 // TryScan is like Scan if cache has the whole page in at most maxLoopCopyBytes, and otherwise returns nil and leaves buffer as it is.
 // It only copies memory, so an event loop may call it.
 func (m *StateMachine) TryScan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) *wire.ScanPage {
-	if m.findRecordScan(scan) != nil || scan.Versions != nil || !isInBucket(scan.Prefix) {
+	if m.findRecordScan(scan) != nil || scan.Versions != nil || scan.Filtered != nil || !isInBucket(scan.Prefix) {
 		return nil
 	}
 	s := m.acquireScanner(scan, rangeEnd, buffer)

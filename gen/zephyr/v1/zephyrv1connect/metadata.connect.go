@@ -75,6 +75,8 @@ const (
 	// MetadataServiceListAttachmentsProcedure is the fully-qualified name of the MetadataService's
 	// ListAttachments RPC.
 	MetadataServiceListAttachmentsProcedure = "/zephyr.v1.MetadataService/ListAttachments"
+	// MetadataServiceScanProcedure is the fully-qualified name of the MetadataService's Scan RPC.
+	MetadataServiceScanProcedure = "/zephyr.v1.MetadataService/Scan"
 )
 
 // MetadataServiceClient is a client for the zephyr.v1.MetadataService service.
@@ -113,6 +115,8 @@ type MetadataServiceClient interface {
 	WriteAttachments(context.Context, *connect.Request[v1.WriteAttachmentsRequest]) (*connect.Response[v1.WriteAttachmentsResponse], error)
 	// ListAttachments returns one page of attachments, ordered by bucket, key and name.
 	ListAttachments(context.Context, *connect.Request[v1.ListAttachmentsRequest]) (*connect.Response[v1.ListAttachmentsResponse], error)
+	// Scan returns one page of the objects that match a filter, or their totals. The stores evaluate it as background work.
+	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
 }
 
 // NewMetadataServiceClient constructs a client for the zephyr.v1.MetadataService service. By
@@ -222,6 +226,12 @@ func NewMetadataServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(metadataServiceMethods.ByName("ListAttachments")),
 			connect.WithClientOptions(opts...),
 		),
+		scan: connect.NewClient[v1.ScanRequest, v1.ScanResponse](
+			httpClient,
+			baseURL+MetadataServiceScanProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("Scan")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -243,6 +253,7 @@ type metadataServiceClient struct {
 	listSpans        *connect.Client[v1.ListSpansRequest, v1.ListSpansResponse]
 	writeAttachments *connect.Client[v1.WriteAttachmentsRequest, v1.WriteAttachmentsResponse]
 	listAttachments  *connect.Client[v1.ListAttachmentsRequest, v1.ListAttachmentsResponse]
+	scan             *connect.Client[v1.ScanRequest, v1.ScanResponse]
 }
 
 // Get calls zephyr.v1.MetadataService.Get.
@@ -325,6 +336,11 @@ func (c *metadataServiceClient) ListAttachments(ctx context.Context, req *connec
 	return c.listAttachments.CallUnary(ctx, req)
 }
 
+// Scan calls zephyr.v1.MetadataService.Scan.
+func (c *metadataServiceClient) Scan(ctx context.Context, req *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error) {
+	return c.scan.CallUnary(ctx, req)
+}
+
 // MetadataServiceHandler is an implementation of the zephyr.v1.MetadataService service.
 type MetadataServiceHandler interface {
 	// Get returns the object, or not_found.
@@ -361,6 +377,8 @@ type MetadataServiceHandler interface {
 	WriteAttachments(context.Context, *connect.Request[v1.WriteAttachmentsRequest]) (*connect.Response[v1.WriteAttachmentsResponse], error)
 	// ListAttachments returns one page of attachments, ordered by bucket, key and name.
 	ListAttachments(context.Context, *connect.Request[v1.ListAttachmentsRequest]) (*connect.Response[v1.ListAttachmentsResponse], error)
+	// Scan returns one page of the objects that match a filter, or their totals. The stores evaluate it as background work.
+	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
 }
 
 // NewMetadataServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -466,6 +484,12 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 		connect.WithSchema(metadataServiceMethods.ByName("ListAttachments")),
 		connect.WithHandlerOptions(opts...),
 	)
+	metadataServiceScanHandler := connect.NewUnaryHandler(
+		MetadataServiceScanProcedure,
+		svc.Scan,
+		connect.WithSchema(metadataServiceMethods.ByName("Scan")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/zephyr.v1.MetadataService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MetadataServiceGetProcedure:
@@ -500,6 +524,8 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 			metadataServiceWriteAttachmentsHandler.ServeHTTP(w, r)
 		case MetadataServiceListAttachmentsProcedure:
 			metadataServiceListAttachmentsHandler.ServeHTTP(w, r)
+		case MetadataServiceScanProcedure:
+			metadataServiceScanHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -571,4 +597,8 @@ func (UnimplementedMetadataServiceHandler) WriteAttachments(context.Context, *co
 
 func (UnimplementedMetadataServiceHandler) ListAttachments(context.Context, *connect.Request[v1.ListAttachmentsRequest]) (*connect.Response[v1.ListAttachmentsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.ListAttachments is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.Scan is not implemented"))
 }

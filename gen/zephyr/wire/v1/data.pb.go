@@ -204,7 +204,10 @@ type Scan struct {
 	// If set, the scan reads versions. start_key is then the object key of versions.start_key.
 	Versions *VersionScan `protobuf:"bytes,41,opt,name=versions,proto3" json:"versions,omitempty"`
 	// If set, the scan lists attachments. start_key is then the object key of attachments.start_key, and prefix may be empty.
-	Attachments   *AttachmentScan `protobuf:"bytes,42,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	Attachments *AttachmentScan `protobuf:"bytes,42,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	// If set, the scan is for the call Scan. start_key is then the object key of filtered.start_key, and only max_items and
+	// summary_only apply besides.
+	Filtered      *FilteredScan `protobuf:"bytes,43,opt,name=filtered,proto3" json:"filtered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +298,83 @@ func (x *Scan) GetAttachments() *AttachmentScan {
 	return nil
 }
 
+func (x *Scan) GetFiltered() *FilteredScan {
+	if x != nil {
+		return x.Filtered
+	}
+	return nil
+}
+
+// FilteredScan selects the objects in [start_key, end_key). If those are positions as in VersionScan, it selects versions.
+// The items of its page are an encoded zephyr.v1.ScanResponse, and the resume_key is the next start_key.
+type FilteredScan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	Filter        *v1.ScanFilter         `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	Aggregate     bool                   `protobuf:"varint,4,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilteredScan) Reset() {
+	*x = FilteredScan{}
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilteredScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilteredScan) ProtoMessage() {}
+
+func (x *FilteredScan) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilteredScan.ProtoReflect.Descriptor instead.
+func (*FilteredScan) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FilteredScan) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *FilteredScan) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *FilteredScan) GetFilter() *v1.ScanFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *FilteredScan) GetAggregate() bool {
+	if x != nil {
+		return x.Aggregate
+	}
+	return false
+}
+
 // AttachmentScan selects records in [start_key, end_key), which is in the keyspace of attachments. The items of its page
 // are an encoded zephyr.v1.ListAttachmentsResponse, and the resume_key is the next start_key.
 type AttachmentScan struct {
@@ -309,7 +389,7 @@ type AttachmentScan struct {
 
 func (x *AttachmentScan) Reset() {
 	*x = AttachmentScan{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +401,7 @@ func (x *AttachmentScan) String() string {
 func (*AttachmentScan) ProtoMessage() {}
 
 func (x *AttachmentScan) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +414,7 @@ func (x *AttachmentScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachmentScan.ProtoReflect.Descriptor instead.
 func (*AttachmentScan) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AttachmentScan) GetStartKey() []byte {
@@ -383,7 +463,7 @@ type GarbageScan struct {
 
 func (x *GarbageScan) Reset() {
 	*x = GarbageScan{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +475,7 @@ func (x *GarbageScan) String() string {
 func (*GarbageScan) ProtoMessage() {}
 
 func (x *GarbageScan) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +488,7 @@ func (x *GarbageScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageScan.ProtoReflect.Descriptor instead.
 func (*GarbageScan) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GarbageScan) GetStartKey() []byte {
@@ -461,7 +541,7 @@ type VersionScan struct {
 
 func (x *VersionScan) Reset() {
 	*x = VersionScan{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +553,7 @@ func (x *VersionScan) String() string {
 func (*VersionScan) ProtoMessage() {}
 
 func (x *VersionScan) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +566,7 @@ func (x *VersionScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionScan.ProtoReflect.Descriptor instead.
 func (*VersionScan) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionScan) GetStartKey() []byte {
@@ -515,7 +595,7 @@ type VersionSelector struct {
 
 func (x *VersionSelector) Reset() {
 	*x = VersionSelector{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +607,7 @@ func (x *VersionSelector) String() string {
 func (*VersionSelector) ProtoMessage() {}
 
 func (x *VersionSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +620,7 @@ func (x *VersionSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSelector.ProtoReflect.Descriptor instead.
 func (*VersionSelector) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionSelector) GetVersion() uint64 {
@@ -581,7 +661,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +673,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +686,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanPage) GetItems() []byte {
@@ -655,7 +735,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +747,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +760,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteRequest) GetRangeId() uint64 {
@@ -729,7 +809,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +821,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +834,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Write) GetKey() []byte {
@@ -894,7 +974,7 @@ type WriteArguments struct {
 
 func (x *WriteArguments) Reset() {
 	*x = WriteArguments{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +986,7 @@ func (x *WriteArguments) String() string {
 func (*WriteArguments) ProtoMessage() {}
 
 func (x *WriteArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +999,7 @@ func (x *WriteArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArguments.ProtoReflect.Descriptor instead.
 func (*WriteArguments) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteArguments) GetIfExists() bool {
@@ -1024,7 +1104,7 @@ type AttachmentArguments struct {
 
 func (x *AttachmentArguments) Reset() {
 	*x = AttachmentArguments{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1116,7 @@ func (x *AttachmentArguments) String() string {
 func (*AttachmentArguments) ProtoMessage() {}
 
 func (x *AttachmentArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1129,7 @@ func (x *AttachmentArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachmentArguments.ProtoReflect.Descriptor instead.
 func (*AttachmentArguments) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AttachmentArguments) GetName() []byte {
@@ -1122,7 +1202,7 @@ type UpdateArguments struct {
 
 func (x *UpdateArguments) Reset() {
 	*x = UpdateArguments{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1214,7 @@ func (x *UpdateArguments) String() string {
 func (*UpdateArguments) ProtoMessage() {}
 
 func (x *UpdateArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1227,7 @@ func (x *UpdateArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateArguments.ProtoReflect.Descriptor instead.
 func (*UpdateArguments) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateArguments) GetSelector() *VersionSelector {
@@ -1191,7 +1271,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1283,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1296,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteResponse) GetWitnessEpoch() uint32 {
@@ -1267,7 +1347,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1359,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1372,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteResult) GetCode() Code {
@@ -1368,7 +1448,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
 	"\fshed_indexes\x18\x03 \x03(\rR\vshedIndexes\x12,\n" +
-	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\xc7\x02\n" +
+	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\x81\x03\n" +
 	"\x04Scan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
@@ -1377,7 +1457,13 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\fsummary_only\x18\x05 \x01(\bR\vsummaryOnly\x121\n" +
 	"\x05queue\x18( \x01(\v2\x1b.zephyr.wire.v1.GarbageScanR\x05queue\x127\n" +
 	"\bversions\x18) \x01(\v2\x1b.zephyr.wire.v1.VersionScanR\bversions\x12@\n" +
-	"\vattachments\x18* \x01(\v2\x1e.zephyr.wire.v1.AttachmentScanR\vattachments\"\xda\x01\n" +
+	"\vattachments\x18* \x01(\v2\x1e.zephyr.wire.v1.AttachmentScanR\vattachments\x128\n" +
+	"\bfiltered\x18+ \x01(\v2\x1c.zephyr.wire.v1.FilteredScanR\bfiltered\"\x91\x01\n" +
+	"\fFilteredScan\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12-\n" +
+	"\x06filter\x18\x03 \x01(\v2\x15.zephyr.v1.ScanFilterR\x06filter\x12\x1c\n" +
+	"\taggregate\x18\x04 \x01(\bR\taggregate\"\xda\x01\n" +
 	"\x0eAttachmentScan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1f\n" +
@@ -1494,51 +1580,55 @@ func file_zephyr_wire_v1_data_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_data_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_zephyr_wire_v1_data_proto_goTypes = []any{
 	(*ReadRequest)(nil),         // 0: zephyr.wire.v1.ReadRequest
 	(*ReadResponse)(nil),        // 1: zephyr.wire.v1.ReadResponse
 	(*Scan)(nil),                // 2: zephyr.wire.v1.Scan
-	(*AttachmentScan)(nil),      // 3: zephyr.wire.v1.AttachmentScan
-	(*GarbageScan)(nil),         // 4: zephyr.wire.v1.GarbageScan
-	(*VersionScan)(nil),         // 5: zephyr.wire.v1.VersionScan
-	(*VersionSelector)(nil),     // 6: zephyr.wire.v1.VersionSelector
-	(*ScanPage)(nil),            // 7: zephyr.wire.v1.ScanPage
-	(*WriteRequest)(nil),        // 8: zephyr.wire.v1.WriteRequest
-	(*Write)(nil),               // 9: zephyr.wire.v1.Write
-	(*WriteArguments)(nil),      // 10: zephyr.wire.v1.WriteArguments
-	(*AttachmentArguments)(nil), // 11: zephyr.wire.v1.AttachmentArguments
-	(*UpdateArguments)(nil),     // 12: zephyr.wire.v1.UpdateArguments
-	(*WriteResponse)(nil),       // 13: zephyr.wire.v1.WriteResponse
-	(*WriteResult)(nil),         // 14: zephyr.wire.v1.WriteResult
-	(v1.Versioning)(0),          // 15: zephyr.v1.Versioning
-	(v1.AttachmentAction)(0),    // 16: zephyr.v1.AttachmentAction
-	(Code)(0),                   // 17: zephyr.wire.v1.Code
-	(Reason)(0),                 // 18: zephyr.wire.v1.Reason
+	(*FilteredScan)(nil),        // 3: zephyr.wire.v1.FilteredScan
+	(*AttachmentScan)(nil),      // 4: zephyr.wire.v1.AttachmentScan
+	(*GarbageScan)(nil),         // 5: zephyr.wire.v1.GarbageScan
+	(*VersionScan)(nil),         // 6: zephyr.wire.v1.VersionScan
+	(*VersionSelector)(nil),     // 7: zephyr.wire.v1.VersionSelector
+	(*ScanPage)(nil),            // 8: zephyr.wire.v1.ScanPage
+	(*WriteRequest)(nil),        // 9: zephyr.wire.v1.WriteRequest
+	(*Write)(nil),               // 10: zephyr.wire.v1.Write
+	(*WriteArguments)(nil),      // 11: zephyr.wire.v1.WriteArguments
+	(*AttachmentArguments)(nil), // 12: zephyr.wire.v1.AttachmentArguments
+	(*UpdateArguments)(nil),     // 13: zephyr.wire.v1.UpdateArguments
+	(*WriteResponse)(nil),       // 14: zephyr.wire.v1.WriteResponse
+	(*WriteResult)(nil),         // 15: zephyr.wire.v1.WriteResult
+	(*v1.ScanFilter)(nil),       // 16: zephyr.v1.ScanFilter
+	(v1.Versioning)(0),          // 17: zephyr.v1.Versioning
+	(v1.AttachmentAction)(0),    // 18: zephyr.v1.AttachmentAction
+	(Code)(0),                   // 19: zephyr.wire.v1.Code
+	(Reason)(0),                 // 20: zephyr.wire.v1.Reason
 }
 var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.ReadRequest.scan:type_name -> zephyr.wire.v1.Scan
-	7,  // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
-	4,  // 2: zephyr.wire.v1.Scan.queue:type_name -> zephyr.wire.v1.GarbageScan
-	5,  // 3: zephyr.wire.v1.Scan.versions:type_name -> zephyr.wire.v1.VersionScan
-	3,  // 4: zephyr.wire.v1.Scan.attachments:type_name -> zephyr.wire.v1.AttachmentScan
-	6,  // 5: zephyr.wire.v1.VersionScan.selector:type_name -> zephyr.wire.v1.VersionSelector
-	9,  // 6: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
-	10, // 7: zephyr.wire.v1.Write.arguments:type_name -> zephyr.wire.v1.WriteArguments
-	12, // 8: zephyr.wire.v1.WriteArguments.update:type_name -> zephyr.wire.v1.UpdateArguments
-	15, // 9: zephyr.wire.v1.WriteArguments.versioning:type_name -> zephyr.v1.Versioning
-	6,  // 10: zephyr.wire.v1.WriteArguments.delete_version:type_name -> zephyr.wire.v1.VersionSelector
-	11, // 11: zephyr.wire.v1.WriteArguments.attachments:type_name -> zephyr.wire.v1.AttachmentArguments
-	16, // 12: zephyr.wire.v1.AttachmentArguments.action:type_name -> zephyr.v1.AttachmentAction
-	6,  // 13: zephyr.wire.v1.UpdateArguments.selector:type_name -> zephyr.wire.v1.VersionSelector
-	14, // 14: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
-	17, // 15: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
-	18, // 16: zephyr.wire.v1.WriteResult.reason:type_name -> zephyr.wire.v1.Reason
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
+	5,  // 2: zephyr.wire.v1.Scan.queue:type_name -> zephyr.wire.v1.GarbageScan
+	6,  // 3: zephyr.wire.v1.Scan.versions:type_name -> zephyr.wire.v1.VersionScan
+	4,  // 4: zephyr.wire.v1.Scan.attachments:type_name -> zephyr.wire.v1.AttachmentScan
+	3,  // 5: zephyr.wire.v1.Scan.filtered:type_name -> zephyr.wire.v1.FilteredScan
+	16, // 6: zephyr.wire.v1.FilteredScan.filter:type_name -> zephyr.v1.ScanFilter
+	7,  // 7: zephyr.wire.v1.VersionScan.selector:type_name -> zephyr.wire.v1.VersionSelector
+	10, // 8: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
+	11, // 9: zephyr.wire.v1.Write.arguments:type_name -> zephyr.wire.v1.WriteArguments
+	13, // 10: zephyr.wire.v1.WriteArguments.update:type_name -> zephyr.wire.v1.UpdateArguments
+	17, // 11: zephyr.wire.v1.WriteArguments.versioning:type_name -> zephyr.v1.Versioning
+	7,  // 12: zephyr.wire.v1.WriteArguments.delete_version:type_name -> zephyr.wire.v1.VersionSelector
+	12, // 13: zephyr.wire.v1.WriteArguments.attachments:type_name -> zephyr.wire.v1.AttachmentArguments
+	18, // 14: zephyr.wire.v1.AttachmentArguments.action:type_name -> zephyr.v1.AttachmentAction
+	7,  // 15: zephyr.wire.v1.UpdateArguments.selector:type_name -> zephyr.wire.v1.VersionSelector
+	15, // 16: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
+	19, // 17: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
+	20, // 18: zephyr.wire.v1.WriteResult.reason:type_name -> zephyr.wire.v1.Reason
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_data_proto_init() }
@@ -1547,16 +1637,16 @@ func file_zephyr_wire_v1_data_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_error_proto_init()
-	file_zephyr_wire_v1_data_proto_msgTypes[3].OneofWrappers = []any{}
-	file_zephyr_wire_v1_data_proto_msgTypes[10].OneofWrappers = []any{}
-	file_zephyr_wire_v1_data_proto_msgTypes[12].OneofWrappers = []any{}
+	file_zephyr_wire_v1_data_proto_msgTypes[4].OneofWrappers = []any{}
+	file_zephyr_wire_v1_data_proto_msgTypes[11].OneofWrappers = []any{}
+	file_zephyr_wire_v1_data_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_data_proto_rawDesc), len(file_zephyr_wire_v1_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

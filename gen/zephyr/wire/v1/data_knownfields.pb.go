@@ -57,6 +57,25 @@ func (m *Scan) CheckKnownFields() error {
 	if err := m.GetAttachments().CheckKnownFields(); err != nil {
 		return err
 	}
+	if err := m.GetFiltered().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *FilteredScan) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetFilter().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 

@@ -81,6 +81,7 @@ type Message struct {
 	//	*Message_ListSpans
 	//	*Message_WriteAttachments
 	//	*Message_ListAttachments
+	//	*Message_Scan
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// On a client request: another cache forwarded it, this many times.
 	HopCount uint32 `protobuf:"varint,31,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
@@ -580,6 +581,15 @@ func (x *Message) GetListAttachments() *v1.ListAttachmentsRequest {
 	return nil
 }
 
+func (x *Message) GetScan() *v1.ScanRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Scan); ok {
+			return x.Scan
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
@@ -828,6 +838,10 @@ type Message_ListAttachments struct {
 	ListAttachments *v1.ListAttachmentsRequest `protobuf:"bytes,52,opt,name=list_attachments,json=listAttachments,proto3,oneof"`
 }
 
+type Message_Scan struct {
+	Scan *v1.ScanRequest `protobuf:"bytes,53,opt,name=scan,proto3,oneof"`
+}
+
 func (*Message_Error) isMessage_Body() {}
 
 func (*Message_Get) isMessage_Body() {}
@@ -922,6 +936,8 @@ func (*Message_WriteAttachments) isMessage_Body() {}
 
 func (*Message_ListAttachments) isMessage_Body() {}
 
+func (*Message_Scan) isMessage_Body() {}
+
 // Ping is a call that any node acknowledges at once.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1008,7 +1024,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xf3\x1b\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xa1\x1c\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -1067,7 +1083,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"list_spans\x181 \x01(\v2\x1b.zephyr.v1.ListSpansRequestH\x00R\tlistSpans\x12Q\n" +
 	"\x11write_attachments\x183 \x01(\v2\".zephyr.v1.WriteAttachmentsRequestH\x00R\x10writeAttachments\x12N\n" +
-	"\x10list_attachments\x184 \x01(\v2!.zephyr.v1.ListAttachmentsRequestH\x00R\x0flistAttachments\x12\x1b\n" +
+	"\x10list_attachments\x184 \x01(\v2!.zephyr.v1.ListAttachmentsRequestH\x00R\x0flistAttachments\x12,\n" +
+	"\x04scan\x185 \x01(\v2\x16.zephyr.v1.ScanRequestH\x00R\x04scan\x12\x1b\n" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
 	"\vmay_be_lost\x18  \x01(\bR\tmayBeLost\x12\x1f\n" +
 	"\vis_indirect\x18! \x01(\bR\n" +
@@ -1144,6 +1161,7 @@ var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*v1.ListSpansRequest)(nil),        // 45: zephyr.v1.ListSpansRequest
 	(*v1.WriteAttachmentsRequest)(nil), // 46: zephyr.v1.WriteAttachmentsRequest
 	(*v1.ListAttachmentsRequest)(nil),  // 47: zephyr.v1.ListAttachmentsRequest
+	(*v1.ScanRequest)(nil),             // 48: zephyr.v1.ScanRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	3,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -1193,11 +1211,12 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	45, // 44: zephyr.wire.v1.Message.list_spans:type_name -> zephyr.v1.ListSpansRequest
 	46, // 45: zephyr.wire.v1.Message.write_attachments:type_name -> zephyr.v1.WriteAttachmentsRequest
 	47, // 46: zephyr.wire.v1.Message.list_attachments:type_name -> zephyr.v1.ListAttachmentsRequest
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	48, // 47: zephyr.wire.v1.Message.scan:type_name -> zephyr.v1.ScanRequest
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -1264,6 +1283,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_ListSpans)(nil),
 		(*Message_WriteAttachments)(nil),
 		(*Message_ListAttachments)(nil),
+		(*Message_Scan)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -251,6 +251,11 @@ func (m *Message) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Message_Scan); isSet {
+		if err := choice.Scan.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -1,0 +1,229 @@
+package apply
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
+)
+
+// versionSuffixBytes is the length of the result of keys.AppendVersionSuffix.
+const versionSuffixBytes = 1 + 8
+
+// versionCursor iterates over the versions of some keys, newest first within a key. It merges the objects and the
+// histories of one view, so all versions of a key are of the same state.
+//
+// A position is a key of keys.History, where an object has that of its version. A version therefore keeps its position
+// when it becomes noncurrent or is promoted between two pages. A position between two versions of a key may end with a
+// zero byte and the modified_at of the newer one. A cursor without the history has the keys of objects as its positions.
+type versionCursor struct {
+	// key and value are the current version, until the next move. noncurrentUnixNanoseconds is set unless isLatest is.
+	key, value                []byte
+	isLatest                  bool
+	noncurrentUnixNanoseconds int64
+	// stepCount is the work of passing other records, in deleted keys. readBytes counts all values.
+	stepCount, readBytes int
+
+	records viewReader
+	end     []byte
+	objects lookahead
+	// history has no iterator in a cursor without the history. historyOwner and historySuffix are the parts of its key.
+	history                     lookahead
+	historyOwner, historySuffix []byte
+	// source is the one of objects and history that has the current version, or nil.
+	source *lookahead
+	owner  ownerState
+}
+
+// lookahead is an iterator with the result of its last move.
+type lookahead struct {
+	storage.Iterator
+	key, value []byte
+}
+
+// ownerState describes the last key with records in the history that the cursor has reached.
+type ownerState struct {
+	key []byte
+	// latestVersion is 0 until it is known. objectVersion is that of the key's object, once that has been the current version.
+	latestVersion, objectVersion uint64
+	// successorUnixNanoseconds is the modified_at of the last version that the cursor has passed, if hasSuccessor is set.
+	successorUnixNanoseconds int64
+	hasSuccessor             bool
+}
+
+// openVersionCursor returns a cursor before the first version at or after start, of the keys below end. It has the history
+// if start is a position in keys.History.
+func (m *StateMachine) openVersionCursor(start, end []byte, expectedKeyCount int) (*versionCursor, error) {
+	keyspace := keys.FindKeyspace(start)
+	owner, suffix := keyspace.DecodeKey(start)
+	owners := storage.Span{Start: owner, End: end}
+	reader, err := m.NewReader(owners, storage.Span{Start: keys.History.GetBound(owner), End: keys.History.GetBound(end)})
+	if err != nil {
+		return nil, err
+	}
+	c, options := &versionCursor{records: viewReader{Reader: reader}, end: end}, storage.IteratorOptions{ExpectedKeyCount: expectedKeyCount, MaxSkipCount: maxPageSteps}
+	c.objects.Iterator = reader.view.NewIterator(owners, options)
+	if c.objects.key, c.objects.value = c.objects.Seek(owner); keyspace != keys.History {
+		return c, nil
+	}
+	c.history.Iterator = reader.view.NewIterator(storage.Span{Start: start, End: keys.History.GetBound(end)}, options)
+	if c.setRecord(c.history.Seek(start)); len(suffix) > 0 {
+		c.resumeOwner(start, owner, suffix)
+	}
+	return c, nil
+}
+
+// resumeOwner sets c.owner for a start among the records of owner. Without a time in start, the versions above it have been
+// written since the previous page, and the latest one stands for them.
+func (c *versionCursor) resumeOwner(start, owner, suffix []byte) {
+	history := c.records.openHistory(owner)
+	c.owner = ownerState{key: bytes.Clone(owner), latestVersion: history.GetLatestVersion()}
+	if latest := history.FindVersion(&wire.VersionSelector{}); len(latest) > 0 {
+		c.owner.setSuccessor(latest)
+	}
+	if len(suffix) == versionSuffixBytes+1+8 {
+		c.owner.successorUnixNanoseconds, c.owner.hasSuccessor = int64(binary.BigEndian.Uint64(suffix[versionSuffixBytes+1:])), true
+	}
+	if len(history.Current) > 0 && c.objects.value != nil && bytes.Compare(keys.AppendVersionKey(nil, owner, c.owner.latestVersion), start) < 0 {
+		c.source = &c.objects
+	}
+}
+
+func (r *viewReader) openHistory(key []byte) writeop.History {
+	return writeop.History{Key: key, Current: r.GetRecord(key), Records: r, Head: keys.DecodeHistoryHead(r.GetRecord(keys.AppendHistoryHeadKey(nil, key)))}
+}
+
+func (o *ownerState) setSuccessor(value []byte) {
+	o.successorUnixNanoseconds, _ = keys.SplitValue(value)
+	o.hasSuccessor = true
+}
+
+func (c *versionCursor) setRecord(key, value []byte) {
+	if c.history.key, c.history.value = key, value; key != nil {
+		c.historyOwner, c.historySuffix = keys.History.DecodeKeyInto(c.historyOwner, key)
+	}
+}
+
+// isObjectNext reports whether the next key of c.objects precedes the next record of the history.
+func (c *versionCursor) isObjectNext() bool {
+	return c.objects.key != nil && (c.history.key == nil || bytes.Compare(c.objects.key, c.historyOwner) <= 0)
+}
+
+// advance moves to the next version. It returns false at the end, and at the limit of the other records that a page may pass.
+func (c *versionCursor) advance() bool {
+	switch c.source {
+	case &c.objects:
+		c.objects.key, c.objects.value = c.objects.Next()
+	case &c.history:
+		c.owner.setSuccessor(c.value)
+		c.setRecord(c.history.Next())
+	}
+	for c.source = nil; !c.isObjectNext(); {
+		if c.history.value == nil || c.stepCount >= maxPageSteps {
+			return false
+		} else if c.readRecord() {
+			return true
+		}
+	}
+	if c.objects.value == nil {
+		return false
+	}
+	c.source, c.key, c.value, c.isLatest, c.readBytes = &c.objects, c.objects.key, c.objects.value, true, c.readBytes+len(c.objects.value)
+	if c.history.key != nil && bytes.Equal(c.key, c.historyOwner) {
+		version := keys.GetVersion(c.value)
+		c.owner = ownerState{key: append(c.owner.key[:0], c.key...), latestVersion: version, objectVersion: version}
+		c.owner.setSuccessor(c.value)
+	}
+	return true
+}
+
+// readRecord makes the next record of the history the current version, or else passes it and returns false.
+func (c *versionCursor) readRecord() (isVersion bool) {
+	if !bytes.Equal(c.historyOwner, c.owner.key) {
+		c.owner = ownerState{key: append(c.owner.key[:0], c.historyOwner...)}
+	}
+	c.readBytes += len(c.history.value)
+	switch c.historySuffix[0] {
+	case keys.HistoryVersionKind:
+		c.source, c.key, c.value = &c.history, c.historyOwner, c.history.value
+		if c.isLatest = keys.GetVersion(c.value) == c.owner.latestVersion; !c.owner.hasSuccessor {
+			c.owner.setSuccessor(c.value)
+		}
+		c.noncurrentUnixNanoseconds = c.owner.successorUnixNanoseconds
+		return true
+	case keys.HistoryHeadKind:
+		if c.owner.latestVersion == 0 {
+			c.owner.latestVersion = keys.DecodeHistoryHead(c.history.value).LatestMarker
+		}
+		c.setRecord(c.history.Next())
+	default:
+		if c.setRecord(c.history.Next()); bytes.Equal(c.historyOwner, c.owner.key) {
+			c.seekHistory(append(c.owner.key, 0))
+		}
+	}
+	c.stepCount++
+	return false
+}
+
+// seekKey passes all versions of the keys below target, which is above the current key.
+func (c *versionCursor) seekKey(target []byte) {
+	if c.source = nil; c.objects.value != nil && bytes.Compare(c.objects.key, target) < 0 {
+		c.objects.key, c.objects.value = c.objects.Seek(target)
+	}
+	c.seekHistory(target)
+}
+
+func (c *versionCursor) seekHistory(target []byte) {
+	if c.history.value != nil && bytes.Compare(c.historyOwner, target) < 0 {
+		c.setRecord(c.history.Seek(keys.History.GetBound(target)))
+		c.stepCount += skippedKeysPerCost
+	}
+}
+
+// getResumePosition returns the start of a cursor that continues at the current version, or where advance has returned false.
+func (c *versionCursor) getResumePosition() []byte {
+	nextKey := c.end
+	if c.isObjectNext() {
+		nextKey = c.objects.key
+	} else if c.history.key != nil {
+		return c.getHistoryPosition()
+	}
+	if c.history.Iterator == nil {
+		return bytes.Clone(nextKey)
+	}
+	return keys.History.GetBound(nextKey)
+}
+
+func (c *versionCursor) getHistoryPosition() []byte {
+	passedVersion := c.owner.objectVersion // The iterator may have stopped at a deleted head, which precedes the object.
+	if len(c.historySuffix) == versionSuffixBytes {
+		passedVersion = ^binary.BigEndian.Uint64(c.historySuffix[1:]) + 1
+	}
+	if !bytes.Equal(c.historyOwner, c.owner.key) || !c.owner.hasSuccessor || passedVersion == 0 || c.historySuffix[0] == keys.HistorySourceKind {
+		return bytes.Clone(c.history.key)
+	}
+	return binary.BigEndian.AppendUint64(append(keys.AppendVersionKey(nil, c.owner.key, passedVersion), 0), uint64(c.owner.successorUnixNanoseconds))
+}
+
+// getCost returns the work so far in point lookups, if that for the versions has been itemCost.
+func (c *versionCursor) getCost(itemCost int) uint32 {
+	stepCount := c.stepCount
+	if c.objects.key != nil && c.objects.value == nil || c.history.key != nil && c.history.value == nil {
+		stepCount += maxPageSteps
+	}
+	return uint32(scanBaseCost + max(itemCost+stepCount/skippedKeysPerCost, c.readBytes/readBytesPerCost))
+}
+
+// close returns the error that has ended the iteration, if any.
+func (c *versionCursor) close() error {
+	defer c.records.Close()
+	err := errors.Join(c.records.err, c.objects.Close())
+	if c.history.Iterator != nil {
+		err = errors.Join(err, c.history.Close())
+	}
+	return err
+}
