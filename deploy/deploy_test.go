@@ -36,7 +36,7 @@ var httpPortsByRole = map[string]string{"cache": "7400", "store": "7410", "witne
 func TestEveryAlertHasOperationsSection(t *testing.T) {
 	alerts := findMatches(`alert: (\w+)`, readFile(t, alertsPath))
 	require.NotEmpty(t, alerts)
-	require.Equal(t, alerts, findMatches(`(?m)^### (Zephyr\w+)$`, readFile(t, "../docs/operations.md")))
+	require.Equal(t, alerts, findMatches(`(?m)^## (Zephyr\w+)$`, readFile(t, "../docs/alerts.md")))
 }
 
 // TestUnitsRunClusterThatExportsUsedMetrics follows docs/getting-started.md, with three loopback
@@ -60,7 +60,7 @@ func TestUnitsRunClusterThatExportsUsedMetrics(t *testing.T) {
 	require.NoError(t, err)
 	defer httpClient.CloseIdleConnections()
 
-	used := findMatches(`(zephyr_\w+)`, readFile(t, alertsPath)+readFile(t, dashboardPath)+readFile(t, "../docs/operations.md"))
+	used := findMatches(`(zephyr_\w+)`, readFile(t, alertsPath)+readFile(t, dashboardPath)+readFile(t, "../docs/alerts.md")+readFile(t, "../docs/resources.md")+readFile(t, "../docs/security.md"))
 	require.NotEmpty(t, used)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		var metrics strings.Builder

@@ -127,7 +127,7 @@ seek past it. `workloads/queue.json` lists behind running deletes 9,000 times pe
 Server CPU per cached point read on one machine with 1% steal, with 50 connections in a closed loop, 10,000 keys and values of about
 80 bytes. Valkey 9.1.0 is one process without replication or persistence. Zephyr has one cache with one
 thread, and its figure includes three witnesses and three idle stores. Both use mutual TLS. At depth 1 Zephyr's calls are
-[datagrams](../docs/operations.md#datagrams), as the Go client's are, unless `--datagrams=false` is given.
+[datagrams](../docs/security.md#datagrams), as the Go client's are, unless `--datagrams=false` is given.
 
 ```sh
 go run ./benchmarks/pipeline --zephyr-binary bin/zephyr --connections 50 --depth 64 --requests 10000000

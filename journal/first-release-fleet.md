@@ -81,7 +81,7 @@ At 960,000 arrivals/s the processes used 20% of the server cores, and the guest 
 | 50 | A witness restarts | No visible change in latency. |
 
 ## 1-core machines
-A cell is 9 machines with one role each, and has 3 generators and 1 million keys. All runs have 492 clients. The 984 machines [scattered](../docs/operations.md#import-objects) their ranges in 8 s and had preloaded 82 million keys 40 s later.
+A cell is 9 machines with one role each, and has 3 generators and 1 million keys. All runs have 492 clients. The 984 machines [scattered](../docs/runbooks/import.md) their ranges in 8 s and had preloaded 82 million keys 40 s later.
 
 | machines (server cores) | arrivals/s | goodput | per core | get p50 / p99, ms | write p99, ms | errors | hit rate | messages, socket writes per op | process µs per op |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ Other pages have the figures for [failures and overload](first-release-failures.
 
 `workloads/main.json`: 20 million keys, 83% point reads, 16% writes and 1.4% LIST. 3 replicas,
 256 clients, default settings, and caches that start empty and hold at most 10 million entries.
-All connections use TLS. Small client calls are therefore [encrypted datagrams](../docs/operations.md#datagrams), which are not TLS records.
+All connections use TLS. Small client calls are therefore [encrypted datagrams](../docs/security.md#datagrams), which are not TLS records.
 
 ```sh
 zephyr bench --local --workload workloads/main.json --server-cpus 0-11 --rate 330000 --seed 1
@@ -111,7 +111,7 @@ about 40,000 writes/s. Each row is one run. Those with 6 server cores ran on `35
 An operation needs about 0.4 disk reads, and one disk serves all three stores. The 32-core machine's does about 35,000 random reads/s, so its roofline is about 85,000
 operations/s, or 7,100 per core. The 8-core machine's did 55,000 at a queue depth of 32 and 88,000 at 128, so its bound there is latency and CPU.
 
-**`--memory` is not a hard limit**: a store's [parts](../docs/operations.md#memory) add up to 4/3 of it. These are the peaks of the three stores' anonymous memory, in one run each of
+**`--memory` is not a hard limit**: a store's [parts](../docs/resources.md#memory) add up to 4/3 of it. These are the peaks of the three stores' anonymous memory, in one run each of
 `8ba5c40` on 12 cores with `--node-flag store:--memory=394MiB` and no cap. The stores booted with the deduplication records of a preload under `--memory 8GiB`.
 
 | Keys | Arrivals/s | Peak, MiB | Of `--memory` |

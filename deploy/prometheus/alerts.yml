@@ -1,4 +1,4 @@
-# docs/operations.md has a section for each alert, under the alert's name.
+# docs/alerts.md has a section for each alert, under the alert's name.
 groups:
   - name: zephyr
     rules:
