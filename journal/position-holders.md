@@ -82,7 +82,7 @@ because smaller cells and clusters of version 4 need it.
 ## On real processes
 
 All 16 events of that test recovered alone on six machines with colocated caches, in ten trials each. The longest outage was 1.6 s.
-On three machines, seven of them need an operator. Each is one of the [necessary waits](../docs/guarantees.md#waits-that-are-necessary).
+On three machines, seven of them need an operator. Each is one of the [necessary waits](../docs/recovery.md#waits-that-are-necessary).
 
 The main workload ran on six stores and 12 cores at 270,000 arrivals/s, with a leader killed for 3 s in each run of 17 s. There were two runs each way, and no errors.
 
