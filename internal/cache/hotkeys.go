@@ -44,8 +44,8 @@ func (c *keyCounter) add(target method.Target, reads, writes uint64) {
 	slot.writes += writes
 }
 
-// takeCounts empties c, and returns its frequent keys.
-func (c *keyCounter) takeCounts() (counts requestCounts) {
+// moveTo adds the frequent keys of c to counts, and empties c.
+func (c *keyCounter) moveTo(counts *requestCounts) {
 	for index := range c.slots {
 		slot := &c.slots[index]
 		if slot.sampleCount >= minKeySampleCount {
@@ -53,5 +53,4 @@ func (c *keyCounter) takeCounts() (counts requestCounts) {
 		}
 		*slot = keySlot{name: slot.name}
 	}
-	return counts
 }

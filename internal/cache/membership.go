@@ -53,6 +53,8 @@ type membership struct {
 	report     wire.CacheReport
 	measured   totals
 	measuredAt time.Duration
+	// names is memory for measuring a period.
+	names nameCounts
 }
 
 func newMembership(workers []*worker, config *Config) *membership {
@@ -97,7 +99,7 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 		m.report.HitRate = float64(current.hits-m.measured.hits) / float64(max(1, current.lookups-m.measured.lookups))
 		m.report.ErrorsPerSecond = float64(current.errors-m.measured.errors) / elapsed.Seconds()
 		m.report.LookupsPerSecond = float64(current.lookups-m.measured.lookups) / elapsed.Seconds()
-		m.report.Accounts, m.report.Buckets, m.report.Keys = measureNames(m.workers, elapsed)
+		m.report.Accounts, m.report.Buckets, m.report.Keys = m.names.measureNames(m.workers, elapsed)
 		m.measured, m.measuredAt = current, m.loop.Now()
 		m.updateUnreachableStores()
 	}

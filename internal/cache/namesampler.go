@@ -3,7 +3,6 @@ package cache
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,7 +31,7 @@ type nameSampler struct {
 	// stride is the skippedCount at which the next sample is due.
 	stride atomic.Uint64
 
-	// mutex guards the fields below, which describe the period since the last takeCounts.
+	// mutex guards the fields below, which describe the period since the last moveCounts.
 	mutex             sync.Mutex
 	accounts, buckets requestCounts
 	keys              keyCounter
@@ -40,24 +39,59 @@ type nameSampler struct {
 	random            rand.PCG
 }
 
-// requestCounts holds the requests of each name.
-type requestCounts map[string]*requestCount
+// requestCounts holds the requests of each name. Its zero value is empty, and reset keeps its memory.
+type requestCounts struct {
+	indexes map[string]int
+	names   []namedCount
+}
 
 type requestCount struct{ reads, writes uint64 }
 
+type namedCount struct {
+	name string
+	requestCount
+}
+
 // add accepts a name that aliases a message and has not been validated.
 func (c *requestCounts) add(name string, reads, writes uint64) {
-	if *c == nil {
-		*c = requestCounts{}
-	}
 	name = strings.ToValidUTF8(truncateName(name), "?")
-	count := (*c)[name]
-	if count == nil {
-		count = &requestCount{}
-		(*c)[strings.Clone(name)] = count
+	index, exists := c.indexes[name]
+	if !exists {
+		index = c.addName(strings.Clone(name))
 	}
-	count.reads += reads
-	count.writes += writes
+	c.names[index].reads += reads
+	c.names[index].writes += writes
+}
+
+func (c *requestCounts) addName(name string) (index int) {
+	if c.indexes == nil {
+		c.indexes = map[string]int{}
+	}
+	c.indexes[name], c.names = len(c.names), append(c.names, namedCount{name: name})
+	return len(c.names) - 1
+}
+
+// moveTo adds the counts of c to sums, and empties c.
+func (c *requestCounts) moveTo(sums *requestCounts) {
+	if len(sums.names) == 0 {
+		*c, *sums = *sums, *c
+		return
+	}
+	for _, count := range c.names {
+		index, exists := sums.indexes[count.name]
+		if !exists {
+			index = sums.addName(count.name)
+		}
+		sums.names[index].reads += count.reads
+		sums.names[index].writes += count.writes
+	}
+	c.reset()
+}
+
+func (c *requestCounts) reset() {
+	clear(c.indexes)
+	clear(c.names)
+	c.names = c.names[:0]
 }
 
 func truncateName(name string) string { return name[:min(len(name), keys.MaxAccountBytes)] }
@@ -89,46 +123,50 @@ func (s *nameSampler) addSample(kind method.Kind, target method.Target) {
 	s.stride.Store(1 + s.random.Uint64()%(1<<(s.sampleCount/samplesPerStride)))
 }
 
-// takeCounts ends the period. It may be called from any goroutine.
-func (s *nameSampler) takeCounts() (accounts, buckets, hotKeys requestCounts) {
+// nameCounts is the requests of one period.
+type nameCounts struct{ accounts, buckets, hotKeys requestCounts }
+
+// moveCounts ends the period, and adds its requests to sums. It may be called from any goroutine.
+func (s *nameSampler) moveCounts(sums *nameCounts) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	accounts, buckets = s.accounts, s.buckets
-	s.accounts, s.buckets, s.sampleCount = nil, nil, 0
+	s.accounts.moveTo(&sums.accounts)
+	s.buckets.moveTo(&sums.buckets)
+	s.keys.moveTo(&sums.hotKeys)
+	s.sampleCount = 0
 	s.stride.Store(1)
-	return accounts, buckets, s.keys.takeCounts()
 }
 
-// measureNames ends the workers' periods, and returns the busiest accounts, buckets and keys.
-func measureNames(workers []*worker, period time.Duration) (accounts, buckets, hotKeys []*zephyrv1.NamedLoad) {
-	var accountSums, bucketSums, keySums requestCounts
+// measureNames ends the workers' periods, and returns the busiest accounts, buckets and keys. c is empty before and after.
+func (c *nameCounts) measureNames(workers []*worker, period time.Duration) (accounts, buckets, hotKeys []*zephyrv1.NamedLoad) {
 	for _, w := range workers {
-		accountCounts, bucketCounts, keyCounts := w.stats.names.takeCounts()
-		accountSums.merge(accountCounts)
-		bucketSums.merge(bucketCounts)
-		keySums.merge(keyCounts)
+		w.stats.names.moveCounts(c)
 	}
-	return accountSums.listBusiest(period), bucketSums.listBusiest(period), keySums.listBusiest(period)
+	return c.accounts.takeBusiest(period), c.buckets.takeBusiest(period), c.hotKeys.takeBusiest(period)
 }
 
-func (c *requestCounts) merge(other requestCounts) {
-	for name, count := range other {
-		c.add(name, count.reads, count.writes)
-	}
-}
-
-func (c *requestCounts) listBusiest(period time.Duration) (loads []*zephyrv1.NamedLoad) {
-	for name, count := range *c {
-		loads = append(loads, &zephyrv1.NamedLoad{
-			Name: name, ReadsPerSecond: float64(count.reads) / period.Seconds(), WritesPerSecond: float64(count.writes) / period.Seconds(),
-		})
-	}
-	slices.SortFunc(loads, func(a, b *zephyrv1.NamedLoad) int {
-		return cmp.Or(cmp.Compare(b.ReadsPerSecond+b.WritesPerSecond, a.ReadsPerSecond+a.WritesPerSecond), strings.Compare(a.Name, b.Name))
-	})
+// takeBusiest empties c. It runs on a loop, so it selects the names instead of sorting thousands.
+func (c *requestCounts) takeBusiest(period time.Duration) (loads []*zephyrv1.NamedLoad) {
+	rest := c.names
 	// Most reads are cache hits, so a writer with fewer requests can be what loads the stores.
-	count := min(len(loads), maxReportedNames)
-	writers := slices.DeleteFunc(loads[count:], func(load *zephyrv1.NamedLoad) bool { return load.WritesPerSecond == 0 })
-	slices.SortStableFunc(writers, func(a, b *zephyrv1.NamedLoad) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
-	return loads[:count+min(len(writers), maxReportedNames)]
+	for _, readWeight := range []uint64{1, 0} {
+		getScore := func(count *namedCount) uint64 { return readWeight*count.reads + count.writes }
+		for range min(maxReportedNames, len(rest)) {
+			best := &rest[0]
+			for index := range rest {
+				if count := &rest[index]; getScore(count) > getScore(best) || getScore(count) == getScore(best) && count.name < best.name {
+					best = count
+				}
+			}
+			if getScore(best) == 0 {
+				break
+			}
+			loads = append(loads, &zephyrv1.NamedLoad{
+				Name: best.name, ReadsPerSecond: float64(best.reads) / period.Seconds(), WritesPerSecond: float64(best.writes) / period.Seconds(),
+			})
+			*best, rest = rest[0], rest[1:]
+		}
+	}
+	c.reset()
+	return loads
 }

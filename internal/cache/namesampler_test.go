@@ -18,6 +18,28 @@ func newAccountGet(account string) *wire.Message {
 	return &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: testBucket, Key: "a", Account: account}}}
 }
 
+func takeCounts(sampler *nameSampler) *nameCounts {
+	counts := &nameCounts{}
+	sampler.moveCounts(counts)
+	return counts
+}
+
+func TestCountsOfSeveralSamplersAddUpInEachPeriod(t *testing.T) {
+	var samplers [2]nameSampler
+	var sums nameCounts
+	for range 3 {
+		for index := range samplers {
+			samplers[index].observe(method.Get.Method, newAccountGet("shared"))
+			samplers[index].observe(method.Get.Method, newAccountGet(fmt.Sprint(index)))
+			samplers[index].moveCounts(&sums)
+		}
+		busiest := sums.accounts.takeBusiest(time.Second)
+		require.Len(t, busiest, 3)
+		require.Equal(t, []string{"shared", "0", "1"}, []string{busiest[0].Name, busiest[1].Name, busiest[2].Name})
+		require.EqualValues(t, 2, busiest[0].ReadsPerSecond)
+	}
+}
+
 func TestSamplerFindsTheBusiestAccountInBoundedMemory(t *testing.T) {
 	const requestCount = 400_000
 	var sampler nameSampler
@@ -28,20 +50,19 @@ func TestSamplerFindsTheBusiestAccountInBoundedMemory(t *testing.T) {
 			sampler.observe(method.Get.Method, newAccountGet(fmt.Sprint(index)))
 		}
 	}
-	accounts, buckets, _ := sampler.takeCounts()
-	require.Less(t, len(accounts), 12*samplesPerStride)
-	busiest := accounts.listBusiest(time.Second)
+	counts := takeCounts(&sampler)
+	require.Less(t, len(counts.accounts.names), 12*samplesPerStride)
+	busiest := counts.accounts.takeBusiest(time.Second)
 	require.Len(t, busiest, maxReportedNames)
 	require.Equal(t, "busy", busiest[0].Name)
 	require.InEpsilon(t, requestCount/4, busiest[0].ReadsPerSecond, 0.2)
-	require.InEpsilon(t, requestCount, buckets[testBucket].reads, 0.01)
+	require.InEpsilon(t, requestCount, counts.buckets.takeBusiest(time.Second)[0].ReadsPerSecond, 0.01)
 }
 
 func TestSamplerReportsInvalidNamesAsValidText(t *testing.T) {
 	var sampler nameSampler
 	sampler.observe(method.Get.Method, newAccountGet("\xff"+strings.Repeat("a", 1<<20)))
-	accounts, _, _ := sampler.takeCounts()
-	require.Equal(t, "?"+strings.Repeat("a", keys.MaxAccountBytes-1), accounts.listBusiest(time.Second)[0].Name)
+	require.Equal(t, "?"+strings.Repeat("a", keys.MaxAccountBytes-1), takeCounts(&sampler).accounts.takeBusiest(time.Second)[0].Name)
 }
 
 func TestForwardedRequestsAreNotReportedTwice(t *testing.T) {
@@ -51,7 +72,7 @@ func TestForwardedRequestsAreNotReportedTwice(t *testing.T) {
 	h.requireSuccess(h.submitTo(h.cache, forwarded))
 	h.requireSuccess(h.startPut("a"))
 	require.EqualValues(t, 1, sumTotals(h.cache.workers).writes)
-	accounts, _, _ := measureNames(h.cache.workers, time.Second)
+	accounts, _, _ := new(nameCounts).measureNames(h.cache.workers, time.Second)
 	require.Len(t, accounts, 1)
 	require.Equal(t, testBucket, accounts[0].Name)
 	require.EqualValues(t, 1, accounts[0].WritesPerSecond)
@@ -63,7 +84,7 @@ func TestSamplerReportsAWriterBesideBusierReaders(t *testing.T) {
 		counts.add(fmt.Sprint(index), 300, 0)
 	}
 	counts.add("writer", 0, 200)
-	busiest := counts.listBusiest(time.Second)
+	busiest := counts.takeBusiest(time.Second)
 	require.Equal(t, "writer", busiest[len(busiest)-1].Name)
 }
 
@@ -86,12 +107,10 @@ func TestSamplerNamesOnlyTheHotKeys(t *testing.T) {
 			sampler.observe(method.Get.Method, newGet(fmt.Sprint(index)))
 		}
 	}
-	_, _, hotKeys := sampler.takeCounts()
-	busiest := hotKeys.listBusiest(time.Second)
+	busiest := takeCounts(&sampler).hotKeys.takeBusiest(time.Second)
 	require.Len(t, busiest, 2)
 	require.Equal(t, []string{testBucket + "/read", testBucket + "/written"}, []string{busiest[0].Name, busiest[1].Name})
 	require.InEpsilon(t, requestCount/10, busiest[0].ReadsPerSecond, 0.3)
 	require.InEpsilon(t, requestCount/50, busiest[1].WritesPerSecond, 0.5)
-	_, _, hotKeys = sampler.takeCounts()
-	require.Empty(t, hotKeys)
+	require.Empty(t, takeCounts(&sampler).hotKeys.names)
 }
