@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"fmt"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -35,6 +37,20 @@ func (s *Store) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 		prefetchReplicas(batch.Messages, index, func(message **wire.RaftMessage) *localReplica { return s.replicas.get((*message).RangeId) })
 		s.handleRaftMessage(batch.From.Id, message)
 	}
+}
+
+// copyHeartbeat returns nil for nil, or a copy that aliases no frame. The peer keeps it, and would otherwise keep the
+// recycled buffer of the largest batch too. CloneVT would share the strings.
+func copyHeartbeat(heartbeat *wire.StoreHeartbeat) *wire.StoreHeartbeat {
+	if heartbeat == nil {
+		return nil
+	}
+	copied := &wire.StoreHeartbeat{}
+	encoded, err := heartbeat.MarshalVT()
+	if err = cmp.Or(err, copied.UnmarshalVTUnsafe(encoded)); err != nil {
+		panic(fmt.Sprintf("copy a decoded heartbeat: %v", err))
+	}
+	return copied
 }
 
 // handleRaftMessage finds the addressee of a message from another store.

@@ -176,10 +176,9 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 	}
 	switch body := message.Body.(type) {
 	case *wire.Message_StoreBatch:
+		body.StoreBatch.Heartbeat = copyHeartbeat(body.StoreBatch.Heartbeat)
 		s.handleBatch(conn, body.StoreBatch)
-		if body.StoreBatch.Heartbeat == nil { // The peer keeps a heartbeat.
-			s.loop.RecycleMessage(message)
-		}
+		s.loop.RecycleMessage(message)
 	case *wire.Message_ReadRequest:
 		s.reads.handleRequest(s.newCall(conn, message), body.ReadRequest)
 		if body.ReadRequest.Scan == nil { // The reader keeps a scan.

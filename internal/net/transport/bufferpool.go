@@ -10,6 +10,9 @@ const (
 	// Buffers from minPooledBytes to maxRetainedBytes are pooled. They are mostly LIST pages, which
 	// would otherwise be most of what a cache allocates.
 	minPooledBytes = 8 << 10
+	// A connection returns a pooled buffer after each write. From minBorrowedBytes on it takes one again, or batches
+	// of about minPooledBytes would allocate the smaller ones anew.
+	minBorrowedBytes = 2 << 10
 	// maxPooledCount holds the pages that a commit releases at once, until workers have sent them.
 	maxPooledCount   = 64
 	defaultPoolBytes = 16 << 20
@@ -60,7 +63,11 @@ func (p *bufferPool) put(buffer []byte) {
 // grow is slices.Grow that prefers a pooled buffer to a new one.
 func (p *bufferPool) grow(buffer []byte, count int) []byte {
 	if needed := len(buffer) + count; needed > cap(buffer) {
-		if larger := p.take(needed); larger != nil {
+		capacity := needed
+		if needed >= minBorrowedBytes {
+			capacity = max(needed, minPooledBytes)
+		}
+		if larger := p.take(capacity); larger != nil {
 			larger = append(larger, buffer...)
 			p.put(buffer)
 			return larger

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"connectrpc.com/connect"
+
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/server/admin"
@@ -13,6 +15,8 @@ const (
 	maxAdminCallCount = 8
 	// An ExportPart or a Split waits for only one node. A backup runs several for each store, and a scatter for each cell.
 	memoryBytesPerBulkCall = 1 << 20
+	// A compressor has a megabyte of state, which each garbage collection discards.
+	minCompressedAdminBytes = 64 << 10
 )
 
 type cacheService struct{ *cache.Cache }
@@ -32,7 +36,7 @@ func openCacheService(env *environment) (service, error) {
 	env.apiBackend = started
 	httpapi.Register(env.routes, started, zephyrv1connect.AdminServiceName)
 	adminService := admin.NewService(loops[0], started.Link(), env.description, env.config.JoinAddresses)
-	adminPath, adminHandler := zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput(),
+	adminPath, adminHandler := zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput(), connect.WithCompressMinBytes(minCompressedAdminBytes),
 		httpapi.WithConcurrencyLimits(maxAdminCallCount, map[string]int{
 			zephyrv1connect.AdminServiceExportPartProcedure: int(env.config.MemoryBytes / memoryBytesPerBulkCall),
 			zephyrv1connect.AdminServiceSplitProcedure:      int(env.config.MemoryBytes / memoryBytesPerBulkCall),
