@@ -16,25 +16,28 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
+	"github.com/zephyrline/zephyr/internal/base/goheap"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 )
 
+const floodHeadroomBytes = 512 << 20
+
 type options struct {
-	binaryPath, serverCPUs      string
-	interfaces, floodOperations []string
-	metadataSizes               []int
-	callerCount, clientCount    int
-	listCallerCount             int
-	duration                    time.Duration
-	isGetOnly, isOverload       bool
+	binaryPath, serverCPUs                string
+	interfaces, floodOperations           []string
+	metadataSizes                         []int
+	callerCount, clientCount              int
+	listCallerCount                       int
+	duration, floodDuration               time.Duration
+	isGetOnly, isOverload, printsTimeline bool
 }
 
 func main() {
 	var o options
 	pflag.StringVar(&o.binaryPath, "zephyr-binary", "bin/zephyr", "the server executable `FILE`")
-	pflag.StringSliceVar(&o.interfaces, "interface", []string{"client", "grpc", "json"}, "any of native, client, grpc and json, as for zephyr bench")
+	pflag.StringSliceVar(&o.interfaces, "interface", []string{"client", "grpc", "json"}, "any of native, client, grpc, json and json-h2, as for zephyr bench, and grpc-frames, which needs less CPU")
 	pflag.IntSliceVar(&o.metadataSizes, "metadata-bytes", []int{64, keys.MaxUserMetadataBytes}, "sizes of each object's user metadata")
 	pflag.IntVar(&o.callerCount, "callers", 1024, "requests in flight")
 	pflag.IntVar(&o.listCallerCount, "list-callers", 64, "requests in flight for a Batch of 100 gets, and for List, whose pages have up to 100 objects or 256 KiB")
@@ -44,7 +47,13 @@ func main() {
 	pflag.BoolVar(&o.isGetOnly, "get-only", false, "measure only Get, alone and in a Batch")
 	pflag.BoolVar(&o.isOverload, "overload", false, "instead offer four times the capacity for each of --flood, beside a quiet tenant")
 	pflag.StringSliceVar(&o.floodOperations, "flood", []string{"get", "put", "list"}, "the operations of --overload")
+	pflag.DurationVar(&o.floodDuration, "flood-duration", time.Minute, "the length of each flood of --overload")
+	pflag.BoolVar(&o.printsTimeline, "timeline", false, "also print the successes and failures of each second of a flood")
 	pflag.Parse()
+	if o.isOverload { // Collections and page faults would limit the offered load.
+		goheap.UseHugePages(4 * floodHeadroomBytes)
+		goheap.KeepHeadroom(floodHeadroomBytes)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, o, os.Stdout)
 	stop()
@@ -57,13 +66,16 @@ func main() {
 func (o options) validate() error {
 	for _, name := range o.interfaces {
 		if target.Interfaces[name] == nil {
-			return fmt.Errorf("--interface has %q, expected native, client, grpc or json", name)
+			return fmt.Errorf("--interface has %q, expected native, client, grpc, json, json-h2 or grpc-frames", name)
 		}
 	}
 	for _, name := range o.floodOperations {
 		if name != "get" && name != "put" && name != "list" {
 			return fmt.Errorf("--flood has %q, expected get, put or list", name)
 		}
+	}
+	if o.isOverload && o.floodDuration <= 0 {
+		return fmt.Errorf("--flood-duration is %v, expected a positive duration", o.floodDuration)
 	}
 	for _, size := range o.metadataSizes {
 		if size < len(metadataName) || size > keys.MaxUserMetadataBytes {
@@ -108,7 +120,7 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) (err error) 
 	}
 	header, measure := "interface  bytes  operation  per second  server µs  caller µs  retried %", (*series).measureOperations
 	if o.isOverload {
-		header, measure = "interface  bytes  operation  capacity  offered  served %  quiet failures  if it shares  quiet p50 (ms)  errors end (s)", (*series).measureOverload
+		header, measure = "interface  bytes  operation  capacity  offered  served %  quiet failures  if it shares  quiet p50 (ms)  errors end (s)  server CPUs  caller CPUs", (*series).measureOverload
 	}
 	fmt.Fprintln(output, header)
 	for _, size := range o.metadataSizes {

@@ -40,7 +40,7 @@ func TestEveryOperationIsMeasuredOnEveryInterface(t *testing.T) {
 func TestEveryFloodIsMeasured(t *testing.T) {
 	o := newOptions()
 	o.interfaces, o.metadataSizes, o.isOverload = []string{"native"}, []int{64}, true
-	o.floodOperations = []string{"get", "put", "list"}
+	o.floodOperations, o.floodDuration = []string{"get", "put", "list"}, 150*time.Millisecond
 	o.binaryPath = filepath.Join(t.TempDir(), "zephyr")
 	require.NoError(t, mutation.BuildBinary(t.Context(), o.binaryPath))
 	var output strings.Builder
@@ -48,7 +48,7 @@ func TestEveryFloodIsMeasured(t *testing.T) {
 		require.ErrorIs(t, err, errOverloadRule)
 	}
 	for _, operation := range o.floodOperations {
-		require.Regexp(t, fmt.Sprintf(`(?m)^native +64 +%s( +[\d.]+){7}$`, operation), output.String())
+		require.Regexp(t, fmt.Sprintf(`(?m)^native +64 +%s( +[\d.]+){9}$`, operation), output.String())
 	}
 }
 

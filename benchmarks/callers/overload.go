@@ -13,6 +13,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
@@ -29,8 +30,8 @@ const (
 	quietRate               = 30
 	arrivalInterval         = time.Millisecond
 	maxArrivalsPerIteration = 512
-	// floodDurationFactor and recoveryDurationFactor multiply --duration.
-	floodDurationFactor, recoveryDurationFactor = 5, 3
+	// capacityDurationFactor and recoveryDurationFactor multiply --duration.
+	capacityDurationFactor, recoveryDurationFactor = 5, 3
 )
 
 var errOverloadRule = errors.New("a flood has missed its limits")
@@ -89,6 +90,9 @@ type outcomes struct {
 	// successCount has only the successes between countedFrom and countedUntil, and sentCount the requests before the latter.
 	countedFrom, countedUntil             time.Time
 	sentCount, successCount, failureCount int
+	// timeline has the outcomes of each second since startedAt.
+	startedAt time.Time
+	timeline  []secondOutcomes
 	// latencies is filled by timeRequests.
 	latencies     []time.Duration
 	lastFailureAt time.Time
@@ -96,13 +100,20 @@ type outcomes struct {
 	wrongAnswer   error
 }
 
+type secondOutcomes struct{ successCount, failureCount int }
+
 func (o *outcomes) record(failure *wire.Error, wrongAnswer error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	switch now := time.Now(); {
-	case failure != nil:
+	now := time.Now()
+	second := int(now.Sub(o.startedAt) / time.Second)
+	for len(o.timeline) <= second {
+		o.timeline = append(o.timeline, secondOutcomes{})
+	}
+	if failure != nil {
+		o.timeline[second].failureCount++
 		o.failureCount, o.lastFailureAt, o.lastFailure = o.failureCount+1, now, failure.Message
-	case now.Before(o.countedUntil) && !now.Before(o.countedFrom):
+	} else if o.timeline[second].successCount++; now.Before(o.countedUntil) && !now.Before(o.countedFrom) {
 		o.successCount++
 	}
 	o.wrongAnswer = cmp.Or(o.wrongAnswer, wrongAnswer)
@@ -134,13 +145,13 @@ func (o *outcomes) getMedianMilliseconds() float64 {
 
 // offerLoad starts an open loop. By each time since its start, it has sent countArrivals requests, until duration.
 func (o *outcomes) offerLoad(callers []*caller, clientCount int, send operation, duration time.Duration, countArrivals func(time.Duration) float64) {
-	startedAt := time.Now()
+	o.startedAt = time.Now()
 	for clientIndex, owner := range callers[:clientCount] {
 		o.pending.Add(1)
 		sentCount, callersPerClient := 0, (len(callers)-clientIndex+clientCount-1)/clientCount
 		owner.loop.Post(func() {
 			event.Every(owner.loop, arrivalInterval, func() bool {
-				elapsed := min(time.Since(startedAt), duration)
+				elapsed := min(time.Since(o.startedAt), duration)
 				// A generator that lacks CPU drops arrivals. Otherwise its iterations would grow without bound.
 				firstCount, dueCount := sentCount, int(math.Ceil((countArrivals(elapsed)-float64(clientIndex))/float64(clientCount)))
 				for ; sentCount < min(dueCount, firstCount+maxArrivalsPerIteration); sentCount++ {
@@ -192,7 +203,7 @@ func (s *series) measureOverload(ctx context.Context, output io.Writer) (err err
 			continue
 		}
 		// A shorter time would measure the memtables, and not the flushes and merges.
-		capacity, capacityErr := measureCapacity(ctx, s.callers[:min(flood.callerCount, len(s.callers))], flood.send, floodDurationFactor*s.duration)
+		capacity, capacityErr := measureCapacity(ctx, s.callers[:min(flood.callerCount, len(s.callers))], flood.send, capacityDurationFactor*s.duration)
 		if capacityErr != nil {
 			return fmt.Errorf("%s: %w", flood.name, capacityErr)
 		}
@@ -207,9 +218,13 @@ func (s *series) measureOverload(ctx context.Context, output io.Writer) (err err
 				break
 			}
 		}
-		fmt.Fprintf(output, "%-9s  %5d  %-9s  %8.0f  %7.1f  %8.0f  %14d  %13d  %14.1f  %14.1f\n",
+		fmt.Fprintf(output, "%-9s  %5d  %-9s  %8.0f  %7.1f  %8.0f  %14d  %13d  %14.1f  %14.1f  %11.2f  %11.2f\n",
 			s.interfaceName, s.metadataBytes, flood.name, result.capacity, result.offered/result.capacity, 100*result.goodput/result.capacity,
-			result.quiet.failureCount, result.sharing.failureCount, result.quiet.getMedianMilliseconds(), result.recoveryTime.Seconds())
+			result.quiet.failureCount, result.sharing.failureCount, result.quiet.getMedianMilliseconds(), result.recoveryTime.Seconds(),
+			result.serverCPUs, result.callerCPUs)
+		if s.printsTimeline {
+			fmt.Fprintln(output, "successes and failures in each second:", result.timeline)
+		}
 		if result.goodput < minGoodputShare*result.capacity || result.quiet.failureCount+result.sharing.failureCount > 0 || result.recoveryTime > maxRecoveryTime {
 			err = errors.Join(err, fmt.Errorf("%w: %s, with the last failure %q", errOverloadRule, flood.name, result.lastFailure))
 		}
@@ -224,11 +239,14 @@ type floodResult struct {
 	quiet, sharing *outcomes
 	recoveryTime   time.Duration
 	lastFailure    string
+	// serverCPUs and callerCPUs are the mean use during the flood.
+	serverCPUs, callerCPUs float64
+	timeline               []secondOutcomes
 }
 
 // runFlood offers overloadFactor times capacity, and then half of it.
 func (s *series) runFlood(ctx context.Context, quiet *series, send operation, capacity float64) (floodResult, error) {
-	floodDuration, totalDuration := floodDurationFactor*s.duration, (floodDurationFactor+recoveryDurationFactor)*s.duration
+	floodDuration, totalDuration := s.floodDuration, s.floodDuration+recoveryDurationFactor*s.duration
 	onset, floodEnd := min(onsetTime, floodDuration/2), time.Now().Add(floodDuration)
 	heavy := &outcomes{countedFrom: time.Now().Add(onset), countedUntil: floodEnd}
 	heavy.offerLoad(s.callers, s.clientCount, send, totalDuration, func(elapsed time.Duration) float64 {
@@ -240,12 +258,16 @@ func (s *series) runFlood(ctx context.Context, quiet *series, send operation, ca
 		counted.offerLoad([]*caller{c}, 1, counted.timeRequests((*caller).sendQuietRequest), totalDuration,
 			func(elapsed time.Duration) float64 { return quietRate * elapsed.Seconds() })
 	}
+	serverCPU, callerCPU := s.cluster.GetCPUTime(), cpuset.GetOwnCPUTime()
+	time.Sleep(time.Until(floodEnd))
+	result.serverCPUs = float64(s.cluster.GetCPUTime()-serverCPU) / float64(floodDuration)
+	result.callerCPUs = float64(cpuset.GetOwnCPUTime()-callerCPU) / float64(floodDuration)
 	err := ctx.Err()
 	for _, counted := range []*outcomes{result.quiet, result.sharing, heavy} {
 		counted.pending.Wait()
 		result.lastFailure, err = cmp.Or(result.lastFailure, counted.lastFailure), cmp.Or(err, counted.wrongAnswer)
 	}
 	result.offered, result.goodput = float64(heavy.sentCount)/floodDuration.Seconds(), float64(heavy.successCount)/(floodDuration-onset).Seconds()
-	result.recoveryTime = max(0, heavy.lastFailureAt.Sub(floodEnd))
+	result.recoveryTime, result.timeline = max(0, heavy.lastFailureAt.Sub(floodEnd)), heavy.timeline
 	return result, cmp.Or(err, ctx.Err())
 }

@@ -129,7 +129,7 @@ func (f *benchFlags) addGeneratorFlags(command *cobra.Command) {
 	flags := command.Flags()
 	f.options.Share.Count = 1
 	flags.StringVar(&f.options.Interface, "interface", "native",
-		"send the load through native (the Go client's asynchronous core), client, grpc or json")
+		"send the load through native (the Go client's asynchronous core), client, grpc, json or json-h2")
 	flags.BoolVar(&f.options.UsesProxy, "proxy", false, "start a proxy on the generator's CPUs, and send the load through it; TLS needs the proxy certificate")
 	flags.Var((*positiveCount)(&f.options.ThreadCount), "threads", "event loops of the generator (default: nine tenths of its CPUs for native, otherwise three quarters)")
 	flags.Var((*positiveCount)(&f.options.Share.Count), "generator-count", "number of generator processes that share the run")
@@ -222,7 +222,7 @@ func (f *benchFlags) parseRunFlags() (err error) {
 	case !hasLimits:
 		return fmt.Errorf("--limits is %q, expected machine, fleet or loaded-fleet", f.limitsName)
 	case target.Interfaces[options.Interface] == nil:
-		return fmt.Errorf("--interface is %q, expected native, client, grpc or json", options.Interface)
+		return fmt.Errorf("--interface is %q, expected native, client, grpc, json or json-h2", options.Interface)
 	case options.Timeout <= 0:
 		return fmt.Errorf("--timeout is %v, expected a positive duration", options.Timeout)
 	case options.RampUp < 0 || options.RampUp > options.Workload.Warmup.ToDuration():

@@ -23,10 +23,18 @@ const maxConnectionCount = 32
 
 // NewGRPC returns a Zephyr cluster that is reached through unary gRPC calls.
 func NewGRPC(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error) {
-	var protocols http.Protocols
+	return newHTTPTarget(ctx, endpoints, certificateDirectory, getHTTP2Protocols(), connect.WithGRPC())
+}
+
+// NewJSONOverHTTP2 returns a Zephyr cluster that is reached through JSON over HTTP/2.
+func NewJSONOverHTTP2(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error) {
+	return newHTTPTarget(ctx, endpoints, certificateDirectory, getHTTP2Protocols(), connect.WithProtoJSON())
+}
+
+func getHTTP2Protocols() (protocols http.Protocols) {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return newHTTPTarget(ctx, endpoints, certificateDirectory, protocols, connect.WithGRPC())
+	return protocols
 }
 
 // NewJSON returns a Zephyr cluster that is reached through JSON over HTTP/1.1.

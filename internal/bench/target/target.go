@@ -69,5 +69,5 @@ type AttemptTimer interface {
 // Interfaces has a constructor for each way to reach a Zephyr cluster. endpoints are the HTTP
 // addresses of caches, and an empty certificateDirectory means plaintext.
 var Interfaces = map[string]func(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error){
-	"native": NewNative, "client": NewGoClient, "grpc": NewGRPC, "json": NewJSON,
+	"native": NewNative, "client": NewGoClient, "grpc": NewGRPC, "json": NewJSON, "json-h2": NewJSONOverHTTP2,
 }
