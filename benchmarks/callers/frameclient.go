@@ -136,11 +136,10 @@ func (c *frameClient) sendCall(call *frameCall) {
 func (c *frameClient) flush() {
 	c.mutex.Lock()
 	for ; len(c.waiting) > 0; c.waiting = c.waiting[1:] {
-		if call := c.waiting[0]; call.isFinished {
-			continue
-		} else if len(c.streams) >= c.maxStreamCount || len(call.request) > c.sendWindow {
-			break
-		} else {
+		if call := c.waiting[0]; !call.isFinished {
+			if len(c.streams) >= c.maxStreamCount || len(call.request) > c.sendWindow {
+				break
+			}
 			c.sendCall(call)
 		}
 	}

@@ -8,10 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
@@ -141,29 +137,6 @@ func TestCachesWithoutCPUKeepTheirGoodputAtTheOnsetOfAnOverload(t *testing.T) {
 	f, capacity := newScaledDownCell(t)
 	f.floodRate = 4*capacity - f.rate
 	assert.Greater(t, f.runPeriod("four times the capacity", 2*time.Second).successCount, 2*capacity*9/10)
-}
-
-// These callers send every request, as those of gRPC and JSON do.
-func TestKnownBugCallersWithoutALimitKeepGoodputLow(t *testing.T) {
-	const floodDuration = 6 * time.Second
-	f, capacity := newScaledDownCell(t)
-	lastSecond, successCount := f.world.Now()+floodDuration-time.Second, 0
-	for index := range f.clientCount {
-		process := f.world.StartProcess(fmt.Sprint("caller-", index))
-		process.SetMachine(oneCoreMachine)
-		peer := rpc.NewPeer(process, f.records[0].CacheAddresses[index%zoneCount])
-		event.Every(process, time.Second*time.Duration(f.clientCount)/time.Duration(4*capacity), func() bool {
-			request := &zephyrv1.GetRequest{Bucket: formatBucket(index % f.rangeCount), Key: fmt.Sprint(f.world.Rand().Uint64())}
-			peer.Call(&wire.Message{Body: &wire.Message_Get{Get: request}}, time.Second, func(reply *wire.Message) {
-				if reply.GetError() == nil && f.world.Now() >= lastSecond {
-					successCount++
-				}
-			})
-			return true
-		})
-	}
-	f.runPeriod("four times the capacity", floodDuration)
-	assert.Less(t, successCount, capacity*7/10)
 }
 
 // The handshakes leave a queue that is longer than an attempt's timeout. Retries, hedges and pings must not keep it that long.

@@ -17,6 +17,8 @@ type flow[T any] struct {
 	// entries is in the order of arrival, and cost is their sum.
 	entries []entry[T]
 	cost    int
+	// maxCost is the backlog that the flow has been found to serve in time, or 0 if none of its work has been shed.
+	maxCost int
 	// earlyDeadline is the first of the deadlines that are well before one of an older entry, or 0.
 	latestDeadline, earlyDeadline time.Duration
 	// deficit is what the flow may still start in this round. An item may take it below 0.

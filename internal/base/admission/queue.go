@@ -87,6 +87,32 @@ func (q *Queue[T]) IsEmpty() bool { return q.itemCount == 0 }
 // GetCost returns the total cost of the waiting work.
 func (q *Queue[T]) GetCost() int { return q.cost }
 
+// Backlog is the state of one flow in a Queue.
+type Backlog uint8
+
+// The values of Backlog.
+const (
+	BacklogEmpty Backlog = iota
+	BacklogWaiting
+	// BacklogFull means that one more item would make the queue shed another. It is cheaper to refuse the new one.
+	BacklogFull
+)
+
+// GetBacklog returns the state of the flow of work.
+func (q *Queue[T]) GetBacklog(work Work) Backlog {
+	if q.IsEmpty() {
+		return BacklogEmpty
+	}
+	switch f := q.flows[work.getFlowKey()]; {
+	case f == nil:
+		return BacklogEmpty
+	case f.maxCost > 0 && f.cost >= f.maxCost || q.cost >= q.maxCost && q.isHeavy(f):
+		return BacklogFull
+	default:
+		return BacklogWaiting
+	}
+}
+
 // Push adds item. It calls no callback, so a callback may call it.
 func (q *Queue[T]) Push(work Work, item T, now time.Duration) {
 	f := q.flows[work.getFlowKey()]
@@ -169,7 +195,9 @@ func (q *Queue[T]) serveRound(round, next *flowList[T], now time.Duration, trySt
 				blocked.pushBack(round.popFront())
 				continue
 			case Started:
-				f.deficit -= head.cost
+				if f.deficit -= head.cost; f.maxCost > 0 && wait < q.maxWait/2 {
+					f.maxCost += head.cost
+				}
 				if !f.wasPaused {
 					f.lateness.record(wait > queueTarget, now)
 					q.lateness.record(wait > queueTarget, now)
@@ -225,6 +253,7 @@ func (q *Queue[T]) removeExcess(now time.Duration) {
 			}
 			for len(f.entries) > 0 && q.isOverdue(f, now) {
 				q.removed = append(q.removed, q.removeHead(f))
+				f.maxCost = f.cost
 			}
 			heaviestCost = max(heaviestCost, f.cost)
 		}

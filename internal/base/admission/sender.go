@@ -2,8 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"maps"
-	"math"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -15,8 +13,6 @@ const (
 	packetCost = 8
 	// A batch of fullBatchCost leaves without regard to the send interval. A flow with heavyFlowCost in flight is heavy.
 	fullBatchCost, heavyFlowCost = 16 * packetCost, 16
-	// A flow has a limit until it has not been late for flowLifetime, and at most maxFlowCount flows have one.
-	flowLifetime, maxFlowCount = time.Second, 1024
 	// A packet's own interval differs from the send interval by up to intervalJitterPercent.
 	intervalJitterPercent = 25
 	// maxSendInterval bounds the send interval that timeouts cause.
@@ -83,7 +79,7 @@ type Sender[T any] struct {
 	// replyBytes is the moving average of the size of a reply, by the kind of its request. That size costs credit too.
 	replyBytes [kindCount]int
 
-	flows       map[uint64]*flowCredit
+	flows       FlowLimits
 	flowSweeper *event.Trigger
 }
 
@@ -92,32 +88,25 @@ type waitingItem[T any] struct {
 	item T
 }
 
-type flowCredit struct {
-	window window
-	// usedCost counts the requests since the flow has had this record.
-	usedCost int
-	lateAt   time.Duration
-}
-
 // Ticket is the credit that one request has spent.
 type Ticket struct {
 	passage Passage
 	sentAt  time.Duration
 	// spentCost is that of the Sender, including this request.
 	spentCost int
-	flowKey   uint64
-	workCost  int32
+	flow      FlowTicket
 	kind      uint8
-	flow      *flowCredit // nil if the flow had no limit
 }
 
 // IsHeavy reports whether the receiver is making the request's flow wait. The request should then not share a
 // message with those of other accounts.
-func (t *Ticket) IsHeavy() bool { return t.flow != nil && t.flow.usedCost >= heavyFlowCost }
+func (t *Ticket) IsHeavy() bool {
+	return t.flow.credit != nil && t.flow.credit.usedCost >= heavyFlowCost
+}
 
 // NewSender returns a sender with the initial credit.
 func NewSender[T any](config SenderConfig[T]) *Sender[T] {
-	s := &Sender[T]{config: config, flows: map[uint64]*flowCredit{}}
+	s := &Sender[T]{config: config}
 	s.queue = NewQueue(config.MaxCost, config.MaxWait, func(shed waitingItem[T], wait time.Duration) { config.Shed(shed.item, wait) })
 	s.server, s.timer = event.NewTrigger(config.Loop, s.serve), event.NewTrigger(config.Loop, s.serve)
 	s.flowSweeper = event.NewTrigger(config.Loop, s.sweepFlows)
@@ -160,7 +149,7 @@ func (s *Sender[T]) GetSendInterval() time.Duration { return s.sendInterval }
 
 // IsFlowWaiting reports whether the flow of work has enough requests for its limit to hold some back.
 func (s *Sender[T]) IsFlowWaiting(work Work) bool {
-	f := s.findFlow(work.getFlowKey())
+	f := s.flows.find(work)
 	return f != nil && (float64(f.usedCost) >= min(f.window.limit, heavyFlowCost) || s.queue.flows[work.getFlowKey()] != nil)
 }
 
@@ -181,18 +170,11 @@ func (s *Sender[T]) getNextPacketAt() time.Duration {
 	return s.sentAt + s.sendInterval*time.Duration(s.intervalPercent)/100
 }
 
-func (s *Sender[T]) findFlow(key uint64) *flowCredit {
-	if len(s.flows) == 0 {
-		return nil
-	}
-	return s.flows[key]
-}
-
 func (s *Sender[T]) checkCredit(work Work) Verdict {
 	if !s.hasCredit(work.Deadline) {
 		return ResourceFull
 	}
-	if f := s.findFlow(work.getFlowKey()); f != nil && float64(f.usedCost) >= f.window.limit {
+	if !s.flows.HasCredit(work) {
 		return FlowBlocked
 	}
 	return Started
@@ -231,26 +213,16 @@ func (s *Sender[T]) spend(work Work) Ticket {
 	if isIdle && isSmall && (s.queue.IsEmpty() || s.pipeline.GetLimit() <= minPipelineCost) {
 		s.aloneCost = s.spentCost
 	}
-	ticket := Ticket{
+	return Ticket{
 		passage: Passage{Cost: int32(cost), UsedCost: int32(s.getUsedCost())},
-		sentAt:  now, spentCost: s.spentCost, flowKey: work.getFlowKey(), flow: s.findFlow(work.getFlowKey()), workCost: int32(work.Cost), kind: uint8(work.Lane % kindCount),
-	}
-	if ticket.flow != nil {
-		ticket.flow.usedCost += work.Cost
-	}
-	return ticket
-}
-
-func (s *Sender[T]) endTicket(ticket *Ticket) {
-	s.ticketCount--
-	if ticket.flow != nil {
-		ticket.flow.usedCost -= int(ticket.workCost)
+		sentAt:  now, spentCost: s.spentCost, flow: s.flows.Spend(work), kind: uint8(work.Lane % kindCount),
 	}
 }
 
 // Refund ends a request that was not sent after all.
 func (s *Sender[T]) Refund(ticket *Ticket) {
-	s.endTicket(ticket)
+	s.ticketCount--
+	ticket.flow.Refund()
 	if ticket.spentCost-int(ticket.passage.Cost) == s.returnedCost {
 		s.returnedCost = ticket.spentCost // Otherwise the next reply or probe returns it.
 	}
@@ -272,9 +244,11 @@ func (s *Sender[T]) Settle(ticket *Ticket, grant Grant) {
 		s.pipeline.RecordLatency(Passage{Cost: ticket.passage.Cost, UsedCost: ticket.passage.UsedCost}, s.getUsedCost(), now-ticket.sentAt, now)
 		s.backOff(ticket, now)
 	}
-	s.endTicket(ticket)
-	if grant.queueWait > queueTarget || ticket.flow != nil && grant.isDelivered {
-		s.adjustFlow(ticket, grant.queueWait, now)
+	s.ticketCount--
+	if !grant.isDelivered {
+		ticket.flow.Refund()
+	} else if s.flows.Settle(ticket.flow, grant.queueWait, now) {
+		s.flowSweeper.ScheduleAfter(standingInterval)
 	}
 	s.scheduleService()
 }
@@ -306,28 +280,8 @@ func (s *Sender[T]) backOff(ticket *Ticket, now time.Duration) {
 	}
 }
 
-func (s *Sender[T]) adjustFlow(ticket *Ticket, wait, now time.Duration) {
-	f := ticket.flow
-	if f == nil {
-		if s.flows[ticket.flowKey] == nil && len(s.flows) < maxFlowCount {
-			s.flows[ticket.flowKey] = &flowCredit{window: window{limit: math.MaxInt32}, lateAt: now}
-			s.flowSweeper.ScheduleAfter(standingInterval)
-		}
-		return
-	}
-	f.window.adjust(int(ticket.workCost), f.usedCost+int(ticket.workCost), wait, queueTarget, now, 1)
-	if wait > queueTarget {
-		f.lateAt = now
-	}
-}
-
 func (s *Sender[T]) sweepFlows() {
-	now := s.config.Loop.Now()
-	maps.DeleteFunc(s.flows, func(_ uint64, f *flowCredit) bool {
-		isUnlimited := f.window.limit == math.MaxInt32
-		return now-f.lateAt >= flowLifetime && float64(2*f.usedCost) < f.window.limit || isUnlimited && f.usedCost == 0 && now-f.lateAt >= standingInterval
-	})
-	if len(s.flows) > 0 {
+	if s.flows.Sweep(s.config.Loop.Now()); !s.flows.IsEmpty() {
 		s.flowSweeper.ScheduleAfter(standingInterval)
 	}
 }

@@ -39,7 +39,12 @@ const (
 
 // EstimatePageBytes returns the memory to reserve for the reply to request.
 func EstimatePageBytes(request *zephyrv1.ListRequest) int {
-	return min(cmp.Or(max(0, int(request.GetMaxKeys())), MaxListKeys), MaxPageBytes/MaxObjectBytes+2) * MaxObjectBytes
+	return EstimatePageBytesOf(int(request.GetMaxKeys()))
+}
+
+// EstimatePageBytesOf is EstimatePageBytes for a request with maxKeys.
+func EstimatePageBytesOf(maxKeys int) int {
+	return min(cmp.Or(max(0, maxKeys), MaxListKeys), MaxPageBytes/MaxObjectBytes+2) * MaxObjectBytes
 }
 
 // ValidateGet returns an error that names the first invalid field of request.

@@ -16,8 +16,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/zephyrline/zephyr/internal/base/admission"
 )
 
 // reclaimInterval is how often a budget that is low looks for connections to close.
@@ -50,7 +48,6 @@ type Budget struct {
 	leaseClosed chan struct{}
 	// handshakeShare belongs to the caller of Accept.
 	handshakeShare handshakeShare
-	accounts       accountShares
 
 	// openMutex is taken before mutex, so that an event loop which closes a lease waits for one call of Open at
 	// most. Behind thousands, it would close connections more slowly than their clients dial again.
@@ -73,7 +70,6 @@ func New(config Config) *Budget {
 	return &Budget{
 		config: config, origin: time.Now().Add(-time.Hour), leaseClosed: make(chan struct{}, 1),
 		leases: map[*Lease]struct{}{}, sources: map[netip.Addr]*source{}, handshakeShare: handshakeShare{yield: yieldProcessor},
-		accounts: accountShares{shares: admission.NewFairBudget(config.CapacityBytes / 4 * 3)},
 	}
 }
 

@@ -1,12 +1,12 @@
 package h2server
 
 import (
+	"bufio"
 	"errors"
 	"math"
-	"runtime"
+	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -14,35 +14,34 @@ const (
 	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)
 )
 
+// readBufferBytes holds the frames of some small calls. Larger reads bypass the buffer.
+const readBufferBytes = 2 << 10
+
+// timedReader spares the streams of one read a clock reading each.
+type timedReader struct{ conn *conn }
+
+func (r timedReader) Read(buffer []byte) (int, error) {
+	count, err := r.conn.socket.Read(buffer)
+	r.conn.readAt = time.Now()
+	return count, err
+}
+
 // readFrames returns when the socket fails, or after a connection error.
 func (c *conn) readFrames() {
-	framer := http2.NewFramer(nil, c.socket)
-	framer.ReadMetaHeaders, framer.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), c.getMaxHeaderListBytes()
+	framer, headers := http2.NewFramer(nil, bufio.NewReaderSize(timedReader{c}, readBufferBytes)), newHeaderDecoder(int(c.getMaxHeaderListBytes()))
 	framer.SetMaxReadFrameSize(maxFrameBytes)
 	framer.SetReuseFrames()
 	for isFirst := true; ; isFirst = false {
 		frame, err := framer.ReadFrame()
 		if _, isSettings := frame.(*http2.SettingsFrame); err == nil && isFirst && !isSettings {
 			err = errProtocol
+		} else if first, isHeaders := frame.(*http2.HeadersFrame); isHeaders {
+			frame, err = headers.readBlock(framer, first)
 		}
 		if !c.handleInput(frame, err) {
 			return
 		}
-		if c.unstartedCount.Load() >= maxUnstartedCount && frame != nil && frame.Header().Flags.Has(http2.FlagDataEndStream) {
-			yieldInTurn()
-		}
 	}
-}
-
-// yieldTurns has an element for each reader that is yielding.
-var yieldTurns = make(chan struct{}, runtime.GOMAXPROCS(0))
-
-// yieldInTurn lets the goroutines that are runnable run first. Only as many readers as CPUs wait in the run queue, and the
-// others outside it. So its length does not grow with the number of flooded connections.
-func yieldInTurn() {
-	yieldTurns <- struct{}{}
-	runtime.Gosched()
-	<-yieldTurns
 }
 
 // handleInput takes a result of ReadFrame, and reports whether the connection continues.
@@ -66,7 +65,7 @@ func (c *conn) handleInput(frame http2.Frame, err error) bool {
 func (c *conn) handleError(err error) bool {
 	if failure, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
 		c.lastStreamID = max(c.lastStreamID, failure.StreamID)
-		if s := c.streams[failure.StreamID]; s != nil {
+		if s := c.streams.find(failure.StreamID); s != nil {
 			s.reset(failure.Code)
 		} else {
 			_ = c.output.framer.WriteRSTStream(failure.StreamID, failure.Code)
@@ -84,7 +83,10 @@ func (c *conn) handleError(err error) bool {
 
 func (c *conn) handleFrame(frame http2.Frame) error {
 	streamID := frame.Header().StreamID
-	s := c.streams[streamID]
+	var s *stream
+	if streamID <= c.lastStreamID {
+		s = c.streams.find(streamID)
+	}
 	switch frame.(type) {
 	case *http2.DataFrame, *http2.RSTStreamFrame, *http2.WindowUpdateFrame:
 		if streamID > c.lastStreamID {
@@ -92,7 +94,7 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 		}
 	}
 	switch frame := frame.(type) {
-	case *http2.MetaHeadersFrame:
+	case *headerBlock:
 		return c.handleHeaders(s, frame)
 	case *http2.DataFrame:
 		return c.handleData(s, frame)
@@ -122,13 +124,13 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 }
 
 // handleHeaders starts a stream, or ends the body of s. Trailers may still arrive after a reset.
-func (c *conn) handleHeaders(s *stream, frame *http2.MetaHeadersFrame) error {
-	isTrailers := frame.StreamEnded() && len(frame.PseudoFields()) == 0
+func (c *conn) handleHeaders(s *stream, frame *headerBlock) error {
+	isTrailers := frame.StreamEnded() && (len(frame.fields) == 0 || !frame.fields[0].IsPseudo())
 	switch {
 	case s != nil && s.isRequestComplete:
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
 	case s != nil && isTrailers:
-		return s.appendBody(nil, true)
+		return s.receiveData(nil, 0, true)
 	case s != nil:
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
 	case frame.StreamID%2 == 0 || frame.StreamID <= c.lastStreamID && !isTrailers:
@@ -137,10 +139,10 @@ func (c *conn) handleHeaders(s *stream, frame *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	c.lastStreamID = frame.StreamID
-	if c.isDraining || c.openCount >= maxStreamCount || len(c.streams) >= 2*maxStreamCount {
+	if c.isDraining || c.openCount >= c.getMaxStreamCount() {
 		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
-	return c.startStream(frame)
+	return c.openStream(frame)
 }
 
 func (c *conn) handleData(s *stream, frame *http2.DataFrame) error {
@@ -155,10 +157,7 @@ func (c *conn) handleData(s *stream, frame *http2.DataFrame) error {
 	if !s.receiveWindow.tryTake(length) {
 		return errFlowControl
 	}
-	heldBytes := s.body.Len()
-	err := s.appendBody(frame.Data(), frame.StreamEnded())
-	s.releaseInput(length - (s.body.Len() - heldBytes)) // padding, and data that was discarded
-	return err
+	return s.receiveData(frame.Data(), length, frame.StreamEnded())
 }
 
 func (c *conn) handleWindowUpdate(s *stream, frame *http2.WindowUpdateFrame) error {
@@ -182,8 +181,9 @@ func (c *conn) applySetting(setting http2.Setting) error {
 	switch setting.ID {
 	case http2.SettingHeaderTableSize:
 		c.output.encoder.SetMaxDynamicTableSize(setting.Val)
+		c.output.lastRefusal.response = nil
 	case http2.SettingInitialWindowSize:
-		for _, s := range c.streams {
+		for s := range c.streams.all() {
 			if s.sendWindow += int(setting.Val) - c.initialSendWindow; s.sendWindow > math.MaxInt32 {
 				return errFlowControl
 			}

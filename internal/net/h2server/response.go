@@ -79,25 +79,44 @@ func (w *responseWriter) mergeTrailers() {
 
 func (*responseWriter) SupportsTrailers() bool { return true }
 
+// responseHeadBytes is the most that the frames of a unary response add to its body.
+const responseHeadBytes = 3 << 10
+
 func (w *responseWriter) WriteResponse(response *unary.Response) {
 	c := w.conn
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// A connection's only response need not wake the writer, if it will wait for neither buffer space nor a window.
-	output := &c.output
-	if !output.isShared && !output.isWriting && output.pending == nil && len(response.Body) <= min(outputBytes*3/4, w.sendWindow, c.sendWindow) {
+	output, length := &c.output, len(response.Body)
+	fitsWindow := length <= min(outputBytes*3/4, w.sendWindow, c.sendWindow)
+	switch {
+	case fitsWindow && !output.isShared && !output.isWriting && output.pending == nil:
+		// A connection's only response need not wake the writer.
 		output.isWriting = true
-		defer output.writePending(c.socket)
+		defer output.writePending()
+		defer w.endTicketWithoutMutex()
+	case fitsWindow && output.getFreeBytes() > length+responseHeadBytes:
+	case fitsWindow && w.head.Ticket != nil && output.tryExtend(length+responseHeadBytes):
+		// A handler that waited for the writer would hold far more memory than its response, and nothing would limit their number.
+	default:
+		w.endTicketWithoutMutex()
 	}
 	w.status = response.Status
 	w.endsWithHeaders = len(response.Body) == 0 && len(response.Trailers) == 0
 	w.sendHeaders(response.Headers...)
 	_, _ = w.sendData(response.Body) // It fails only with the stream.
 	w.finish(response.Trailers...)
-	c.removeStream(w.id) // The idle timeout and a drain must be able to end the deferred write.
+	c.removeStream(w.stream) // The idle timeout and a drain must be able to end the deferred write.
 }
 
 // The remaining methods need the connection's mutex.
+
+func (w *responseWriter) endTicketWithoutMutex() {
+	if w.head.Ticket != nil {
+		w.conn.mutex.Unlock()
+		defer w.conn.mutex.Lock()
+		w.endTicket()
+	}
+}
 
 func (w *responseWriter) sendData(data []byte) (int, error) {
 	c := w.conn
@@ -107,7 +126,7 @@ func (w *responseWriter) sendData(data []byte) (int, error) {
 			return len(data) - len(rest), w.failure
 		}
 		// Bytes beyond the space would take a TLS record and a system call of their own.
-		freeBytes := max(1, c.output.getFreeBytes()-frameHeaderBytes)
+		freeBytes := min(max(1, c.output.getFreeBytes()-frameHeaderBytes), maxFrameBytes)
 		if length := min(len(rest), freeBytes, w.sendWindow, c.sendWindow); length > 0 {
 			_ = c.output.framer.WriteData(w.id, false, rest[:length])
 			rest, w.sendWindow, c.sendWindow = rest[length:], w.sendWindow-length, c.sendWindow-length

@@ -16,8 +16,7 @@ func TestIdleTimeoutEndsAConnectionThatDoesNotReadItsOnlyResponse(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		serverSocket, clientSocket := net.Pipe()
 		defer clientSocket.Close()
-		server := newConn(t.Context(), &http.Server{IdleTimeout: time.Minute}, serverSocket, nil)
-		server.unaryHandler = echoHandler{}
+		server := newConn(t.Context(), &http.Server{IdleTimeout: time.Minute}, serverSocket, nil, echoHandler{})
 		go server.serve("")
 
 		client := &rawClient{http2.NewFramer(clientSocket, clientSocket), t, clientSocket}

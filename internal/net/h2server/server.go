@@ -17,7 +17,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -31,11 +30,12 @@ const (
 	frameHeaderBytes = 9
 	// receiveWindowBytes bounds the request bodies of one connection that no handler has read.
 	receiveWindowBytes = 256 << 10
-	// maxStreamCount streams may be open. Twice as many handlers may run, because one outlives the reset of its stream.
+	// Without a gate, maxStreamCount streams may be open. Twice as many handlers that no gate has started may run,
+	// because one outlives the reset of its stream.
 	maxStreamCount = 250
-	// A connection is not read while maxUnstartedCount of its handlers wait for a CPU. The run queue is first in, first
-	// out, so other connections would otherwise wait behind all streams of a flood.
-	maxUnstartedCount = 4
+	// maxGatedStreamCount is so high that the excess of a flood reaches the gate. A client's own queue is first in, first
+	// out: once it is as long as the timeout, the client sends only calls that are about to expire.
+	maxGatedStreamCount = 1 << 16
 	// The protocol's initial values.
 	initialWindowBytes = 1<<16 - 1
 	headerTableBytes   = 4 << 10
@@ -54,8 +54,7 @@ func Install(server *http.Server, unaryHandler unary.Handler) {
 			server.ConnState(socket, http.StateActive)
 		}
 		_ = socket.SetDeadline(time.Time{})
-		c := newConn(handler.(interface{ BaseContext() context.Context }).BaseContext(), server, socket, handler)
-		c.unaryHandler = unaryHandler
+		c := newConn(handler.(interface{ BaseContext() context.Context }).BaseContext(), server, socket, handler, unaryHandler)
 		defer context.AfterFunc(shutdown, c.drain)()
 		c.serve(preface)
 	}
@@ -70,28 +69,33 @@ func Install(server *http.Server, unaryHandler unary.Handler) {
 	}
 }
 
-// conn is one connection. Its goroutines are the reader, the writer and a handler for each stream.
+// conn is one connection. Its goroutines are the reader, the writer and a handler for each stream that has started.
 type conn struct {
 	server       *http.Server
 	socket       net.Conn
 	handler      http.Handler
 	unaryHandler unary.Handler
+	// gate may be nil. The mutex guards its calls.
+	gate unary.Gate
 	// ctx has the values of ConnContext, and never ends.
 	ctx           context.Context
 	tlsState      *tls.ConnectionState
 	remoteAddress string
 
-	// unstartedCount counts the handlers whose goroutine has not run yet.
-	unstartedCount atomic.Int32
+	// readAt is when the reader has last filled its buffer.
+	readAt time.Time
 
 	// mutex guards the fields below, and those of the streams. Nothing holds it during I/O.
 	mutex  sync.Mutex
 	output output
-	// streams holds the streams whose handler has neither returned nor sent a unary response.
-	streams map[uint32]*stream
+	// streams holds the streams that wait for a handler, or whose handler has neither returned nor sent a unary response.
+	streams streamTable
 	// openCount counts those of them that have not failed.
 	openCount int
-	// lastStreamID is the highest that the client has used, and lastAcceptedID the highest with a handler.
+	// ungatedCount counts the running handlers that gate has not started.
+	ungatedCount int
+	memory       heldMemory
+	// lastStreamID is the highest that the client has used, and lastAcceptedID the highest that was not reset at once.
 	lastStreamID, lastAcceptedID uint32
 	receiveWindow                receiveWindow
 	// sendWindow is the connection's, and initialSendWindow that of a new stream.
@@ -105,25 +109,36 @@ type conn struct {
 	isDraining bool
 }
 
-func newConn(ctx context.Context, server *http.Server, socket net.Conn, handler http.Handler) *conn {
+func newConn(ctx context.Context, server *http.Server, socket net.Conn, handler http.Handler, unaryHandler unary.Handler) *conn {
 	c := &conn{
-		server: server, socket: socket, handler: handler, remoteAddress: socket.RemoteAddr().String(),
-		ctx:     context.WithoutCancel(ctx),
-		streams: map[uint32]*stream{}, receiveWindow: receiveWindow{freeBytes: receiveWindowBytes},
-		sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes, idleSince: time.Now(),
+		server: server, socket: socket, handler: handler, unaryHandler: unaryHandler, remoteAddress: socket.RemoteAddr().String(),
+		ctx:           context.WithoutCancel(ctx),
+		receiveWindow: receiveWindow{freeBytes: receiveWindowBytes},
+		sendWindow:    initialWindowBytes, initialSendWindow: initialWindowBytes, idleSince: time.Now(),
 	}
 	if secured, isTLS := socket.(*tls.Conn); isTLS {
 		c.tlsState = new(secured.ConnectionState())
 	}
+	if gated, isGated := unaryHandler.(unary.GatedHandler); isGated {
+		c.gate = gated.OpenGate(ctx)
+		c.memory.gate = c.gate
+	}
 	c.sendWindowChanged.L = &c.mutex
-	c.output.initialize(&c.mutex)
+	c.output.initialize(socket, &c.mutex, &c.memory)
 	_ = c.output.framer.WriteSettings(
-		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.getMaxStreamCount())},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowBytes},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: c.getMaxHeaderListBytes()},
 	)
 	_ = c.output.framer.WriteWindowUpdate(0, receiveWindowBytes-initialWindowBytes)
 	return c
+}
+
+func (c *conn) getMaxStreamCount() int {
+	if c.gate != nil {
+		return maxGatedStreamCount
+	}
+	return maxStreamCount
 }
 
 // getMaxHeaderListBytes adds the 32 bytes that HTTP/2 counts for each field, for ten fields.
@@ -138,7 +153,7 @@ func (c *conn) getMaxHeaderListBytes() uint32 {
 func (c *conn) serve(expectedPreface string) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
-	writer.Go(func() { c.output.writeTo(c.socket) })
+	writer.Go(c.output.runWriter)
 	c.checkTimeouts()
 	defer c.close()
 
@@ -154,7 +169,7 @@ func (c *conn) close() {
 	if c.timeoutCheck != nil {
 		c.timeoutCheck.Stop()
 	}
-	for _, s := range c.streams {
+	for s := range c.streams.all() {
 		s.fail(errConnectionClosed)
 	}
 	c.output.close()
@@ -179,7 +194,7 @@ func (c *conn) drainLocked() {
 // checkIdle leaves the closing to the client at first, because closing a socket with unread input
 // discards its unsent output.
 func (c *conn) checkIdle() {
-	if len(c.streams) == 0 {
+	if c.streams.count() == 0 {
 		if c.idleSince = time.Now(); c.isDraining && !c.output.isClosed {
 			_ = c.socket.SetDeadline(c.idleSince.Add(closeTimeout))
 		}
@@ -192,14 +207,16 @@ func (c *conn) checkTimeouts() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	hasExpired := func(since time.Time, timeout time.Duration) bool { return timeout > 0 && time.Since(since) >= timeout }
-	for _, s := range c.streams {
+	for s := range c.streams.all() {
 		if hasExpired(s.startedAt, c.server.WriteTimeout) {
 			s.reset(http2.ErrCodeInternal)
 		} else if hasExpired(s.startedAt, c.server.ReadTimeout) {
-			s.failBody(errReadTimeout)
+			if s.failBody(errReadTimeout); s.stage == stageHeld {
+				s.offerHeldBody()
+			}
 		}
 	}
-	if len(c.streams) == 0 && hasExpired(c.idleSince, c.server.IdleTimeout) {
+	if c.streams.count() == 0 && hasExpired(c.idleSince, c.server.IdleTimeout) {
 		c.drainLocked()
 	}
 	var shortest time.Duration

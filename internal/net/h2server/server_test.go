@@ -54,19 +54,6 @@ func TestConcurrentRequestsOfAllSizesAreEchoed(t *testing.T) {
 	require.NoError(t, group.Wait())
 }
 
-func TestQuietConnectionDoesNotWaitForATurn(t *testing.T) {
-	for range cap(yieldTurns) {
-		yieldTurns <- struct{}{}
-		defer func() { <-yieldTurns }()
-	}
-	server := startServer(t, echoRequest, nil)
-	for range 2 * maxUnstartedCount {
-		response, err := server.Client().Post(server.URL, "text/plain", strings.NewReader("body"))
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-	}
-}
-
 func TestUnaryHandlerPrecedesTheServersHandler(t *testing.T) {
 	server := startServer(t, http.NotFound, nil)
 	for _, size := range []int{0, 100, 3 * receiveWindowBytes} {
@@ -243,7 +230,7 @@ func TestPanicResetsOnlyItsStream(t *testing.T) {
 
 func TestClientThatReadsNoAcknowledgementsIsNoLongerRead(t *testing.T) {
 	clientSocket, serverSocket := net.Pipe()
-	c := newConn(t.Context(), &http.Server{}, serverSocket, nil)
+	c := newConn(t.Context(), &http.Server{}, serverSocket, nil, nil)
 	var group errgroup.Group
 	group.Go(func() error { c.serve(""); return nil })
 	framer, pingCount := http2.NewFramer(clientSocket, nil), 0

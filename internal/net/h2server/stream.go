@@ -21,13 +21,28 @@ var (
 	errReadTimeout      = fmt.Errorf("read the request body: %w", os.ErrDeadlineExceeded)
 )
 
+type stage uint8
+
+const (
+	// stageHeld lasts until the gate is offered the request.
+	stageHeld stage = iota
+	// stageWaiting is the wait in the gate and for a CPU.
+	stageWaiting
+	stageRunning
+)
+
 // stream is one request and its response. The connection's mutex guards its fields, except head
 // and response, which belong to the handler.
 type stream struct {
-	conn      *conn
-	id        uint32
-	startedAt time.Time
-	cancel    context.CancelFunc
+	conn               *conn
+	id                 uint32
+	startedAt          time.Time
+	stage              stage
+	isGated, isRemoved bool
+	// headBytes is its memory without the body, and heldBytes its part of conn.memory.
+	headBytes, heldBytes int
+	// cancel is set in stageRunning.
+	cancel context.CancelFunc
 	// failure is set once the stream may send nothing more.
 	failure    error
 	sendWindow int
@@ -37,6 +52,8 @@ type stream struct {
 	bodyError     error
 	bodyChanged   sync.Cond
 	receiveWindow receiveWindow
+	// releasedBytes at the start of body no longer count against the connection's window.
+	releasedBytes int
 	// missingBytes is what Content-Length still promises, or -1 without that header.
 	missingBytes      int64
 	isRequestComplete bool
@@ -45,30 +62,39 @@ type stream struct {
 	response responseWriter
 }
 
-func (c *conn) startStream(frame *http2.MetaHeadersFrame) error {
-	head, err := parseHead(frame)
-	if err != nil {
-		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeProtocol, Cause: err}
+// spareStreams has the streams that a gate has refused at once, to which nothing refers.
+var spareStreams = sync.Pool{New: func() any { return new(stream) }}
+
+func (c *conn) openStream(block *headerBlock) error {
+	s := spareStreams.Get().(*stream)
+	head := &s.head
+	if err := head.parse(block); err != nil {
+		return http2.StreamError{StreamID: block.StreamID, Code: http2.ErrCodeProtocol, Cause: err}
 	}
-	s := &stream{
-		head: head, missingBytes: head.ContentLength,
-		conn: c, id: frame.StreamID, startedAt: time.Now(), sendWindow: c.initialSendWindow,
-		receiveWindow: receiveWindow{freeBytes: receiveWindowBytes}, isRequestComplete: frame.StreamEnded(),
+	s.isGated = c.gate != nil && c.gate.CoversPath(head.Path)
+	if !s.isGated && c.ungatedCount >= 2*maxStreamCount {
+		return http2.StreamError{StreamID: block.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
-	s.bodyChanged.L, s.response.stream = &c.mutex, s
-	ctx, cancel := context.WithCancel(c.ctx)
-	s.cancel, s.head.Body, s.response.isHead = cancel, requestBody{s}, head.method == http.MethodHead
+	s.conn, s.id, s.startedAt, s.sendWindow = c, block.StreamID, c.readAt, c.initialSendWindow
+	s.missingBytes, s.receiveWindow.freeBytes, s.isRequestComplete = head.ContentLength, receiveWindowBytes, block.StreamEnded()
+	s.bodyChanged.L, s.response.stream, s.response.isHead, head.Body = &c.mutex, s, head.method == http.MethodHead, requestBody{s}
 	if s.isRequestComplete {
 		s.bodyError = io.EOF
 	} else if head.expectsContinue {
 		c.output.addField(":status", "100")
 		c.output.writeHeaders(s.id, false)
 	}
-	c.streams[s.id], c.lastAcceptedID = s, s.id
+	c.streams.add(s)
+	c.lastAcceptedID = s.id
 	c.openCount++
-	c.output.isShared = len(c.streams) > 1
-	c.unstartedCount.Add(1)
-	go s.runHandler(ctx)
+	c.output.isShared = c.streams.count() > 1
+	if !s.isGated {
+		s.stage = stageWaiting
+		c.ungatedCount++
+		go s.runHandler()
+	} else if s.headBytes = streamBytes + block.byteCount; !s.tryHold(s.headBytes) || s.isRequestComplete {
+		s.offerHeldBody()
+	}
 	return nil
 }
 
@@ -81,9 +107,9 @@ func growStack(index uint32) byte {
 	return frame[int(index)%len(frame)]
 }
 
-func (s *stream) runHandler(ctx context.Context) {
+func (s *stream) runHandler() {
 	growStack(s.id)
-	s.conn.unstartedCount.Add(-1)
+	defer s.endTicket()
 	c, isComplete := s.conn, false
 	defer func() {
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // net/http compares it too.
@@ -96,17 +122,51 @@ func (s *stream) runHandler(ctx context.Context) {
 		} else {
 			s.reset(http2.ErrCodeInternal)
 		}
-		c.removeStream(s.id)
+		if c.removeStream(s); !s.isGated {
+			c.ungatedCount--
+		}
 	}()
-	s.serveRequest(ctx)
-	isComplete = true
+	if ctx, hasBody := s.beginHandler(); ctx != nil {
+		if !hasBody {
+			s.endTicket()
+		}
+		s.serveRequest(ctx)
+		isComplete = true
+	}
+}
+
+// beginHandler returns the request's context, or nil if the request is malformed, or has been reset in the gate.
+func (s *stream) beginHandler() (ctx context.Context, hasBody bool) {
+	isValid := s.head.validate()
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	if !isValid {
+		s.reset(http2.ErrCodeProtocol)
+	}
+	if !isValid || s.failure != nil && s.isGated {
+		return nil, false
+	}
+	s.stage = stageRunning
+	if ctx, s.cancel = context.WithCancel(s.conn.ctx); s.failure != nil {
+		s.cancel()
+	}
+	return ctx, s.isRequestComplete
+}
+
+// endTicket must not be called with the mutex.
+func (s *stream) endTicket() {
+	if ticket := s.head.Ticket; ticket != nil {
+		s.head.Ticket = nil
+		ticket.End()
+	}
 }
 
 // removeStream may be called more than once.
-func (c *conn) removeStream(id uint32) {
-	if c.streams[id] != nil {
-		delete(c.streams, id)
-		c.output.isShared = len(c.streams) > 1
+func (c *conn) removeStream(s *stream) {
+	if !s.isRemoved {
+		s.isRemoved = true
+		c.streams.remove(s)
+		c.output.isShared = c.streams.count() > 1
 		c.checkIdle()
 	}
 }
@@ -134,14 +194,18 @@ func (s *stream) tryClose(cause error) bool {
 	}
 	s.failure = cause
 	s.conn.openCount--
-	s.cancel()
-	s.discardBody(cause)
+	if s.discardBody(cause); s.stage == stageRunning {
+		s.cancel()
+	} else {
+		s.endHold()
+		s.conn.removeStream(s)
+	}
 	return true
 }
 
 func (s *stream) discardBody(cause error) {
-	s.conn.receiveWindow.release(s.body.Len(), s.conn, 0)
-	s.body, s.bodyError = bytes.Buffer{}, cause
+	s.conn.receiveWindow.release(s.body.Len()-s.releasedBytes, s.conn, 0)
+	s.body, s.bodyError, s.releasedBytes = bytes.Buffer{}, cause, 0
 	s.bodyChanged.Broadcast()
 }
 
@@ -153,31 +217,46 @@ func (s *stream) failBody(cause error) {
 	}
 }
 
-// appendBody discards data if the body has failed.
-func (s *stream) appendBody(data []byte, isLast bool) error {
-	if s.isRequestComplete {
-		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
+// receiveData takes the data of a frame that has used frameBytes of both windows. It discards data if the body has failed.
+func (s *stream) receiveData(data []byte, frameBytes int, isLast bool) error {
+	if code := s.countData(len(data), isLast); code != http2.ErrCodeNo {
+		s.conn.receiveWindow.release(frameBytes, s.conn, 0)
+		return http2.StreamError{StreamID: s.id, Code: code}
 	}
-	if s.missingBytes >= 0 {
-		if s.missingBytes -= int64(len(data)); s.missingBytes < 0 || isLast && s.missingBytes > 0 {
-			return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
-		}
+	if s.stage == stageHeld {
+		s.holdData(data, frameBytes)
+		return nil
 	}
 	if s.bodyError == nil {
 		s.body.Write(data)
 		s.bodyChanged.Broadcast()
+		frameBytes -= len(data)
 	}
-	if s.isRequestComplete = isLast; isLast {
+	if isLast {
 		s.failBody(io.EOF)
 	}
+	s.releaseInput(frameBytes, frameBytes) // padding, and data that was discarded
 	return nil
 }
 
-// releaseInput lets the client send byteCount more bytes.
-func (s *stream) releaseInput(byteCount int) {
-	s.conn.receiveWindow.release(byteCount, s.conn, 0)
+func (s *stream) countData(byteCount int, isLast bool) http2.ErrCode {
+	if s.isRequestComplete {
+		return http2.ErrCodeStreamClosed
+	}
+	if s.missingBytes >= 0 {
+		if s.missingBytes -= int64(byteCount); s.missingBytes < 0 || isLast && s.missingBytes > 0 {
+			return http2.ErrCodeProtocol
+		}
+	}
+	s.isRequestComplete = isLast
+	return http2.ErrCodeNo
+}
+
+// releaseInput lets the client send more bytes on the connection and on the stream.
+func (s *stream) releaseInput(connectionBytes, streamBytes int) {
+	s.conn.receiveWindow.release(connectionBytes, s.conn, 0)
 	if s.bodyError == nil {
-		s.receiveWindow.release(byteCount, s.conn, s.id)
+		s.receiveWindow.release(streamBytes, s.conn, s.id)
 	}
 }
 
@@ -191,7 +270,9 @@ func (b requestBody) Read(buffer []byte) (int, error) {
 		b.bodyChanged.Wait()
 	}
 	count, _ := b.body.Read(buffer)
-	if b.releaseInput(count); b.body.Len() > 0 {
+	releasedBytes := min(count, b.releasedBytes)
+	b.releasedBytes -= releasedBytes
+	if b.releaseInput(count-releasedBytes, count); b.body.Len() > 0 {
 		return count, nil
 	}
 	b.body = bytes.Buffer{} // Each of many streams could otherwise keep a buffer as large as the window.

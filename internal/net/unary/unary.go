@@ -21,6 +21,39 @@ type Handler interface {
 	TryServe(ctx context.Context, request *Request, writer ResponseWriter) bool
 }
 
+// GatedHandler is a Handler that decides when the calls of an HTTP/2 connection start.
+type GatedHandler interface {
+	Handler
+	// OpenGate returns nil if the connection of ctx has no calls that need a Gate.
+	OpenGate(ctx context.Context) Gate
+}
+
+// Gate admits the calls of one connection before they have a goroutine, and before their headers are validated. A
+// flood then costs little more than reading it. The methods do not block, and their calls do not overlap.
+type Gate interface {
+	// CoversPath reports whether the requests for path must be offered, once their body has arrived.
+	CoversPath(path string) bool
+	// TryHold sets the memory of the requests whose body has not arrived, and of responses without a handler. A decrease never fails.
+	TryHold(byteCount int) bool
+	// Offer returns a refusal, or else calls one method of call, now or later. It keeps neither request nor body, which
+	// may be a prefix. heldBytes is the memory of call while it waits. A refusal is immutable.
+	Offer(request *Request, body []byte, heldBytes int, call Call) (refusal *Response)
+}
+
+// Call is a request that waits for a Gate.
+type Call interface {
+	// Start starts the call's goroutine, and takes no lock.
+	Start(ticket Ticket)
+	// Refuse does not block, and is never called during Offer.
+	Refuse(refusal *Response)
+}
+
+// Ticket is the credit of a call that has started. The server ends it before any wait for the client.
+type Ticket interface {
+	// End may be called more than once. It may call Refuse of any call.
+	End()
+}
+
 // Field is a valid header or trailer, with a name in lower case.
 type Field = hpack.HeaderField
 
@@ -32,6 +65,8 @@ type Request struct {
 	// ContentLength is -1 if it is unknown.
 	ContentLength int64
 	Body          io.Reader
+	// Ticket is nil unless a Gate has started the request.
+	Ticket Ticket
 }
 
 // Response is a whole response. The server adds the date.

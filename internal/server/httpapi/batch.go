@@ -103,7 +103,7 @@ func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.Ba
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
-	b := &batch{operations: operations, outcomes: make([]batchOutcome, len(operations)), finished: make(chan struct{})}
+	b := &batch{operations: operations, outcomes: make([]batchOutcome, len(operations)), finished: make(chan struct{}), ticket: call.reservation.getTicket()}
 	requests := make([]*wire.Message, 0, len(operations))
 	for index, operation := range operations {
 		if operation.returnsStoredObject && !call.reservation.tryGrow(keys.MaxObjectBytes) {
@@ -114,8 +114,10 @@ func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.Ba
 		requests, b.submittedIndexes = append(requests, operation.request), append(b.submittedIndexes, index)
 	}
 	if b.pendingCount = len(requests); b.pendingCount > 0 {
+		b.ticket.pause()
 		s.backend.SubmitAll(requests, b.recordReply)
 		b.awaitReplies(ctx, call.reservation)
+		b.ticket.resume()
 	}
 	fields := b.appendResults(s.takeFieldBuffer(min(b.replyBytes+len(operations)*typicalResultBytes, maxBatchResponseBytes)))
 	// Writes may have been applied, so it is too late for a refusal.
@@ -140,6 +142,7 @@ type batch struct {
 	submittedIndexes []int
 	// finished is closed when pendingCount reaches 0.
 	finished chan struct{}
+	ticket   *ticket
 
 	// mutex guards the fields below. Once isClosed is set, only pendingCount changes.
 	mutex        sync.Mutex
@@ -161,6 +164,7 @@ type batchOutcome struct {
 func (b *batch) recordReply(requestIndex int, reply *wire.Message) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.ticket.recordGrant(reply)
 	switch outcome, get := &b.outcomes[b.submittedIndexes[requestIndex]], reply.GetGetReply(); {
 	case b.isClosed:
 	case get == nil:

@@ -106,6 +106,9 @@ func readUncompressedBody(request *http.Request) (message []byte, err error) {
 			return nil, newMemoryError()
 		}
 	}
+	if err := reserved.waitForAdmission(request.URL.Path, message, isJSON); err != nil {
+		return nil, err
+	}
 	if err := limits.reserveElements(reserved, message, isJSON); err != nil || !isGRPC {
 		return message, err
 	}

@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/intmap"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/h1server"
 	"github.com/zephyrline/zephyr/internal/net/h2server"
@@ -31,8 +33,11 @@ const (
 func NewServer(server *http.Server, direct *DirectHandler, clients *budget.Budget, probePaths ...string) *h1server.Server {
 	server.Handler = limitRequests(server.Handler, probePaths)
 	h2server.Install(server, direct)
+	calls := newGate(clients)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn))
+		unwrapped := unwrapConnection(conn)
+		unwrapped.gate = calls
+		return context.WithValue(ctx, connectionKey{}, unwrapped)
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		// A client's spare connection may send no request for long, so it is established while it is new.
@@ -65,7 +70,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { budget.LimitUnsentOutput(int(fd)) }) // It fails only after Close.
 	}
-	return &connection{TCPConn: tcp, lease: lease}, nil
+	return &connection{TCPConn: tcp, lease: lease, serial: connectionCount.Add(1)}, nil
 }
 
 func (l *limitedListener) Close() error {
@@ -75,9 +80,16 @@ func (l *limitedListener) Close() error {
 
 type connectionKey struct{}
 
+var connectionCount atomic.Uint64
+
 // connection is an accepted connection and its lease.
 type connection struct {
 	*net.TCPConn
+	gate   *gate
+	input  pacedInput
+	serial uint64
+	// totalUnreadBytes is the sum of unreadBytes.
+	totalUnreadBytes atomic.Int64
 
 	mutex sync.Mutex
 	// lease is on the budget for clients if isEstablished, and otherwise on that for handshakes.
@@ -87,9 +99,21 @@ type connection struct {
 	refusal error
 	// pendingInputBytes is what has been read since a request last began or ended.
 	pendingInputBytes int
-	// waits holds the start time of each read or write that a handler is blocked in, oldest first.
-	waits []time.Time
+	// pacedBytes is the buffer of input.
+	pacedBytes int
+	// unreadBytes has the memory of the calls that are writing their response, by demand.getMemoryKey.
+	unreadBytes intmap.Map[int]
+	// waits counts the reads and writes that handlers are blocked in, oldest first.
+	waits []waitGroup
 }
+
+// waitGroup is the waits that began within waitResolution of startedAt.
+type waitGroup struct {
+	startedAt time.Time
+	count     int
+}
+
+const waitResolution = 50 * time.Millisecond
 
 func unwrapConnection(conn net.Conn) *connection {
 	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
@@ -132,11 +156,23 @@ func (c *connection) establish(clients *budget.Budget) {
 	}
 }
 
-func (c *connection) Read(buffer []byte) (int, error) {
-	count, err := c.TCPConn.Read(buffer)
+func (c *connection) Read(buffer []byte) (count int, err error) {
+	if c.input.buffer == nil && c.input.tryFill(c.TCPConn) {
+		_, _ = c.recordActivity() // A refusal does not.
+	}
+	if c.input.buffer != nil {
+		count = c.input.take(buffer)
+	} else {
+		count, err = c.TCPConn.Read(buffer)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.setPendingInput(c.pendingInputBytes + count)
+	if c.pacedBytes = 0; c.input.buffer != nil {
+		c.pacedBytes = len(c.input.buffer)
+	} else {
+		c.pendingInputBytes += count
+	}
+	c.setPendingInput(c.pendingInputBytes)
 	return count, err
 }
 
@@ -148,7 +184,7 @@ func (c *connection) Write(data []byte) (int, error) {
 
 func (c *connection) setPendingInput(byteCount int) {
 	if c.pendingInputBytes = min(byteCount, maxPendingInputBytes); !c.isClosed {
-		c.lease.SetBufferBytes(decodedInputFactor * max(0, c.pendingInputBytes-freeInputBytes))
+		c.lease.SetBufferBytes(c.pacedBytes + decodedInputFactor*max(0, c.pendingInputBytes-freeInputBytes))
 	}
 }
 
@@ -173,28 +209,50 @@ func (c *connection) recordActivity() (*budget.Lease, error) {
 	return c.lease, c.refusal
 }
 
+func (c *connection) addUnreadBytes(key uint32, byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.totalUnreadBytes.Add(int64(byteCount))
+	c.unreadBytes.Set(uint64(key), c.unreadBytes.Get(uint64(key))+byteCount)
+}
+
+// hasUnreadBytes reports whether the responses of the flow with key hold more than byteCount.
+func (c *connection) hasUnreadBytes(key uint32, byteCount int) bool {
+	if c.totalUnreadBytes.Load() <= int64(byteCount) {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unreadBytes.Get(uint64(key)) > byteCount
+}
+
 // beginWait records that a handler waits for the client, until it passes the result to endWait.
 func (c *connection) beginWait() (startedAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	startedAt = time.Now()
-	c.waits = append(c.waits, startedAt)
-	c.publishOldestWait()
-	return startedAt
+	if now := time.Now(); len(c.waits) == 0 || now.Sub(c.waits[len(c.waits)-1].startedAt) >= waitResolution {
+		c.waits = append(c.waits, waitGroup{startedAt: now})
+		c.publishOldestWait()
+	}
+	last := &c.waits[len(c.waits)-1]
+	last.count++
+	return last.startedAt
 }
 
 func (c *connection) endWait(startedAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := slices.Index(c.waits, startedAt)
-	c.waits = slices.Delete(c.waits, index, index+1)
-	c.publishOldestWait()
+	index := slices.IndexFunc(c.waits, func(group waitGroup) bool { return group.startedAt.Equal(startedAt) })
+	if c.waits[index].count--; c.waits[index].count == 0 {
+		c.waits = slices.Delete(c.waits, index, index+1)
+		c.publishOldestWait()
+	}
 }
 
 func (c *connection) publishOldestWait() {
 	var since time.Time
 	if len(c.waits) > 0 {
-		since = c.waits[0]
+		since = c.waits[0].startedAt
 	}
 	c.lease.SetBlockedSince(since)
 }

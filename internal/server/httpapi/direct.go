@@ -15,7 +15,7 @@ import (
 )
 
 // DirectHandler serves the ordinary calls on objects and their versions without net/http and Connect,
-// which would be half of their cost. It implements unary.Handler, for a server from NewServer.
+// which would be half of their cost. It implements unary.GatedHandler, for a server from NewServer.
 //
 // No middleware sees these calls. So it declines all that a middleware could refuse: those without a
 // client certificate, from a browser, or for another host or cluster. It also leaves compression, gRPC-Web and
@@ -26,6 +26,9 @@ type DirectHandler struct {
 	IsHostAllowed func(host string) bool
 	// Headers are part of every response.
 	Headers []unary.Field
+
+	encodeRefusals           sync.Once
+	grpcRefusal, jsonRefusal unary.Response
 }
 
 // directMethod decodes a request, and calls the service with it.
@@ -92,11 +95,16 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 
 	c := directCalls.Get().(*directCall)
 	c.reservation.lease, _ = conn.recordActivity()
+	c.reservation.conn = conn
+	c.reservation.ticket, _ = request.Ticket.(*ticket)
 	defer c.finish(conn)
 	c.response.Headers = append(c.response.Headers, h.Headers...)
 	var result message
 	encoded, err := c.readMessage(conn, request, format)
 	if err == nil {
+		if timeout > 0 {
+			timeout = max(1, timeout-c.reservation.ticket.getAge())
+		}
 		c.backendCall.reservation, c.backendCall.timeout = &c.reservation, timeout
 		result, err = method(ctx, service{h.Backend, &c.backendCall}, format, encoded)
 	}
@@ -105,8 +113,16 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 		c.response.Body, pageBytes = buffers.body[:0], cap(buffers.decoded)
 	}
 	format.encodeResponse(&c.response, result, err)
+	if request.Ticket == nil { // Otherwise the server ends it, before any wait for the client.
+		c.reservation.ticket.End()
+	}
 	// While the client reads, the other copies of the request and of the reply are garbage.
 	c.reservation.resize(estimateHeadBytes(request) + c.input.Cap() + pageBytes + cap(c.response.Body))
+	if t := c.reservation.ticket; t != nil {
+		heldBytes := int(c.reservation.byteCount.Load())
+		conn.addUnreadBytes(t.getMemoryKey(), heldBytes)
+		defer conn.addUnreadBytes(t.getMemoryKey(), -heldBytes)
+	}
 	defer conn.endWait(conn.beginWait())
 	writer.WriteResponse(&c.response)
 	return true
@@ -140,10 +156,15 @@ func (c *directCall) readMessage(conn *connection, request *unary.Request, forma
 			return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the gRPC message is compressed, but the call has no grpc-encoding"))
 		}
 	}
+	if err := c.reservation.waitForAdmission(request.Path, encoded, format.isJSON); err != nil {
+		return nil, err
+	}
 	return encoded, limits.reserveElements(&c.reservation, encoded, format.isJSON)
 }
 
 func (c *directCall) finish(conn *connection) {
+	c.reservation.ticket.End()
+	c.reservation.ticket = nil
 	c.reservation.resize(0)
 	_, _ = conn.recordActivity()
 	if buffers := c.backendCall.pageBuffers; buffers != nil {

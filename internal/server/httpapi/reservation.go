@@ -28,6 +28,10 @@ func newRefusal(message string) *connect.Error {
 
 const memoryRefusalMessage = "the connection has its share of the node's memory in requests and unread replies"
 
+func newOverloadError() *connect.Error {
+	return newRefusal("the node is overloaded, and the account has more than its share of the waiting calls")
+}
+
 func newMemoryError() *connect.Error { return newRefusal(memoryRefusalMessage) }
 
 // limitRequests reserves the memory of each request until its response has left.
@@ -36,9 +40,10 @@ func limitRequests(next http.Handler, probePaths []string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		conn := request.Context().Value(connectionKey{}).(*connection)
 		lease, refusal := conn.recordActivity()
-		reserved := &reservation{lease: lease}
+		reserved := &reservation{lease: lease, conn: conn}
 		limited := &limitedWriter{ResponseWriter: writer, conn: conn, reservation: reserved}
 		defer func() {
+			reserved.ticket.End()
 			reserved.resize(0)
 			_, _ = conn.recordActivity()
 		}()
@@ -91,19 +96,35 @@ type reservationKey struct{}
 type reservation struct {
 	lease     *budget.Lease
 	byteCount atomic.Int64
+	// conn is nil if the request needs no ticket. ticket is set once it has one.
+	conn   *connection
+	ticket *ticket
+}
+
+// waitForAdmission passes the call at path through the gate, unless it has a ticket already.
+func (r *reservation) waitForAdmission(path string, message []byte, isJSON bool) error {
+	if r == nil || r.conn == nil || r.ticket != nil || callShapes[path] == nil {
+		return nil
+	}
+	d := callShapes[path].estimateDemand(message, isJSON, len(message))
+	d.waitingBytes = 0 // r has them.
+	if r.ticket = r.conn.gate.waitForTicket(r.conn, d); r.ticket == nil {
+		return newOverloadError()
+	}
+	return nil
+}
+
+func (r *reservation) getTicket() *ticket {
+	if r == nil {
+		return nil
+	}
+	return r.ticket
 }
 
 // getReservation returns nil for a server that is not from NewServer.
 func getReservation(ctx context.Context) *reservation {
 	reserved, _ := ctx.Value(reservationKey{}).(*reservation)
 	return reserved
-}
-
-func (r *reservation) getLease() *budget.Lease {
-	if r == nil {
-		return nil
-	}
-	return r.lease
 }
 
 func (r *reservation) tryGrow(byteCount int) bool {
@@ -164,6 +185,7 @@ type limitedWriter struct {
 }
 
 func (w *limitedWriter) Write(data []byte) (int, error) {
+	w.reservation.ticket.End() // A client that does not read must hold no credit of its account.
 	// JSON escapes can make a response larger than all that was reserved for it.
 	if len(data) > int(w.reservation.byteCount.Load()) {
 		w.reservation.resize(len(data))

@@ -37,12 +37,28 @@ type backendCall struct {
 	reservation *reservation
 	// timeout is 0 for the backend's default.
 	timeout time.Duration
-	// deliverReply sends to replies. Both are nil until they are needed.
-	replies      chan *wire.Message
-	deliverReply func(int, *wire.Message)
-	requests     [1]*wire.Message
+	// receiver is nil until it is needed.
+	receiver *replyReceiver
+	requests [1]*wire.Message
 	// pageBuffers is set once a direct call has a large page.
 	pageBuffers *pageBuffers
+}
+
+// replyReceiver passes one reply at a time from the backend to a call.
+type replyReceiver struct {
+	ticket  *ticket
+	replies chan *wire.Message
+	deliver func(int, *wire.Message)
+}
+
+func newReplyReceiver() *replyReceiver {
+	r := &replyReceiver{replies: make(chan *wire.Message, 1)}
+	r.deliver = func(_ int, reply *wire.Message) {
+		r.ticket.recordGrant(reply)
+		r.ticket.resume()
+		r.replies <- reply.CloneVT()
+	}
+	return r
 }
 
 // pageBuffers hold a large page and its response. They are reused, because whatever is allocated during a
@@ -89,24 +105,24 @@ func (c *backendCall) submitAndWait(ctx context.Context, backend Backend, reques
 	if c.timeout > 0 {
 		request.TimeoutMilliseconds = uint32(max(1, min(c.timeout, maxBackendTimeout).Milliseconds()))
 	}
-	if c.replies == nil {
-		replies := make(chan *wire.Message, 1)
-		c.replies, c.deliverReply = replies, func(_ int, reply *wire.Message) { replies <- reply.CloneVT() }
+	if c.receiver == nil {
+		c.receiver = newReplyReceiver()
 	}
-	c.requests[0] = request
-	backend.SubmitAll(c.requests[:], c.deliverReply)
+	c.requests[0], c.receiver.ticket = request, c.reservation.getTicket()
+	c.receiver.ticket.pause()
+	backend.SubmitAll(c.requests[:], c.receiver.deliver)
 	c.requests[0] = nil
 	select {
-	case reply := <-c.replies:
+	case reply := <-c.receiver.replies:
 		return reply
 	case <-ctx.Done():
 		// The backend works on, so the memory stays reserved until it replies.
-		replies, reserved := c.replies, c.reservation.detach()
+		replies, reserved := c.receiver.replies, c.reservation.detach()
 		go func() {
 			<-replies
 			reserved.resize(0)
 		}()
-		c.replies, c.deliverReply = nil, nil // The late reply must not answer the next call.
+		c.receiver = nil // The late reply must not answer the next call.
 		return nil
 	}
 }
@@ -137,12 +153,6 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 		return nil, newMemoryError()
 	}
 	if m.Kind == method.KindPage {
-		target, lease := m.GetTarget(request), reservation.getLease()
-		account := keys.HashAccount(s.backend.GetClusterID(), target.Account, target.Bucket)
-		if !lease.TryAcquireShare(account, 2*replyBytes) {
-			return nil, newRefusal("the account has its share of the node's memory in pages")
-		}
-		defer lease.ReleaseShare(account, 2*replyBytes)
 		reservation.grow(replyBytes) // The backend holds the page that it has fetched, and a copy for this call.
 		replyBytes *= 2
 	}

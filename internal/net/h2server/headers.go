@@ -1,0 +1,67 @@
+package h2server
+
+import (
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// typicalFieldCount is above that of a call from gRPC or Connect.
+const typicalFieldCount = 12
+
+// headerBlock is a HEADERS frame with the fields of itself and its CONTINUATION frames, which are not validated.
+type headerBlock struct {
+	*http2.HeadersFrame
+	fields []hpack.HeaderField
+	// byteCount is the size of all fields by the rule of HTTP/2. Those beyond the limit are not in fields.
+	byteCount   int
+	isTruncated bool
+}
+
+// headerDecoder replaces http2.Framer.ReadMetaHeaders, whose allocations and checks would double the cost of a refusal.
+type headerDecoder struct {
+	decoder  *hpack.Decoder
+	maxBytes int
+	block    headerBlock
+}
+
+func newHeaderDecoder(maxBytes int) *headerDecoder {
+	d := &headerDecoder{maxBytes: maxBytes}
+	d.decoder = hpack.NewDecoder(headerTableBytes, func(field hpack.HeaderField) {
+		if d.block.byteCount += int(field.Size()); d.block.byteCount > maxBytes {
+			d.block.isTruncated = true
+			d.decoder.SetEmitEnabled(false)
+		} else {
+			d.block.fields = append(d.block.fields, field)
+		}
+	})
+	d.decoder.SetMaxStringLength(maxBytes)
+	return d
+}
+
+// readBlock reads the rest of the block that first begins. The result is valid until the next call.
+func (d *headerDecoder) readBlock(framer *http2.Framer, first *http2.HeadersFrame) (*headerBlock, error) {
+	fields := d.block.fields
+	if clear(fields); cap(fields) > 4*typicalFieldCount {
+		fields = nil
+	}
+	d.block = headerBlock{HeadersFrame: first, fields: fields[:0]}
+	d.decoder.SetEmitEnabled(true)
+	fragment, isLast := first.HeaderBlockFragment(), first.HeadersEnded()
+	// Counting the frame headers also ends a sequence of empty frames.
+	for encodedBytes := 0; ; {
+		if encodedBytes += frameHeaderBytes + len(fragment); encodedBytes > 2*d.maxBytes {
+			return nil, errProtocol
+		}
+		if _, err := d.decoder.Write(fragment); err != nil || isLast && d.decoder.Close() != nil {
+			return nil, http2.ConnectionError(http2.ErrCodeCompression)
+		} else if isLast {
+			return &d.block, nil
+		}
+		frame, err := framer.ReadFrame()
+		if err != nil {
+			return nil, err
+		}
+		next := frame.(*http2.ContinuationFrame) // framer checks the order of frames.
+		fragment, isLast = next.HeaderBlockFragment(), next.HeadersEnded()
+	}
+}

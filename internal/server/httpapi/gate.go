@@ -1,0 +1,220 @@
+package httpapi
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/net/budget"
+	"github.com/zephyrline/zephyr/internal/net/unary"
+)
+
+const (
+	// maxActiveCount bounds the calls that wait for nothing but a CPU or a mutex. Both serve in order, so more would only
+	// delay the readers that refuse the excess. Waiting calls start once half of that is left.
+	maxActiveCount = 64
+	// maxGateTime ends the wait of a flow that is not served at all.
+	maxGateTime = 2 * admission.MaxStandingWait
+)
+
+// gate is the queue and the credit of a server's calls, which have no admission.Sender of their own. A call starts while
+// few calls need a CPU, its flow has credit from the backend, and the flow's running calls have their share of memory.
+type gate struct {
+	origin time.Time
+	// lease has the memory of the waiting calls.
+	lease *budget.Lease
+	// A flow's calls on a connection wait while the client has not read maxUnreadBytes of its replies there.
+	maxUnreadBytes int
+	// activeCount counts the tickets in ticketActive.
+	activeCount atomic.Int32
+
+	mutex  sync.Mutex
+	queue  *admission.Queue[*ticket]
+	limits admission.FlowLimits
+	memory *admission.FairBudget
+	// shed has the calls that the current serveQueue refuses.
+	shed             []*ticket
+	isSweepScheduled bool
+}
+
+func newGate(clients *budget.Budget) *gate {
+	capacityBytes := clients.GetUsage().CapacityBytes
+	// One flow runs calls with a quarter of the budget. One connection may have that beside a full queue and its unread replies.
+	g := &gate{origin: time.Now().Add(-time.Second), lease: clients.NewPeerLease(), memory: admission.NewFairBudget(capacityBytes / 16 * 5), maxUnreadBytes: capacityBytes / 32}
+	g.queue = admission.NewQueue(capacityBytes/8/admission.BytesPerCost, admission.MaxStandingWait, func(t *ticket, _ time.Duration) {
+		g.shed = append(g.shed, t)
+	})
+	return g
+}
+
+// ticket is a call that the gate has not refused at once. It implements unary.Ticket.
+type ticket struct {
+	demand
+	gate *gate
+	// slowConn is the connection of a call that waits for its client.
+	slowConn  *connection
+	call      unary.Call
+	refusal   *unary.Response
+	offeredAt time.Duration
+	flow      admission.FlowTicket
+	// queueWait is 1 ns more than the longest in the backend's replies, and 0 before the first.
+	queueWait atomic.Int64
+	state     atomic.Int32
+}
+
+// The values of ticket.state.
+const (
+	ticketActive = iota
+	// ticketPaused is the wait for the backend.
+	ticketPaused
+	ticketEnded
+)
+
+// tryOffer returns false if the call is refused. Otherwise it calls a method of call, now or later.
+func (g *gate) tryOffer(conn *connection, d demand, call unary.Call, refusal *unary.Response) bool {
+	work, slowConn := d.work, conn
+	if conn.hasUnreadBytes(d.getMemoryKey(), g.maxUnreadBytes) { // The account's other connections must not wait for this one.
+		work.Lane = admission.GetRangeLane(conn.serial, uint8(work.Lane))
+	} else {
+		slowConn = nil
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	backlog := g.queue.GetBacklog(work)
+	if backlog == admission.BacklogFull {
+		return false
+	}
+	t := &ticket{demand: d, gate: g, slowConn: slowConn, call: call, refusal: refusal, offeredAt: time.Since(g.origin)}
+	// A new flow passes the others, unless it is background work.
+	if (g.queue.IsEmpty() || backlog == admission.BacklogEmpty && d.work.Class != admission.ClassBackground) && g.tryStart(t) == admission.Started {
+		return true
+	}
+	work.Deadline = t.offeredAt + maxGateTime
+	g.queue.Push(work, t, t.offeredAt)
+	g.lease.Reserve(t.waitingBytes)
+	g.scheduleSweep()
+	return true
+}
+
+func (g *gate) tryStart(t *ticket) admission.Verdict {
+	switch {
+	case g.activeCount.Load() >= maxActiveCount:
+		return admission.ResourceFull
+	case t.slowConn != nil && t.slowConn.hasUnreadBytes(t.getMemoryKey(), g.maxUnreadBytes),
+		!g.limits.HasCredit(t.work) || !g.memory.TryAcquire(t.getMemoryKey(), t.runningBytes):
+		return admission.FlowBlocked
+	}
+	g.activeCount.Add(1)
+	t.flow = g.limits.Spend(t.work)
+	t.call.Start(t)
+	return admission.Started
+}
+
+func (g *gate) tryStartWaiting(t *ticket, _ time.Duration) admission.Verdict {
+	verdict := g.tryStart(t)
+	if verdict == admission.Started {
+		g.lease.Release(t.waitingBytes)
+	}
+	return verdict
+}
+
+// serveQueue needs the mutex, and releases it.
+func (g *gate) serveQueue() {
+	if !g.queue.IsEmpty() {
+		g.queue.Serve(time.Since(g.origin), g.tryStartWaiting)
+	}
+	shed := g.shed
+	g.shed = nil
+	g.mutex.Unlock()
+	for _, t := range shed {
+		g.lease.Release(t.waitingBytes)
+		t.call.Refuse(t.refusal)
+	}
+}
+
+func (g *gate) scheduleSweep() {
+	if g.isSweepScheduled || g.queue.IsEmpty() && g.limits.IsEmpty() {
+		return
+	}
+	g.isSweepScheduled = true
+	time.AfterFunc(admission.SweepInterval, func() {
+		g.mutex.Lock()
+		g.limits.Sweep(time.Since(g.origin))
+		g.isSweepScheduled = false
+		g.scheduleSweep()
+		g.serveQueue()
+	})
+}
+
+// pause precedes a wait for the backend. Like the following methods, it accepts nil.
+func (t *ticket) pause() {
+	if t != nil && t.state.CompareAndSwap(ticketActive, ticketPaused) && t.gate.activeCount.Add(-1) == maxActiveCount/2 {
+		t.gate.mutex.Lock()
+		t.gate.serveQueue()
+	}
+}
+
+// resume may be called on any goroutine.
+func (t *ticket) resume() {
+	if t != nil && t.state.CompareAndSwap(ticketPaused, ticketActive) {
+		t.gate.activeCount.Add(1)
+	}
+}
+
+// End implements unary.Ticket.
+func (t *ticket) End() {
+	if t == nil {
+		return
+	}
+	g := t.gate
+	switch t.state.Swap(ticketEnded) {
+	case ticketEnded:
+		return
+	case ticketActive:
+		g.activeCount.Add(-1)
+	}
+	g.mutex.Lock()
+	g.memory.Release(t.getMemoryKey(), t.runningBytes)
+	if queueWait := time.Duration(t.queueWait.Load()); queueWait == 0 {
+		t.flow.Refund()
+	} else if g.limits.Settle(t.flow, queueWait-1, time.Since(g.origin)) {
+		g.scheduleSweep()
+	}
+	if g.activeCount.Load() <= maxActiveCount/2 {
+		g.serveQueue()
+	} else {
+		g.mutex.Unlock()
+	}
+}
+
+// recordGrant may be called on any goroutine, but not on two at once.
+func (t *ticket) recordGrant(reply *wire.Message) {
+	if t != nil {
+		t.queueWait.Store(max(t.queueWait.Load(), int64(time.Duration(reply.QueueWaitMilliseconds)*time.Millisecond+1)))
+	}
+}
+
+// getAge returns whole milliseconds, like a timeout.
+func (t *ticket) getAge() time.Duration {
+	if t == nil {
+		return 0
+	}
+	return (time.Since(t.gate.origin) - t.offeredAt).Truncate(time.Millisecond)
+}
+
+// blockedCall is a unary.Call that has a goroutine already. It receives nil if it is refused.
+type blockedCall chan *ticket
+
+func (c blockedCall) Start(started unary.Ticket) { c <- started.(*ticket) }
+
+func (c blockedCall) Refuse(*unary.Response) { c <- nil }
+
+// waitForTicket returns nil if the call is refused.
+func (g *gate) waitForTicket(conn *connection, d demand) *ticket {
+	if call := make(blockedCall, 1); g.tryOffer(conn, d, call, nil) {
+		return <-call
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package httpapi
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/net/unary"
+)
+
+// streamGate implements unary.Gate for one HTTP/2 connection.
+type streamGate struct {
+	conn                     *connection
+	grpcRefusal, jsonRefusal *unary.Response
+	held                     reservation
+	// heldSince is the result of conn.beginWait while held is not empty.
+	heldSince time.Time
+}
+
+// OpenGate implements unary.GatedHandler.
+func (h *DirectHandler) OpenGate(ctx context.Context) unary.Gate {
+	conn := ctx.Value(connectionKey{}).(*connection)
+	if h.Backend == nil || !conn.isClient() {
+		return nil
+	}
+	h.encodeRefusals.Do(func() {
+		h.grpcRefusal.Headers, h.jsonRefusal.Headers = slices.Clone(h.Headers), slices.Clone(h.Headers)
+		(&protocol{contentType: "application/grpc", isGRPC: true}).encodeResponse(&h.grpcRefusal, nil, newOverloadError())
+		(&protocol{}).encodeResponse(&h.jsonRefusal, nil, newOverloadError())
+	})
+	g := &streamGate{conn: conn, grpcRefusal: &h.grpcRefusal, jsonRefusal: &h.jsonRefusal}
+	g.held.lease, _ = conn.recordActivity()
+	return g
+}
+
+func (*streamGate) CoversPath(path string) bool { return callShapes[path] != nil }
+
+func (g *streamGate) TryHold(byteCount int) bool {
+	heldBytes := int(g.held.byteCount.Load())
+	if byteCount <= heldBytes {
+		g.held.resize(byteCount)
+	} else if !g.held.tryGrow(byteCount - heldBytes) {
+		return false
+	}
+	if heldBytes > 0 {
+		g.conn.endWait(g.heldSince)
+	}
+	if byteCount > 0 {
+		g.heldSince = g.conn.beginWait()
+	}
+	return true
+}
+
+func (g *streamGate) Offer(request *unary.Request, body []byte, heldBytes int, call unary.Call) *unary.Response {
+	var contentType string
+	if index := slices.IndexFunc(request.Headers, func(field unary.Field) bool { return field.Name == "content-type" }); index >= 0 {
+		contentType = request.Headers[index].Value
+	}
+	refusal := g.jsonRefusal
+	if strings.HasPrefix(contentType, "application/grpc") {
+		if len(body) < grpcPrefixBytes || body[0] != 0 {
+			body = nil // A compressed call passes the gate again.
+		} else {
+			body = body[grpcPrefixBytes:]
+		}
+		if !strings.HasPrefix(contentType, "application/grpc-web") {
+			refusal = g.grpcRefusal
+		}
+	}
+	if !g.conn.gate.tryOffer(g.conn, callShapes[request.Path].estimateDemand(body, strings.Contains(contentType, "json"), heldBytes), call, refusal) {
+		g.conn.input.recordRefusal()
+		return refusal
+	}
+	_, _ = g.conn.recordActivity()
+	return nil
+}
