@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"internal/net/method"},
 	{"internal/base/admission"},
 	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/strictbase64", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/storage/diskerror", "internal/storage"},
-	{"internal/base/clusterversion", "internal/base/bytesize", "internal/base/prefetch"},
+	{"internal/base/clusterversion", "internal/base/bytesize", "internal/base/prefetch", "internal/base/scratch"},
 	{"gen"},
 	{"internal/base/knownfields"},
 }

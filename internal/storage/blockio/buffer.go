@@ -4,8 +4,9 @@ package blockio
 
 import (
 	"math/bits"
-	"sync"
 	"unsafe"
+
+	"github.com/zephyrline/zephyr/internal/base/scratch"
 )
 
 const (
@@ -23,7 +24,7 @@ type Buffer struct {
 }
 
 // bufferPools has a pool for each power of two from BlockBytes to BufferBytes.
-var bufferPools [7]sync.Pool
+var bufferPools [7]scratch.Pool[Buffer]
 
 func getSizeClass(size int) int { return bits.Len(uint(size-1) / BlockBytes) }
 
@@ -34,9 +35,9 @@ func AcquireBuffer(blockCount int) *Buffer {
 		return &Buffer{Bytes: allocateAligned(size)}
 	}
 	class := getSizeClass(size)
-	b, isReused := bufferPools[class].Get().(*Buffer)
-	if !isReused {
-		b = &Buffer{Bytes: allocateAligned(BlockBytes << class)}
+	b := bufferPools[class].Take()
+	if b.Bytes == nil {
+		b.Bytes = allocateAligned(BlockBytes << class)
 	}
 	b.Bytes = b.Bytes[:size]
 	return b
@@ -50,6 +51,10 @@ func (b *Buffer) Release() {
 }
 
 func allocateAligned(size int) []byte {
+	// The runtime aligns most such sizes by itself.
+	if memory := make([]byte, size); uintptr(unsafe.Pointer(&memory[0]))%BlockBytes == 0 {
+		return memory
+	}
 	memory := make([]byte, size+BlockBytes)
 	start := int(-uintptr(unsafe.Pointer(&memory[0])) % BlockBytes)
 	return memory[start : start+size : start+size]

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sync"
 
+	"github.com/zephyrline/zephyr/internal/base/scratch"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/memtable"
 	"github.com/zephyrline/zephyr/internal/storage/table"
@@ -78,11 +78,14 @@ type cursor struct {
 	err                       error
 }
 
-var cursorPool = sync.Pool{New: func() any { return &cursor{valueBuffer: make([]byte, 0, 512)} }}
+var cursorPool scratch.Pool[cursor]
 
 // newCursor takes memTables and t newest first.
 func (e *Engine) newCursor(memTables []memtable.View, t tree, span storage.Span, options storage.IteratorOptions) *cursor {
-	c := cursorPool.Get().(*cursor)
+	c := cursorPool.Take()
+	if c.valueBuffer == nil {
+		c.valueBuffer = make([]byte, 0, 512) // An empty value is not nil.
+	}
 	*c = cursor{
 		damage: &e.damage, span: span, remainingSkips: cmp.Or(options.MaxSkipCount, -1),
 		remainingSkipBytes: max(options.MaxSkipCount*skippedBytesPerCost, minSkipBytes),

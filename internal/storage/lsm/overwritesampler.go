@@ -1,7 +1,6 @@
 package lsm
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 
@@ -34,8 +33,12 @@ type overwriteSampler struct {
 	engine *Engine
 	// nextKey is the end of the last sampled extent. The batches go round the base from there.
 	nextKey []byte
-	// records is reusable memory.
-	records page.Reader
+	// lookups and recordBytes have the keys and the decoded sizes of the records of one page. The other fields back them.
+	lookups     []table.Lookup
+	recordBytes []int
+	records     page.Reader
+	keys, value []byte
+	files       []*table.File
 }
 
 // sampleBatch renews some of the samples that are older than the delta above them. It returns the mean increase of their shares.
@@ -94,11 +97,10 @@ func (s *overwriteSampler) measureShare(e *extent, delta tree) (float64, error) 
 	var shareSum float64
 	for index := range pageCount {
 		offset := start + int64((float64(index)+random.Float64())*float64(end-start)/float64(pageCount))
-		keys, recordBytes, err := s.readPageRecords(e, offset)
-		if err != nil {
+		if err := s.readPageRecords(e, offset); err != nil {
 			return 0, s.engine.damage.convertReadError(e, err)
 		}
-		share, err := s.measureOverwrittenShare(keys, recordBytes, delta)
+		share, err := s.measureOverwrittenShare(delta)
 		if err != nil {
 			return 0, err
 		}
@@ -107,52 +109,54 @@ func (s *overwriteSampler) measureShare(e *extent, delta tree) (float64, error) 
 	return shareSum / float64(pageCount), nil
 }
 
-// readPageRecords returns the keys and the decoded sizes of the records that e has in the page at offset.
-func (s *overwriteSampler) readPageRecords(e *extent, offset int64) (keys [][]byte, recordBytes []int, err error) {
+// readPageRecords sets lookups and recordBytes to the records that e has in the page at offset.
+func (s *overwriteSampler) readPageRecords(e *extent, offset int64) error {
 	firstKey, err := e.file.FindKeyAtOffset(offset)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	var pages table.PageIterator
 	pages.Open(e.file.File, firstKey, table.ScanOptions{})
 	defer pages.Close()
 	encoded, err := pages.Seek(firstKey)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	records := &s.records
 	if err := records.Reset(encoded); err != nil {
-		return nil, nil, err
+		return err
 	}
-	var value []byte
+	s.lookups, s.recordBytes, s.keys = s.lookups[:0], s.recordBytes[:0], s.keys[:0]
 	for records.Next() {
 		if key := records.Key(); e.Contains(key) {
-			value = records.AppendValue(value[:0])
-			keys, recordBytes = append(keys, bytes.Clone(key)), append(recordBytes, len(key)+len(value))
+			s.keys, s.value = append(s.keys, key...), records.AppendValue(s.value[:0])
+			s.lookups, s.recordBytes = append(s.lookups, table.Lookup{Key: s.keys[len(s.keys)-len(key):]}), append(s.recordBytes, len(key)+len(s.value))
 		}
 	}
-	return keys, recordBytes, records.Err()
+	return records.Err()
 }
 
 // measureOverwrittenShare returns the share of recordBytes for whose keys delta has a record or a deletion.
-func (s *overwriteSampler) measureOverwrittenShare(keys [][]byte, recordBytes []int, delta tree) (float64, error) {
-	lookups := make([]table.Lookup, len(keys))
-	for index, key := range keys {
-		lookups[index].Key = key
+func (s *overwriteSampler) measureOverwrittenShare(delta tree) (float64, error) {
+	s.files = s.files[:0]
+	for index := range s.lookups {
+		start := len(s.files)
 		for _, r := range delta {
-			if e := r.findExtent(key); e != nil {
-				lookups[index].Files = append(lookups[index].Files, e.file.File)
+			if e := r.findExtent(s.lookups[index].Key); e != nil {
+				s.files = append(s.files, e.file.File)
 			}
 		}
+		s.lookups[index].Files = s.files[start:]
 	}
-	s.engine.files.Get(lookups, nil)
+	s.value = s.engine.files.Get(s.lookups, s.value[:0])
 	var overwrittenBytes, totalBytes int
-	for index := range lookups {
-		if lookups[index].Err != nil {
-			return 0, s.engine.convertLookupError(delta, &lookups[index])
+	for index := range s.lookups {
+		lookup := &s.lookups[index]
+		if lookup.Err != nil {
+			return 0, s.engine.convertLookupError(delta, lookup)
 		}
-		if totalBytes += recordBytes[index]; len(lookups[index].Files) > 0 {
-			overwrittenBytes += recordBytes[index]
+		if totalBytes += s.recordBytes[index]; len(lookup.Files) > 0 {
+			overwrittenBytes += s.recordBytes[index]
 		}
 	}
 	return float64(overwrittenBytes) / float64(max(totalBytes, 1)), nil

@@ -51,6 +51,7 @@ type writerMemory struct {
 	packer    page.Packer
 	reader    page.Reader
 	keyHashes []uint64
+	filter    []byte
 }
 
 // spareWriterCount covers a flush and a merge. A sync.Pool would keep one per processor, and lose them to the garbage collector.
@@ -218,12 +219,12 @@ func (w *Writer) writeIndexBlocks() error {
 func (w *Writer) writeFilter() error {
 	w.file.filterStart = w.file.rootStart
 	blockCount := countFilterBlocks(len(w.keyHashes))
-	blocks := make([]byte, int(blockCount)*blockBytes)
+	w.filter = append(w.filter[:0], make([]byte, int(blockCount)*blockBytes)...)
 	for _, hash := range w.keyHashes {
 		block, offset := locateFilterLine(hash, blockCount)
-		(*filterLine)(blocks[int(block)*blockBytes+int(offset):]).addHash(hash)
+		(*filterLine)(w.filter[int(block)*blockBytes+int(offset):]).addHash(hash)
 	}
-	for block := range slices.Chunk(blocks, blockBytes) {
+	for block := range slices.Chunk(w.filter, blockBytes) {
 		if err := w.writeFrame(block, 0, blockio.Filter); err != nil {
 			return err
 		}

@@ -3,9 +3,9 @@ package apply
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/scratch"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
@@ -33,9 +33,7 @@ type batchBuffers struct {
 	descriptorChanges []descriptorChange
 }
 
-var batchBufferPool = sync.Pool{New: func() any {
-	return &batchBuffers{states: map[uint64]*wire.RangeState{}}
-}}
+var batchBufferPool scratch.Pool[batchBuffers]
 
 // Batch applies log entries of any number of ranges. Nothing is visible before Commit, which is
 // atomic. A batch belongs to one goroutine, and concurrent batches must touch different ranges.
@@ -55,7 +53,11 @@ type Batch struct {
 
 // NewBatch returns an empty batch.
 func (m *StateMachine) NewBatch() *Batch {
-	return &Batch{batchBuffers: batchBufferPool.Get().(*batchBuffers), machine: m}
+	buffers := batchBufferPool.Take()
+	if buffers.states == nil {
+		buffers.states = map[uint64]*wire.RangeState{}
+	}
+	return &Batch{batchBuffers: buffers, machine: m}
 }
 
 // NewNonBlockingBatch returns an empty batch for an event loop, and only for entries with writes. Apply and Commit fail with

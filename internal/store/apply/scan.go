@@ -5,10 +5,10 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/scratch"
 	"github.com/zephyrline/zephyr/internal/net/listing"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/page"
@@ -59,7 +59,7 @@ type scanProgress struct {
 	prefixCount, encodedObjectCount, copiedObjectCount, skippedKeyCount int
 }
 
-var scanners = sync.Pool{New: func() any { return new(scanner) }}
+var scanners scratch.Pool[scanner]
 
 // Scan returns one page of a listing, from the range that ends at rangeEnd. The page's items,
 // bytes and work are bounded, so it may be short or empty. Its resume key is empty if the prefix
@@ -108,7 +108,7 @@ func isInBucket(prefix []byte) bool {
 }
 
 func (m *StateMachine) acquireScanner(scan *wire.Scan, rangeEnd, buffer []byte) *scanner {
-	s, prefixEnd := scanners.Get().(*scanner), keys.GetPrefixEnd(scan.Prefix)
+	s, prefixEnd := scanners.Take(), keys.GetPrefixEnd(scan.Prefix)
 	s.scanProgress = scanProgress{scan: scan, keyOffset: bytes.IndexByte(scan.Prefix, 0) + 1, query: listing.Query{
 		Watches: m.engine.GetPrefixWatches(), Prefix: scan.Prefix, PrefixEnd: prefixEnd, Delimiter: scan.Delimiter, IsSummary: scan.SummaryOnly,
 		Start: storage.GetMaxKey(scan.StartKey, scan.Prefix), End: storage.GetMinKey(prefixEnd, rangeEnd),
