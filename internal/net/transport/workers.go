@@ -5,8 +5,12 @@ import (
 	"sync/atomic"
 )
 
-// maxIdleWorkers bounds the goroutines that a loop keeps after a burst of work.
-const maxIdleWorkers = 1024
+const (
+	// maxIdleWorkers bounds the goroutines that a loop keeps after a burst of work.
+	maxIdleWorkers = 1024
+	// maxThreadWorkers bounds the workers of a loop that keep their thread between two jobs.
+	maxThreadWorkers = 4
+)
 
 type job struct{ work, done func() }
 
@@ -16,42 +20,49 @@ type workerPool struct {
 	post       func(callback func())
 	goroutines *sync.WaitGroup
 	workers    map[*worker]struct{}
-	// idle is a stack, so that the most recently used worker runs next.
-	idle []*worker
+	// These are stacks, so that the most recently used worker runs next. The workers that keep their thread go first.
+	idleWithThread, idle []*worker
 	// unstartedCount counts the jobs whose workers have yet to run.
 	unstartedCount atomic.Int32
 }
 
 type worker struct {
 	// job is written by the loop only while the worker is idle.
-	job job
-	// start has capacity 1. Closing it stops the worker.
-	start chan struct{}
+	job   job
+	start startSignal
 }
 
 func (p *workerPool) submit(work, done func()) {
-	var w *worker
-	if last := len(p.idle) - 1; last >= 0 {
-		w, p.idle = p.idle[last], p.idle[:last]
-	} else {
-		w = p.startWorker()
-	}
+	w := p.takeWorker()
 	w.job = job{work, done}
 	p.unstartedCount.Add(1)
-	w.start <- struct{}{}
+	w.start.send()
+}
+
+func (p *workerPool) takeWorker() (w *worker) {
+	stack := &p.idleWithThread
+	if len(*stack) == 0 {
+		stack = &p.idle
+	}
+	if last := len(*stack) - 1; last >= 0 {
+		w, *stack = (*stack)[last], (*stack)[:last]
+		return w
+	}
+	return p.startWorker()
 }
 
 func (p *workerPool) startWorker() *worker {
-	w := &worker{start: make(chan struct{}, 1)}
+	w := &worker{start: startSignal{channel: make(chan struct{}, 1), keepsThread: len(p.workers) < maxThreadWorkers}}
 	if p.workers == nil {
 		p.workers = map[*worker]struct{}{}
 	}
 	p.workers[w] = struct{}{}
 	finish := func() { p.finishJob(w) }
 	p.goroutines.Go(func() {
-		for range w.start {
+		for w.start.wait() {
 			p.unstartedCount.Add(-1)
 			w.job.work()
+			w.start.reset()
 			p.post(finish)
 		}
 	})
@@ -61,11 +72,14 @@ func (p *workerPool) startWorker() *worker {
 func (p *workerPool) finishJob(w *worker) {
 	done := w.job.done
 	w.job = job{}
-	if len(p.idle) < maxIdleWorkers {
+	switch {
+	case w.start.keepsThread:
+		p.idleWithThread = append(p.idleWithThread, w)
+	case len(p.idle) < maxIdleWorkers-maxThreadWorkers:
 		p.idle = append(p.idle, w)
-	} else {
+	default:
 		delete(p.workers, w)
-		close(w.start)
+		w.start.close()
 	}
 	if done != nil {
 		done()
@@ -74,6 +88,6 @@ func (p *workerPool) finishJob(w *worker) {
 
 func (p *workerPool) close() {
 	for w := range p.workers {
-		close(w.start)
+		w.start.close()
 	}
 }
