@@ -14,8 +14,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
-// loopbackPollInterval is the longest that a reply waits for the generator. It counts as latency.
-const loopbackPollInterval = 150 * time.Microsecond
+// loopbackPolling keeps a server from paying for waking the generator, which it does not for a remote client. A reply's
+// wait for the next poll counts as latency.
+var loopbackPolling = transport.TimedPolling{Interval: 150 * time.Microsecond, MaxInputGap: 2 * time.Millisecond}
 
 type nativeTarget struct {
 	credentials *certs.Credentials
@@ -57,7 +58,7 @@ func (n *nativeTarget) UseProxy(address, _ string) {
 func (n *nativeTarget) NewLoop() (*transport.Loop, error) {
 	config := transport.LoopConfig{Credentials: n.credentials, Logger: n.config.Logger}
 	if address, err := netip.ParseAddrPort(n.config.CacheAddresses[0]); err == nil && address.Addr().IsLoopback() {
-		config.PollInterval = loopbackPollInterval
+		config.Polling = loopbackPolling
 	}
 	return transport.NewLoop(config)
 }

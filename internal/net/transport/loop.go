@@ -32,9 +32,6 @@ import (
 // yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine.
 const yieldInterval = 8 * time.Millisecond
 
-// pollCount is how many times LoopConfig.PollInterval a loop keeps polling after a socket event.
-const pollCount = 8
-
 // pollGap separates two polls of a loop on a reserved CPU.
 const pollGap = 2 * time.Microsecond
 
@@ -59,10 +56,8 @@ type LoopConfig struct {
 	IsClientOnly bool
 	// Intake decides how long a busy loop leaves its inbound connections unread.
 	Intake batching.Stage
-	// PollInterval, if positive, makes a busy loop sleep until its next timer, and for at most
-	// this long, where no message or Post wakes it. It is for a load generator. Over loopback
-	// the server would otherwise pay for waking it, which it does not for a remote client.
-	PollInterval time.Duration
+	// Polling decides when a busy loop sleeps instead of waiting for its sockets.
+	Polling TimedPolling
 	// PoolBytes bounds the buffers that the loop keeps for reuse. The default is 16 MiB.
 	PoolBytes int
 	// Faults injects network partitions. It may be nil.
@@ -91,16 +86,17 @@ type Loop struct {
 
 	// The remaining fields belong to the loop's goroutine.
 
-	now       time.Duration
-	wallTime  time.Time
-	yieldedAt time.Duration
-	random    *rand.Rand
-	timers    timerHeap
-	deferred  []func()
-	workers   workerPool
-	intake    batching.Intake
-	activity  activity
-	ticker    ticker
+	now         time.Duration
+	wallTime    time.Time
+	yieldedAt   time.Duration
+	random      *rand.Rand
+	timers      timerHeap
+	deferred    []func()
+	workers     workerPool
+	intake      batching.Intake
+	activity    activity
+	ticker      ticker
+	timedPoller timedPoller
 	// thread is nil unless the loop is pinned.
 	thread *pinnedThread
 	// reservation is nil without Pin.MayReserve.
@@ -110,7 +106,6 @@ type Loop struct {
 	watchCallbacks map[int32]func()
 	// The socket events of the current iteration.
 	outboundEvents, inboundEvents []unix.EpollEvent
-	lastEventAt                   time.Duration
 }
 
 var _ event.Loop = (*Loop)(nil)
@@ -131,13 +126,14 @@ func NewLoop(config LoopConfig) (*Loop, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	l := &Loop{
-		config:    config,
-		poller:    poller,
-		inbox:     inbox{wake: poller.wake},
-		dialSlots: make(chan struct{}, maxConcurrentDials),
-		stopped:   make(chan struct{}),
-		random:    rand.New(rand.NewChaCha8(seed)),
-		intake:    batching.Intake{Stage: config.Intake},
+		config:      config,
+		poller:      poller,
+		inbox:       inbox{wake: poller.wake},
+		dialSlots:   make(chan struct{}, maxConcurrentDials),
+		stopped:     make(chan struct{}),
+		random:      rand.New(rand.NewChaCha8(seed)),
+		intake:      batching.Intake{Stage: config.Intake},
+		timedPoller: newTimedPoller(config.Polling),
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.workers = workerPool{post: l.Post, goroutines: &l.goroutines}
@@ -254,6 +250,9 @@ func (l *Loop) runIteration() bool {
 
 	l.intake.RecordRead(l.now, l.conns.counts.requestingConns)
 	l.activity.recordIteration(l.now)
+	if len(posted)+len(l.outboundEvents)+len(l.inboundEvents) > 0 {
+		l.timedPoller.recordInput(l.now)
+	}
 	l.updateReservation()
 	l.config.Metrics.recordIteration(l.conns.counts)
 	l.conns.counts = trafficCounts{}
@@ -267,11 +266,7 @@ func (l *Loop) pollSockets() bool {
 	if time.Since(clockOrigin) >= l.intake.GetNextReadAt() {
 		l.inboundEvents = l.poller.inbound.poll()
 	}
-	hasEvents := len(l.outboundEvents)+len(l.inboundEvents) > 0
-	if hasEvents {
-		l.lastEventAt = time.Since(clockOrigin)
-	}
-	return hasEvents
+	return len(l.outboundEvents)+len(l.inboundEvents) > 0
 }
 
 // pollForEvents is waitForEvents on a reserved CPU. A sender then wakes nobody, and in a virtual machine the
@@ -304,8 +299,8 @@ func (l *Loop) waitForEvents() {
 	case tickInterval > 0:
 		// poller.sleep would keep the processor from the callers that the loop has just woken.
 		time.Sleep(l.now + tickInterval - now)
-	case l.config.PollInterval > 0 && now-l.lastEventAt < pollCount*l.config.PollInterval:
-		l.poller.sleep(min(timeout, l.now+l.config.PollInterval-now))
+	case l.timedPoller.isPolling(now) && !l.inbox.hasInput.Load():
+		l.poller.sleep(min(timeout, l.now+l.timedPoller.Interval-now))
 	case timeout <= 0 || !l.inbox.trySleep():
 	case now < nextReadAt:
 		l.poller.wait(min(timeout, nextReadAt-now), false)

@@ -152,6 +152,9 @@ func (n *node) startLoops() error {
 		loopCount, config.Intake = n.config.getCacheThreadCount(), batching.CacheIntake
 		config.PoolBytes, _ = n.config.getPoolBytes()
 	}
+	if n.config.Role == wire.NodeRole_NODE_ROLE_STORE || n.config.Role == wire.NodeRole_NODE_ROLE_WITNESS {
+		config.Polling = busyPolling
+	}
 	if n.config.isProxy() { // It dials as a client does.
 		config.Address, config.IsClientOnly, config.Intake = "", true, batching.CacheIntake
 		loopCount = cmp.Or(n.config.Proxy.ThreadCount, proxy.GetDefaultLoopCount())

@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"runtime"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
@@ -16,6 +17,9 @@ const (
 	// Each loop of a cache has about 2 MiB of buffers that no budget covers.
 	memoryBytesPerThread = 32 << 20
 )
+
+// busyPolling is for stores and witnesses. It starts where most polls find input.
+var busyPolling = transport.TimedPolling{Interval: 200 * time.Microsecond, MaxInputGap: 500 * time.Microsecond}
 
 // getCacheThreadCount returns the number of a cache's loops. The default leaves half of the machine to the kernel,
 // which needs as much CPU for a cache's packets as the cache does, or half of the process's CPUs to its store.
