@@ -66,6 +66,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [A cache in its store's process](colocation.md)
 - [Doubling the main job's rate](request-path.md)
 - [Where the main job's time goes](time-budget.md)
+- [Waking fewer threads](wake-ups.md)
 - [Garbage collection pacing](gc-pacing.md)
 - [The periodic spikes were garbage collections](garbage.md)
 - [The cache's request path](cache-request-path.md)
@@ -330,6 +331,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Replayed ClientHellos kept nodes from connecting](bugs/replayed-client-hello.md)
 - [Large replies queued without a bound on their delay](bugs/reply-queues.md)
 - [More requests took a node past its memory](bugs/request-paths-exceed-memory.md)
+- [Two pinned loops that swapped threads lost a CPU](bugs/swapped-loop-threads.md)
 - [A restarted cell waited for its drained witnesses](bugs/restart-waits-for-drained-witnesses.md)
 - [A restore into an emptied cluster repeated versions](bugs/restore-into-emptied-cluster.md)
 - [Restores and backups misjudged their target](bugs/restore-repetition-and-cluster-checks.md)

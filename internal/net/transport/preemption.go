@@ -3,7 +3,7 @@ package transport
 import (
 	"errors"
 	"runtime"
-	"slices"
+	"sync/atomic"
 	"time"
 	_ "unsafe" // for go:linkname
 
@@ -28,18 +28,23 @@ const (
 //go:linkname yieldToLocalQueue runtime.goyield
 func yieldToLocalQueue()
 
-// pinnedThread is the thread of a pinned loop. It belongs to that loop.
+// pinnedThread is the thread of a pinned loop. It belongs to that loop, except for id.
 type pinnedThread struct {
 	others *backgroundThreads
 	pin    Pin
-	id     int
+	// id is 0 from when another loop takes the thread until this one has a new thread. others.mutex guards changes.
+	id atomic.Int64
 	// isNew is set until the thread has resumed the loop once.
 	isNew bool
 }
 
-// adopt makes the current thread, which is locked, that of the loop.
+// adopt makes the current thread, which is locked, that of the loop. It requires others.mutex.
 func (t *pinnedThread) adopt() error {
-	t.id = unix.Gettid()
+	id := int64(unix.Gettid())
+	for _, other := range t.others.loopThreads {
+		other.id.CompareAndSwap(id, 0)
+	}
+	t.id.Store(id)
 	return errors.Join(cpuset.PinThread(t.pin.CPUs...), cpuset.SetTimeSlice(loopTimeSlice))
 }
 
@@ -54,7 +59,7 @@ func (l *Loop) avoidPreemption() {
 	yieldToLocalQueue()
 	runtime.LockOSThread()
 	wasNew := t.isNew
-	t.isNew = unix.Gettid() != t.id
+	t.isNew = int64(unix.Gettid()) != t.id.Load()
 	if t.isNew {
 		if wasNew {
 			l.yieldedAt += threadChangePenalty
@@ -65,12 +70,12 @@ func (l *Loop) avoidPreemption() {
 	}
 }
 
-// replace adopts the current thread, and makes the old one a background thread.
-func (t *pinnedThread) replace() error {
+// replace adopts the current thread, and makes the old one a background thread unless another loop has taken it.
+func (t *pinnedThread) replace() (err error) {
 	t.others.mutex.Lock()
 	defer t.others.mutex.Unlock()
-	oldID := t.id
-	err := errors.Join(t.others.addThread(oldID), t.adopt())
-	t.others.loopThreadIDs[slices.Index(t.others.loopThreadIDs, oldID)] = t.id
-	return err
+	if oldID := t.id.Load(); oldID != 0 {
+		err = t.others.addThread(int(oldID))
+	}
+	return errors.Join(err, t.adopt())
 }

@@ -53,7 +53,7 @@ func PinLoops(pins []Pin) error {
 			runtime.LockOSThread() // The thread ends with the loop.
 			thread := &pinnedThread{others: threads, pin: pin}
 			err = cmp.Or(err, thread.adopt())
-			threads.loopThreadIDs = append(threads.loopThreadIDs, thread.id)
+			threads.loopThreads = append(threads.loopThreads, thread)
 			pin.Loop.thread, pin.Loop.poller.hasOwnThread = thread, true
 			if pin.MayReserve {
 				pin.Loop.reservation = &reservation{cpus: pin.CPUs}
@@ -64,16 +64,23 @@ func PinLoops(pins []Pin) error {
 			threads.niceness = backgroundNiceness
 		}
 	}
-	return cmp.Or(err, cpuset.LowerPriority(threads.niceness, backgroundTimeSlice, threads.loopThreadIDs))
+	return cmp.Or(err, cpuset.LowerPriority(threads.niceness, backgroundTimeSlice, threads.listLoopThreadIDs()))
 }
 
 // backgroundThreads are those of the process that run no pinned loop.
 type backgroundThreads struct {
-	mutex         sync.Mutex
-	cpus          []int
-	niceness      int
-	loopThreadIDs []int
-	reservations  []*reservation
+	mutex        sync.Mutex
+	cpus         []int
+	niceness     int
+	loopThreads  []*pinnedThread
+	reservations []*reservation
+}
+
+func (b *backgroundThreads) listLoopThreadIDs() (ids []int) {
+	for _, thread := range b.loopThreads {
+		ids = append(ids, int(thread.id.Load()))
+	}
+	return ids
 }
 
 // listFreeCPUs returns the CPUs that no loop has reserved.
@@ -93,7 +100,7 @@ func (b *backgroundThreads) updateAffinity() error {
 	return cpuset.ForEachThread(nil, func(threadID int) error {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if slices.Contains(b.loopThreadIDs, threadID) {
+		if slices.Contains(b.listLoopThreadIDs(), threadID) {
 			return nil
 		}
 		return cpuset.SetThreadCPUs(threadID, b.listFreeCPUs())

@@ -123,3 +123,31 @@ func TestLoopKeepsItsCPUsWhenItChangesThreads(t *testing.T) {
 		return isReleased
 	}, time.Minute, time.Millisecond)
 }
+
+func TestLoopKeepsItsCPUsOnTheFormerThreadOfAnother(t *testing.T) {
+	cpus, err := cpuset.GetAllowed()
+	require.NoError(t, err)
+	if len(cpus) < 2 {
+		t.Skip("needs 2 CPUs")
+	}
+	others := &backgroundThreads{cpus: cpus}
+	first, second := &pinnedThread{others: others, pin: Pin{CPUs: cpus[:1]}}, &pinnedThread{others: others, pin: Pin{CPUs: cpus[1:2]}}
+	others.loopThreads = []*pinnedThread{first, second}
+	threads := [...]*Loop{startLoop(t, LoopConfig{}), startLoop(t, LoopConfig{})}
+	resumeOn := func(index int, resumed *pinnedThread) {
+		threads[index].Run(func() {
+			runtime.LockOSThread()
+			assert.NoError(t, resumed.replace())
+		})
+	}
+	resumeOn(0, first)
+	resumeOn(1, second)
+	resumeOn(1, first)
+	resumeOn(0, second)
+	for index, expected := range [][]int{second.pin.CPUs, first.pin.CPUs} {
+		threads[index].Run(func() {
+			allowed, _ := cpuset.GetAllowed()
+			assert.Equal(t, expected, allowed)
+		})
+	}
+}
