@@ -65,7 +65,7 @@ func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 // leader. The attempts in between learn of a new leader or cell.
 func (o *operation) tryForwardWithinCell(keyHash uint64) bool {
 	router := o.worker.router
-	if o.retryCount%2 == 0 || o.hopCount >= maxHopCount || o.target == nil || o.target.cell != router.cell || !o.target.isCutOff(minLeaderOutage) {
+	if o.retryCount%2 == 0 || o.hopCount >= maxHopCount || o.target == nil || o.target.cell != router.cell || !o.target.isUnreachable(minLeaderOutage) {
 		return false
 	}
 	cache := router.pickNextCache(keyHash)

@@ -105,8 +105,8 @@ func (s *rangeState) pickLeader() *storeClient {
 	return s.pickReplica(s.leaderIndex, func(store *storeClient) bool { return store.peer.CheckResponsiveness() })
 }
 
-// isCutOff reports whether the leader that the route names, or most of the replicas, have not answered for minOutage.
-func (s *rangeState) isCutOff(minOutage time.Duration) bool {
+// isUnreachable reports whether the leader that the route names, or most of the replicas, have not answered for minOutage.
+func (s *rangeState) isUnreachable(minOutage time.Duration) bool {
 	count := 0
 	for _, store := range s.replicas {
 		if store.peer.GetOutage() >= minOutage {
