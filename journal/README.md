@@ -118,6 +118,8 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Import](import.md)
 - [Backup, restore and salvage](backup.md)
 - [Backups that cost what has changed](incremental-backups.md)
+- [Backups and restores of a fleet](fleet-backups.md)
+- [The keys of a lost cell](lost-cells.md)
 - [An exact salvage](exact-salvage.md)
 - [Status without a controller, drain orders, and the removal of a cell](operations-in-outages.md)
 - [Rolling upgrades, and cluster-wide settings](rolling-upgrades.md)
@@ -174,6 +176,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A hung backup directory blocks other backups and delays a store's exit](bugs/backup-hung-directory.md)
 - [The garbage records of one key came from several moments of a backup](bugs/backup-keeps-acknowledged-garbage.md)
 - [A power loss removed backups whose URL needed two new directories](bugs/backup-new-directories-not-durable.md)
+- [The previous release's backup and salvage lost the new records](bugs/old-commands-lose-records.md)
 - [An incremental backup built on damaged files](bugs/backup-on-damaged-base.md)
 - [An unreadable sector in the log or the manifest was a crash loop](bugs/bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bugs/bad-sector.md)

@@ -63,6 +63,8 @@ of restored objects. The command now reads the stored records.
 
 ## Designed, and not built
 
+*[Fleet backups](fleet-backups.md) and [lost cells](lost-cells.md) say what was built of this later.*
+
 - **A manifest per range.** The exporting store writes the parts of a span to an index file. A request names the previous index files, so an unchanged range costs one call.
   The root lists one index per cell, and claims and revocations stay on the root. Data files go below their index's directory, so pruning lists one span at a time.
 - **A job per cell.** A worker per cell holds only that cell's index entries. The controller is the wrong host, because it would have to store the S3 credentials.

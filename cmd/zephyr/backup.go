@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,7 +65,7 @@ Each store writes its own files, so all stores and this command must reach the U
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore --from URL",
-		Short: "Load a backup into a new cluster, or one bucket into a live one",
+		Short: "Load a backup into a new cluster, or a bucket or a lost cell into a live one",
 		Long: `Load the newest backup into a cluster of any shape that has never had an object. All files
 are verified before anything is loaded. Objects keep their versions, and new ones get versions that
 the old cluster never issued. Repeat the command to complete an interrupted run, even if
@@ -73,7 +74,11 @@ there is a newer backup by then, and keep clients away until it has succeeded.
 With --bucket, load only that bucket into a cluster that may be serving. The target bucket
 must be empty, the objects get new versions, and no write of a client is overwritten.
 Entries of the garbage queue that name the bytes of those objects are removed. Repeat an
-interrupted run with --resume and the --number that it has printed.` + backupURLHelp,
+interrupted run with --resume and the --number that it has printed.
+
+With --cell, give the keys of a cell that "zephyr remove --cell" has declared lost to the
+other cells, for good. They serve nothing until their objects are loaded. Repeat the command
+to complete an interrupted run. With --empty in place of --from, they start without objects.` + backupURLHelp,
 		Args: cobra.NoArgs,
 	}
 	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
@@ -84,22 +89,44 @@ interrupted run with --resume and the --number that it has printed.` + backupURL
 	flags.Uint32Var(&options.Number, "number", 0, "restore this backup instead of the newest")
 	flags.BoolVar(&options.AllowsGaps, "allow-partial", false, "accept a backup that lacks some spans of keys, or has them only from an earlier backup")
 	flags.BoolVar(&options.IsVerificationOnly, "verify-only", false, "check all files of the backup, without a cluster")
-	bucketOptions := addBucketFlags(command)
+	bucketOptions, mode := addBucketFlags(command), addRestoreModeFlags(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := checkBucketFlags(command); err != nil {
 			return err
 		}
-		files, _, err := openBackups(command, "from")
-		if err != nil {
-			return err
+		if mode.isEmpty && mode.lostCell == 0 {
+			return newUsageError("--empty needs --cell")
+		}
+		var files repository.Repository
+		var err error
+		if !mode.isEmpty && !mode.isAbandoned {
+			if files, options.Location, err = openBackups(command, "from"); err != nil {
+				return err
+			}
 		}
 		options.Admin, options.Progress = endpoint.admin, command.ErrOrStderr()
 		if options.Loader, err = importer.Connect(endpoint.admin, endpoint.certificateDirectory, endpoint.timeout); err != nil {
 			return err
 		}
 		defer options.Loader.Close()
-		if flags.Changed("bucket") {
+		switch {
+		case mode.isAbandoned:
+			rangeCount, err := backupclient.AbandonRestore(command.Context(), options.Loader)
+			if err != nil {
+				return err
+			} else if endpoint.isJSON {
+				return printJSON(command.OutOrStdout(), map[string]int{"range_count": rangeCount})
+			}
+			fmt.Fprintf(command.OutOrStdout(), "ended the restore in %d ranges\n", rangeCount)
+			return nil
+		case mode.lostCell != 0:
+			result, err := backupclient.RestoreCell(command.Context(), files, uint32(min(mode.lostCell, math.MaxUint32)), options)
+			if err != nil {
+				return err
+			}
+			return printCellResult(command, result, endpoint.isJSON)
+		case flags.Changed("bucket"):
 			bucketOptions.RestoreOptions, bucketOptions.Metadata, bucketOptions.Timeout = options, endpoint.metadata, endpoint.timeout
 			result, err := backupclient.RestoreBucket(command.Context(), files, *bucketOptions)
 			if err != nil {

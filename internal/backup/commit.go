@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -27,14 +28,14 @@ var ErrConflict = errors.New("another backup to the same URL has finished meanwh
 //
 // After a success, every later backup therefore builds on this one, and [Prune] is safe.
 func (j *Job) Commit(ctx context.Context) (*zephyrv1.BackupManifest, error) {
-	slices.SortFunc(j.manifest.Parts, compareParts)
-	for _, part := range j.narrowedParts {
-		if err := updateRecordCounts(ctx, j.files, part); err != nil {
-			return nil, j.ExplainFailure(ctx, err)
-		}
+	slices.SortFunc(j.manifest.Segments, func(a, b *zephyrv1.BackupSegment) int { return bytes.Compare(a.StartBound, b.StartBound) })
+	err := j.completeParts(ctx)
+	// The previous release reads no segment, and a single one saves nothing.
+	if err == nil && (len(j.manifest.Segments) == 1 || j.manifest.FormatVersion == formatVersionWithoutRevisions) {
+		err = inlineSegments(ctx, j.files, j.manifest)
 	}
-	if slices.ContainsFunc(j.manifest.Parts, (*zephyrv1.BackupPart).GetMayHaveRevisions) {
-		j.manifest.FormatVersion = formatVersion
+	if err != nil {
+		return nil, j.ExplainFailure(ctx, err)
 	}
 	content, err := proto.Marshal(j.manifest)
 	if err := errors.Join(err, checkManifest(j.manifest)); err != nil {
@@ -58,6 +59,20 @@ func (j *Job) Commit(ctx context.Context) (*zephyrv1.BackupManifest, error) {
 		return nil, fmt.Errorf("%w: backup %d", ErrConflict, c.lastNumber)
 	}
 	return j.manifest, nil
+}
+
+// completeParts sorts the parts, and sets their counts and the format version.
+func (j *Job) completeParts(ctx context.Context) error {
+	slices.SortFunc(j.manifest.Parts, compareParts)
+	for _, part := range j.narrowedParts {
+		if err := updateRecordCounts(ctx, j.files, part); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(j.manifest.Parts, (*zephyrv1.BackupPart).GetMayHaveRevisions) {
+		j.manifest.FormatVersion = formatVersion
+	}
+	return nil
 }
 
 // claimNumber makes name the only manifest that can follow the previous backup, up to the job's number.

@@ -12,6 +12,8 @@
 // a delta file. That works on any replica, whatever files its engine has. A delta holds all changes since
 // its base, so it replaces the previous delta and the patch files.
 //
+// A large backup has a job and a manifest for each segment of a few ranges, which [VisitManifest] reads one at a time.
+//
 // [Job] plans a backup and commits its manifest, [Export] writes one part, and [VisitParts] reads them.
 // FORMAT.md has the layout, and journal/backup.md and journal/incremental-backups.md the alternatives.
 package backup

@@ -58,18 +58,6 @@ func ListFiles(part *zephyrv1.BackupPart) (files []*zephyrv1.BackupFile) {
 	return append(files, part.GetPatches()...)
 }
 
-// checkFiles returns an error unless sizes, a listing of the data directory, has the files of part.
-func checkFiles(part *zephyrv1.BackupPart, sizes map[string]int64) error {
-	for _, file := range ListFiles(part) {
-		if size, exists := sizes[getFileName(file)]; !exists {
-			return fmt.Errorf("backup file %s is missing", getFileName(file))
-		} else if uint64(size) != file.Size {
-			return fmt.Errorf("backup file %s has %d bytes, expected %d", getFileName(file), size, file.Size)
-		}
-	}
-	return nil
-}
-
 var errChecksumMismatch = errors.New("its checksum differs")
 
 // readFile returns the content of a file after comparing it with the checksum in its name. It may use buffer.

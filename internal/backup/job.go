@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,31 +44,57 @@ const (
 // each result to AddPart or Skip. Nothing refers to the new files before Commit, so a job may be
 // abandoned at any time. It is not safe for concurrent use.
 type Job struct {
-	files    repository.Repository
-	location *zephyrv1.BackupLocation
-	// previousNumber is that of the newest backup at the start, or 0.
-	previousNumber uint32
-	// previous has those parts of the previous backup whose files exist.
+	*jobPlan
+	// bounds are all, except in a segment.
+	bounds storage.Span
+	// previous has those parts of the previous backup within bounds whose files exist.
 	previous []*zephyrv1.BackupPart
+	// mutex guards manifest between the segments.
+	mutex    sync.Mutex
 	manifest *zephyrv1.BackupManifest
 	// narrowedParts are the parts of manifest that still have the record counts of a wider previous part.
 	narrowedParts []*zephyrv1.BackupPart
-	// followsUnknownCluster is set if the previous backup has no cluster ID.
-	followsUnknownCluster bool
 	// isOnline is set if the source changes between two requests.
 	isOnline bool
-	mode     Mode
 	// savedCount is the number of the manifest's parts that TakeProgress has returned.
 	savedCount int
-	// verification selects the previous files that an online job has read.
-	verification verificationPolicy
 	// dividedKeys is indexed by the bound before each key.
 	dividedKeys map[string]*dividedKey
 }
 
-// NewJob starts the next backup in files, which stores find at location.
+// jobPlan is what a job shares with its segments. It does not change once the first has started.
+type jobPlan struct {
+	files    repository.Repository
+	location *zephyrv1.BackupLocation
+	mode     Mode
+	// previousNumber is that of the newest backup at the start, or 0. previousManifest is nil unless the job builds on it.
+	previousNumber   uint32
+	previousManifest *zephyrv1.BackupManifest
+	// dataFiles is nil unless there is a previousManifest or any progress.
+	dataFiles *fileTable
+	// progress has the files of earlier attempts, the oldest attempt first.
+	progress []progressFile
+	// followsUnknownCluster is set if the previous backup has no cluster ID.
+	followsUnknownCluster bool
+	// verification selects the previous files that an online job has read.
+	verification verificationPolicy
+}
+
+// NewJob is OpenJob for a job without segments.
 func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1.BackupLocation, mode Mode, now time.Time) (*Job, error) {
-	j := &Job{files: files, location: location, mode: mode, dividedKeys: map[string]*dividedKey{}, manifest: &zephyrv1.BackupManifest{
+	j, err := OpenJob(ctx, files, location, mode, now)
+	if err != nil {
+		return nil, err
+	}
+	return j, j.loadPrevious(ctx)
+}
+
+// Close frees the temporary file of a job with a large repository.
+func (j *Job) Close() { j.dataFiles.close() }
+
+// OpenJob starts the next backup in files, which stores find at location. Its keys are exported by the jobs of [Job.StartSegment].
+func OpenJob(ctx context.Context, files repository.Repository, location *zephyrv1.BackupLocation, mode Mode, now time.Time) (*Job, error) {
+	j := &Job{jobPlan: &jobPlan{files: files, location: location, mode: mode}, bounds: allBounds, dividedKeys: map[string]*dividedKey{}, manifest: &zephyrv1.BackupManifest{
 		FormatVersion: formatVersionWithoutRevisions, StartedAt: timestamppb.New(now), IsPartial: mode == Partial,
 	}}
 	c, err := readCatalog(ctx, files)
@@ -93,12 +119,8 @@ func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1
 	if j.manifest.ClusterId, j.followsUnknownCluster = previous.ClusterId, previous.ClusterId == 0; mode == Full {
 		return j, nil
 	}
-	j.verification.previousStart = previous.StartedAt.AsTime()
-	sizes, err := files.List(ctx, dataDirectory)
-	j.previous = slices.DeleteFunc(previous.Parts, func(part *zephyrv1.BackupPart) bool { return checkFiles(part, sizes) != nil })
-	if err == nil && mode == Partial {
-		err = j.removeDamagedParts(ctx)
-	}
+	j.previousManifest, j.verification.previousStart = previous, previous.StartedAt.AsTime()
+	j.dataFiles, err = listDataFiles(ctx, files)
 	return j, err
 }
 
@@ -123,10 +145,10 @@ func (j *Job) removeDamagedParts(ctx context.Context) error {
 	return err
 }
 
-// Plan returns requests that tile the key space, in key order. None crosses one of boundaries, which
+// Plan returns requests that tile the job's bounds, in key order. None crosses one of boundaries, which
 // are the ranges' as far as they are known.
 func (j *Job) Plan(boundaries [][]byte) (requests []*zephyrv1.ExportPartRequest) {
-	bounds := [][]byte{allBounds.Start, allBounds.End}
+	bounds := [][]byte{j.bounds.Start}
 	for _, boundary := range boundaries {
 		bounds = append(bounds, EncodeBound(boundary))
 	}
@@ -136,6 +158,7 @@ func (j *Job) Plan(boundaries [][]byte) (requests []*zephyrv1.ExportPartRequest)
 		}
 		bounds = append(bounds, span.Start, span.End)
 	}
+	bounds = append(slices.DeleteFunc(bounds, func(bound []byte) bool { return !j.bounds.Contains(bound) }), j.bounds.End)
 	slices.SortFunc(bounds, bytes.Compare)
 	bounds = slices.CompactFunc(bounds, bytes.Equal)
 	for index, end := range bounds[1:] {
@@ -186,9 +209,7 @@ func (j *Job) newRequest(span storage.Span) *zephyrv1.ExportPartRequest {
 
 // selectPrevious returns the previous parts that overlap span.
 func (j *Job) selectPrevious(span storage.Span) []*zephyrv1.BackupPart {
-	first := sort.Search(len(j.previous), func(index int) bool { return bytes.Compare(j.previous[index].EndBound, span.Start) > 0 })
-	end := sort.Search(len(j.previous), func(index int) bool { return bytes.Compare(j.previous[index].StartBound, span.End) >= 0 })
-	return j.previous[first:end]
+	return selectParts(j.previous, span)
 }
 
 // AddPart records the response to request. It returns the request for the remaining keys, or nil.

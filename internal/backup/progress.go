@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // TakeProgress returns the parts that have been added since its last call. It returns nil if there are none,
@@ -29,63 +31,87 @@ func (j *Job) TakeProgress() *zephyrv1.BackupProgress {
 	}}
 }
 
-// WriteProgress stores a result of [Job.TakeProgress] for [Job.Resume].
-func WriteProgress(ctx context.Context, files repository.Repository, progress *zephyrv1.BackupProgress) error {
+// TakeAllProgress is TakeProgress for all parts. Its result makes the job's earlier ones obsolete.
+func (j *Job) TakeAllProgress() *zephyrv1.BackupProgress {
+	j.savedCount = 0
+	return j.TakeProgress()
+}
+
+// WriteProgress stores a result of [Job.TakeProgress] for [Job.Resume], and returns the name of the file.
+func WriteProgress(ctx context.Context, files repository.Repository, progress *zephyrv1.BackupProgress) (name string, _ error) {
 	content, err := proto.Marshal(progress)
 	if err != nil {
-		return err
+		return "", err
 	}
-	return writeFile(ctx, files, formatName(progressDirectory, progress.Manifest.Number, computeChecksum(content)), content)
+	name = formatName(progressDirectory, progress.Manifest.Number, computeChecksum(content))
+	return name, writeFile(ctx, files, name, content)
+}
+
+// progressFile has parts within bounds.
+type progressFile struct {
+	name      string
+	bounds    storage.Span
+	startedAt time.Time
+	clusterID uint64
 }
 
 // Resume makes the job build on the parts that earlier attempts with its number have saved. They are brought up to date like
-// those of a previous backup, so the result has every write that was acknowledged before this job began. It must precede PlanOnline.
-func (j *Job) Resume(ctx context.Context) error {
+// those of a previous backup, so the result has every write that was acknowledged before this job began. It must precede PlanOnline
+// or StartSegment.
+func (j *Job) Resume(ctx context.Context, hasSegments bool) error {
 	if j.mode == Partial {
 		return nil
 	}
-	attempts, err := j.readProgress(ctx)
-	if err != nil || len(attempts) == 0 {
+	number := j.manifest.Number
+	names, err := listProgress(ctx, j.files, number-1, number+1)
+	for index := 0; index < len(names) && err == nil; index++ {
+		var attempt *zephyrv1.BackupManifest
+		if attempt, err = j.readProgress(ctx, names[index]); len(attempt.GetParts()) > 0 {
+			bounds := storage.Span{Start: attempt.Parts[0].StartBound, End: attempt.Parts[len(attempt.Parts)-1].EndBound}
+			j.progress = append(j.progress, progressFile{names[index], bounds, attempt.StartedAt.AsTime(), attempt.ClusterId})
+		}
+	}
+	slices.SortStableFunc(j.progress, func(a, b progressFile) int { return a.startedAt.Compare(b.startedAt) })
+	// The positions of another cluster say nothing about this one.
+	j.progress = slices.DeleteFunc(j.progress, func(file progressFile) bool { return j.SetClusterID(file.clusterID) != nil })
+	if err == nil && len(j.progress) > 0 {
+		j.dataFiles.close()
+		j.dataFiles, err = listDataFiles(ctx, j.files)
+	}
+	if err != nil || hasSegments {
 		return err
 	}
-	sizes, err := j.files.List(ctx, dataDirectory)
-	if err != nil {
-		return err
-	}
+	return j.loadProgress(ctx)
+}
+
+func (j *Job) loadProgress(ctx context.Context) error {
 	isOlder := func(file *zephyrv1.BackupFile) bool { return file.BackupNumber < j.manifest.Number }
-	slices.SortStableFunc(attempts, func(a, b *zephyrv1.BackupManifest) int { return a.StartedAt.AsTime().Compare(b.StartedAt.AsTime()) })
-	for _, attempt := range attempts {
-		// The positions of another cluster say nothing about this one.
-		if err := j.SetClusterID(attempt.ClusterId); err != nil {
+	for _, file := range j.progress {
+		if !file.bounds.Overlaps(j.bounds) {
 			continue
 		}
-		j.replacePrevious(slices.DeleteFunc(attempt.Parts, func(part *zephyrv1.BackupPart) bool {
-			return checkFiles(part, sizes) != nil || j.mode == Full && slices.ContainsFunc(ListFiles(part), isOlder)
+		attempt, err := j.readProgress(ctx, file.name)
+		if err != nil {
+			return err
+		}
+		j.replacePrevious(slices.DeleteFunc(selectParts(attempt.GetParts(), j.bounds), func(part *zephyrv1.BackupPart) bool {
+			return j.dataFiles.lacksFiles(part) || j.mode == Full && slices.ContainsFunc(ListFiles(part), isOlder)
 		}))
 	}
 	return nil
 }
 
-// readProgress omits the damaged files, and those that build on another backup than the job, whose files [Prune] would not keep.
-func (j *Job) readProgress(ctx context.Context) (attempts []*zephyrv1.BackupManifest, _ error) {
-	number := j.manifest.Number
-	names, err := listProgress(ctx, j.files, number-1, number+1)
-	if err != nil {
+// readProgress returns nil for a damaged file, and for one that builds on another backup than the job, whose files [Prune] would not keep.
+func (j *Job) readProgress(ctx context.Context, name string) (*zephyrv1.BackupManifest, error) {
+	content, err := readFile(ctx, j.files, name, nil)
+	if err != nil && !errors.Is(err, errChecksumMismatch) && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	for _, name := range names {
-		content, err := readFile(ctx, j.files, name, nil)
-		if errors.Is(err, errChecksumMismatch) || errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		progress := &zephyrv1.BackupProgress{}
-		if proto.Unmarshal(content, progress) == nil && progress.Manifest != nil && checkManifest(progress.Manifest) == nil && progress.PreviousNumber == j.previousNumber {
-			attempts = append(attempts, progress.Manifest)
-		}
+	progress := &zephyrv1.BackupProgress{}
+	if proto.Unmarshal(content, progress) != nil || progress.Manifest == nil || checkManifest(progress.Manifest) != nil || progress.PreviousNumber != j.previousNumber {
+		progress.Manifest = nil
 	}
-	return attempts, nil
+	return progress.Manifest, nil
 }
 
 // replacePrevious substitutes parts, which are disjoint, for the previous parts that they overlap.

@@ -10,7 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 )
 
-const maxConcurrentDeletes = 16
+const maxConcurrentDeletes, maxPendingDeletes = 16, 4096
 
 // Prune deletes what failed attempts have left since the backup before newest, which Commit has returned.
 // Unless keepCount is 0, it also deletes all but that many of the backups up to newest, and the files
@@ -47,22 +47,47 @@ func Prune(ctx context.Context, files repository.Repository, newest *zephyrv1.Ba
 	if err := deleteFiles(ctx, files, append(obsoleteNames, progressNames...)); err != nil {
 		return err
 	}
-	sizes, err := files.List(ctx, dataDirectory)
+	dataFiles, err := listDataFiles(ctx, files)
 	if err != nil {
 		return err
 	}
-	for _, part := range slices.Concat(oldest.GetParts(), newest.Parts) {
-		for _, file := range ListFiles(part) {
-			delete(sizes, getFileName(file))
+	defer dataFiles.close()
+	for _, manifest := range []*zephyrv1.BackupManifest{oldest, newest} {
+		if err := markFiles(ctx, files, manifest, dataFiles); err != nil {
+			return err
 		}
 	}
 	var unusedNames []string
-	for name := range sizes {
+	err = dataFiles.visitUnmarked(func(name string) (err error) {
 		if number := getBackupNumber(name); number > previousNumber && number <= newest.Number || number != 0 && number <= oldest.GetNumber() {
 			unusedNames = append(unusedNames, name)
 		}
+		if len(unusedNames) == maxPendingDeletes {
+			unusedNames, err = nil, deleteFiles(ctx, files, unusedNames)
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return deleteFiles(ctx, files, unusedNames)
+}
+
+// markFiles marks the files of manifest, which may be nil.
+func markFiles(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest, dataFiles *fileTable) error {
+	for _, segment := range manifest.GetSegments() {
+		if _, err := dataFiles.findFile(segment.File, true); err != nil {
+			return err
+		}
+	}
+	return VisitManifest(ctx, files, manifest, allBounds, func(part *zephyrv1.BackupPart) error {
+		for _, file := range ListFiles(part) {
+			if _, err := dataFiles.findFile(file, true); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func deleteFiles(ctx context.Context, files repository.Repository, names []string) error {

@@ -199,7 +199,7 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 	default:
 		w.recordUncertainAttempt()
 		if result.Reason == wire.Reason_REASON_RESTORE_INCOMPLETE {
-			w.retryLater(`the range takes no write on a key's versions or attachments until "zephyr restore" has succeeded`)
+			w.retryLater(`the range takes no such write until "zephyr restore" has succeeded`)
 		} else {
 			w.retryLater("an earlier attempt is still in flight, or the range is being upgraded")
 		}

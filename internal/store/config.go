@@ -13,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
+	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/datadir"
@@ -69,6 +70,8 @@ type Config struct {
 	BackupPartBytes int
 	// OpenBackupRepository defaults to repository.Open.
 	OpenBackupRepository repository.OpenFunc
+	// Credentials are those of the node, with which it loads a backup into its ranges. They are nil without TLS.
+	Credentials *certs.Credentials
 	// DeadTimeout is how long a replica that waits for evidence may keep the store from being ready.
 	DeadTimeout time.Duration
 	// AbsenceDelay is the silence after which a leader records a voter as absent, so that later

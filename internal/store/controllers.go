@@ -25,6 +25,8 @@ type controllerHost struct {
 	hosted []*hostedController
 	// epochs may be nil, and ahead of the identity. No controller of an earlier epoch is hosted.
 	epochs *wire.SystemEpochs
+	// hasHeardController is set once a controller has answered a heartbeat of this process.
+	hasHeardController bool
 	// redirectedCaches collects StoreReport.redirected_cache_addresses.
 	redirectedCaches queue.Unique[string]
 }
@@ -53,6 +55,7 @@ func (h *controllerHost) start(l *leadership) {
 	hosted := &hostedController{host: h, leader: l, cell: keys.GetSystemCell(d.StartKey)}
 	term := systemrange.Term{
 		Cell: hosted.cell, Number: l.GetTerm(), Host: h.self, Range: hosted, JoinAddresses: h.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
+		IsAfterBoot: !h.hasHeardController,
 	}
 	h.workers.MustRun("read a system range", func() error {
 		source, err := h.machine.NewReader(apply.GetSpan(d))

@@ -53,6 +53,7 @@ func (r *localReplica) ReportRefusal(replicaID uint32) {
 }
 
 func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
+	s.controllers.hasHeardController = true
 	s.publishClusterVersion()
 	s.learnEpochs(response.SystemEpochs)
 	if response.IsRetired {

@@ -88,6 +88,8 @@ func (s *Store) handleImport(c call, l *leadership, load *wire.Import) {
 	switch d := l.replica.GetDescriptor(); {
 	case load.GetGeneration() != d.Generation || d.FrozenFor != nil:
 		s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
+	case load.OpensRange:
+		l.execute(l.OpenRange(c))
 	case load.MarkedSpan != nil && (load.Files != nil || len(load.Records) > 0):
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "an import with marked_span must have neither records nor files")
 	case load.Files != nil:

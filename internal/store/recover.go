@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
@@ -82,6 +83,39 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 		s.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.GetApplied())
 		s.forgetReplica(r, replica.RangeTombstone)
 		route := s.addReplica(recovered, nil, recovery.VoteConstraint{IsAdmitted: true}).GetRoute()
+		c.Reply(&wire.Message{Body: &wire.Message_Route{Route: route}})
+	})
+}
+
+// createEmptyRange is recoverRange for keys of a lost cell, of which no replica survives. The request has the range's ID,
+// so the tombstone of a replica that has moved away keeps a repetition from creating it again.
+func (s *Store) createEmptyRange(c call, request *wire.Recover) {
+	d := request.EmptyRange.CloneVT()
+	d.Generation, d.Cell = request.BaseGeneration+routing.RecoveryGenerationGap, request.Cell
+	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
+	routing.AssignVoters(d, request.Stores)
+	switch {
+	case !replica.IsPlacementValid(d, request.Stores, request.Witnesses) || !routing.ContainsMember(request.Stores, s.self.Id) || routing.IsSystem(d):
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "an empty range needs user keys, and %d distinct stores that include the receiver", replica.MinVoterCount)
+		return
+	case s.replicas.isReplaying() || s.replicas.isReserved(d) || len(s.replicas.findOverlapping(d)) > 0 || s.replicas.tombstones[d.RangeId] != 0 ||
+		!s.adoptClusterVersion(clusterversion.GetRangeVersion(d)):
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "the store is replaying, or has or had a replica with the keys of range %d", d.RangeId)
+		return
+	}
+	lastVersion := getRecoveredVersion(&wire.RangeState{Range: &wire.Descriptor{}}, d.Generation, request)
+	created := &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: lastVersion}
+	s.replicas.reserve(d)
+	s.workers.MustRun("create an empty range", func() error {
+		batch := s.machine.NewBatch()
+		batch.CreateRange(created)
+		if err := batch.Commit(); err != nil {
+			return err
+		}
+		return s.machine.FlushGeneration() // no log entry would repeat this after a crash
+	}, func() {
+		s.replicas.endReservation(d)
+		route := s.addReplica(created, nil, recovery.VoteConstraint{IsAdmitted: true}).GetRoute()
 		c.Reply(&wire.Message{Body: &wire.Message_Route{Route: route}})
 	})
 }

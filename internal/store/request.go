@@ -38,10 +38,14 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 		s.handleSnapshotOffer(c, operation.OfferSnapshot)
 	case *wire.StoreRequest_SnapshotChunk:
 		s.receiver.HandleChunk(c, operation.SnapshotChunk)
+	case *wire.StoreRequest_LoadParts:
+		s.restorer.HandleRequest(c, operation.LoadParts)
 	case *wire.StoreRequest_UploadChunk:
 		s.uploads.HandleChunk(c, request.RangeId, operation.UploadChunk)
 	default:
-		if r := s.replicas.get(request.RangeId); r != nil && !r.IsStopped() {
+		if request.GetRecover().GetEmptyRange() != nil {
+			s.createEmptyRange(c, request.GetRecover())
+		} else if r := s.replicas.get(request.RangeId); r != nil && !r.IsStopped() {
 			s.handleReplicaRequest(c, r, request)
 		} else {
 			s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, request.RangeId)

@@ -67,6 +67,7 @@ func (s *Store) halt() {
 	s.replicas.changed.CancelWaiters()
 	s.link.Close()
 	s.exporter.Close()
+	s.restorer.Close()
 	s.announcer.Close()
 	s.calls.Close()
 	s.recovery.Close()

@@ -112,7 +112,7 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
 			continue
 		}
-		if write.Arguments != nil && isBeingRestored(l.replica.GetState()) && writeop.Decode(write).GetCost().ReadsDependentRecords() {
+		if d.RestoringCell != 0 || write.Arguments != nil && isBeingRestored(l.replica.GetState()) && writeop.Decode(write).GetCost().ReadsDependentRecords() {
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE, Reason: wire.Reason_REASON_RESTORE_INCOMPLETE}
 			continue
 		}

@@ -84,7 +84,7 @@ func TestAttachmentsSurviveBackupsAndRestores(t *testing.T) {
 	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy").requireSuccess(t), "restored 4 attachments\nleft out 3")
 	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips").requireSuccess(t), "restored 7 attachments\nremoved 3 entries")
 	require.Equal(t, expected, listAttachmentNames(t, restored, all))
-	target.runClientCommand("restore", "--from", url, "--number", "1", "--bucket", "clips").requireFailure(t, 1, "has no object")
+	target.runClientCommand("restore", "--from", url, "--number", "1", "--bucket", "clips", "--resume").requireFailure(t, 1, "has no object")
 	require.Equal(t, expected, listAttachmentNames(t, restored, all), "the object of z has the location of an attachment in backup 1")
 	target.waitUntilVerified()
 }

@@ -20,7 +20,7 @@ var backupMutants = []mutant{
 	{"late-manifest-counts", backupPackage, replace("backup", "slices.Contains(c.revoked, name)", "false")},
 	{"revoked-backup-succeeds", backupPackage, replace("backup", "c.lastNumber > j.manifest.Number", "false")},
 	{"backup-skips-its-predecessor", backupPackage, replace("backup", "c.manifests, j.previousNumber", "c.manifests, j.manifest.Number")},
-	{"prune-ignores-oldest-backup", backupPackage, replace("backup", "oldest.GetParts(), ", "")},
+	{"prune-ignores-oldest-backup", backupPackage, replace("backup", "{oldest, newest}", "{newest}")},
 	{"patch-since-later-position", exporterPackage, replace("store/exporter", "m.position <= part.Position && ", "")},
 	{"patch-across-recovery", exporterPackage, replace("backup", "routing.CountRecoveries(previous.Generation) == ", "routing.CountRecoveries(previous.Generation) <= ")},
 	{"prune-trusts-newer-files", exporterPackage, replace("backup", "policy.trustedNumber = policy.numbers[0]", "policy.trustedNumber = j.previousNumber")},

@@ -211,7 +211,9 @@ func (c *Cluster) FindNode(id uint32) *Node {
 // ListRoutes returns the contents of Ranges in key order.
 func (c *Cluster) ListRoutes() (routes []*wire.Route) {
 	c.Ranges.Ascend(nil, func(route *wire.Route) bool {
-		routes = append(routes, route)
+		if !routing.IsSystem(route.Range) || len(c.GetNodes(route.Range.Cell, RoleStore)) > 0 { // A script may have destroyed a replaced cell.
+			routes = append(routes, route)
+		}
 		return true
 	})
 	return routes

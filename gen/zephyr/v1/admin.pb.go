@@ -990,8 +990,10 @@ type ListRangesRequest struct {
 	// Answer with incomplete_cells, not with an error, if a controller does not answer.
 	AllowPartial bool `protobuf:"varint,2,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	// If bucket is set, return only the range that holds this key. An empty key is the bucket's start.
-	Bucket        string `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Bucket string `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key    string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// If set, list one page from the range that has this storage key, and no unreported_spans. A cluster of version 4 may list all.
+	StartKey      []byte `protobuf:"bytes,5,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1056,13 @@ func (x *ListRangesRequest) GetKey() string {
 	return ""
 }
 
+func (x *ListRangesRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
 type ListRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
@@ -1062,8 +1071,10 @@ type ListRangesResponse struct {
 	// With allow_partial: the spans of user keys that no listed range covers. They have only bounds,
 	// and the state "unreported".
 	UnreportedSpans []*RangeStatus `protobuf:"bytes,3,rep,name=unreported_spans,json=unreportedSpans,proto3" json:"unreported_spans,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The start_key of the next page, or empty.
+	NextKey       []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRangesResponse) Reset() {
@@ -1113,6 +1124,13 @@ func (x *ListRangesResponse) GetIncompleteCells() []*IncompleteCell {
 func (x *ListRangesResponse) GetUnreportedSpans() []*RangeStatus {
 	if x != nil {
 		return x.UnreportedSpans
+	}
+	return nil
+}
+
+func (x *ListRangesResponse) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
 	}
 	return nil
 }
@@ -1196,7 +1214,10 @@ type RangeStatus struct {
 	IsLoadUnknown bool `protobuf:"varint,16,opt,name=is_load_unknown,json=isLoadUnknown,proto3" json:"is_load_unknown,omitempty"`
 	// The buckets that cause at least a tenth of the rates, the busiest first, estimated from the leader's sample.
 	// Empty if the leader or the controller has version 4.
-	BusyBuckets   []string `protobuf:"bytes,200,rep,name=busy_buckets,json=busyBuckets,proto3" json:"busy_buckets,omitempty"`
+	BusyBuckets []string `protobuf:"bytes,200,rep,name=busy_buckets,json=busyBuckets,proto3" json:"busy_buckets,omitempty"`
+	// Unless it is 0, the range serves nothing until "zephyr restore" has loaded the keys of this lost cell. A range that
+	// is otherwise healthy then has the state "restoring".
+	RestoringCell uint32 `protobuf:"varint,180,opt,name=restoring_cell,json=restoringCell,proto3" json:"restoring_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1348,6 +1369,13 @@ func (x *RangeStatus) GetBusyBuckets() []string {
 		return x.BusyBuckets
 	}
 	return nil
+}
+
+func (x *RangeStatus) GetRestoringCell() uint32 {
+	if x != nil {
+		return x.RestoringCell
+	}
+	return 0
 }
 
 type SplitRequest struct {
@@ -1746,6 +1774,86 @@ func (x *RemoveResponse) GetRetirementError() string {
 	return ""
 }
 
+type ReplaceCellRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceCellRequest) Reset() {
+	*x = ReplaceCellRequest{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceCellRequest) ProtoMessage() {}
+
+func (x *ReplaceCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceCellRequest.ProtoReflect.Descriptor instead.
+func (*ReplaceCellRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReplaceCellRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+type ReplaceCellResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceCellResponse) Reset() {
+	*x = ReplaceCellResponse{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceCellResponse) ProtoMessage() {}
+
+func (x *ReplaceCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceCellResponse.ProtoReflect.Descriptor instead.
+func (*ReplaceCellResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
 type VerifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -1756,7 +1864,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1876,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1889,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyRequest) GetCell() uint32 {
@@ -1811,7 +1919,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1931,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1944,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerifyResponse) GetIsConsistent() bool {
@@ -1873,7 +1981,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1993,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2006,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -1943,7 +2051,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2063,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2076,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverRequest) GetCell() uint32 {
@@ -2011,7 +2119,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2131,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2144,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverResponse) GetDescription() string {
@@ -2062,7 +2170,7 @@ func (x *RecoverResponse) GetPlanId() string {
 
 type LocateKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In storage encoding.
+	// In storage encoding. If it is empty, the response has only the cluster ID.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The highest cluster version that the importer's release supports. 0 means 4.
 	ReleaseVersion uint32 `protobuf:"varint,2,opt,name=release_version,json=releaseVersion,proto3" json:"release_version,omitempty"`
@@ -2072,7 +2180,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2192,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2205,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LocateKeyRequest) GetKey() []byte {
@@ -2127,7 +2235,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2247,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2260,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LocateKeyResponse) GetClusterId() uint64 {
@@ -2283,19 +2391,21 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x03 \x01(\x04R\arangeId\x12 \n" +
-	"\vdescription\x18\x04 \x01(\tR\vdescription\"\x89\x01\n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\"\xa6\x01\n" +
 	"\x11ListRangesRequest\x12%\n" +
 	"\x0einclude_system\x18\x01 \x01(\bR\rincludeSystem\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\tR\x06bucket\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"\xcd\x01\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x1b\n" +
+	"\tstart_key\x18\x05 \x01(\fR\bstartKey\"\xe8\x01\n" +
 	"\x12ListRangesResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.zephyr.v1.RangeStatusR\x06ranges\x12D\n" +
 	"\x10incomplete_cells\x18\x02 \x03(\v2\x19.zephyr.v1.IncompleteCellR\x0fincompleteCells\x12A\n" +
-	"\x10unreported_spans\x18\x03 \x03(\v2\x16.zephyr.v1.RangeStatusR\x0funreportedSpans\":\n" +
+	"\x10unreported_spans\x18\x03 \x03(\v2\x16.zephyr.v1.RangeStatusR\x0funreportedSpans\x12\x19\n" +
+	"\bnext_key\x18\x04 \x01(\fR\anextKey\":\n" +
 	"\x0eIncompleteCell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\x84\x04\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xac\x04\n" +
 	"\vRangeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1b\n" +
@@ -2318,7 +2428,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"down_nodes\x18\x0e \x03(\tR\tdownNodes\x12\x14\n" +
 	"\x05state\x18\x0f \x01(\tR\x05state\x12&\n" +
 	"\x0fis_load_unknown\x18\x10 \x01(\bR\risLoadUnknown\x12\"\n" +
-	"\fbusy_buckets\x18\xc8\x01 \x03(\tR\vbusyBuckets\"i\n" +
+	"\fbusy_buckets\x18\xc8\x01 \x03(\tR\vbusyBuckets\x12&\n" +
+	"\x0erestoring_cell\x18\xb4\x01 \x01(\rR\rrestoringCell\"i\n" +
 	"\fSplitRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -2348,7 +2459,10 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0eRemoveResponse\x12'\n" +
 	"\x0finformed_stores\x18\x01 \x03(\tR\x0einformedStores\x12+\n" +
 	"\x11uninformed_stores\x18\x02 \x03(\tR\x10uninformedStores\x12)\n" +
-	"\x10retirement_error\x18\x03 \x01(\tR\x0fretirementError\">\n" +
+	"\x10retirement_error\x18\x03 \x01(\tR\x0fretirementError\"(\n" +
+	"\x12ReplaceCellRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"\x15\n" +
+	"\x13ReplaceCellResponse\">\n" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\"\x86\x01\n" +
@@ -2379,7 +2493,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x1b\n" +
 	"\tleader_id\x18\x03 \x01(\rR\bleaderId\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress2\xaf\t\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress2\xfd\t\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.zephyr.v1.GetStatusRequest\x1a\x1c.zephyr.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -2391,7 +2505,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x06Verify\x12\x18.zephyr.v1.VerifyRequest\x1a\x19.zephyr.v1.VerifyResponse\x12I\n" +
 	"\n" +
 	"ExportPart\x12\x1c.zephyr.v1.ExportPartRequest\x1a\x1d.zephyr.v1.ExportPartResponse\x12@\n" +
-	"\aRecover\x12\x19.zephyr.v1.RecoverRequest\x1a\x1a.zephyr.v1.RecoverResponse\x12F\n" +
+	"\aRecover\x12\x19.zephyr.v1.RecoverRequest\x1a\x1a.zephyr.v1.RecoverResponse\x12L\n" +
+	"\vReplaceCell\x12\x1d.zephyr.v1.ReplaceCellRequest\x1a\x1e.zephyr.v1.ReplaceCellResponse\x12F\n" +
 	"\tLocateKey\x12\x1b.zephyr.v1.LocateKeyRequest\x1a\x1c.zephyr.v1.LocateKeyResponse\x12[\n" +
 	"\x10GetUpgradeStatus\x12\".zephyr.v1.GetUpgradeStatusRequest\x1a#.zephyr.v1.GetUpgradeStatusResponse\x12X\n" +
 	"\x0fFinalizeUpgrade\x12!.zephyr.v1.FinalizeUpgradeRequest\x1a\".zephyr.v1.FinalizeUpgradeResponse\x12O\n" +
@@ -2413,7 +2528,7 @@ func file_zephyr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_admin_proto_rawDescData
 }
 
-var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: zephyr.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: zephyr.v1.GetStatusResponse
@@ -2434,31 +2549,33 @@ var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*DrainResponse)(nil),            // 16: zephyr.v1.DrainResponse
 	(*RemoveRequest)(nil),            // 17: zephyr.v1.RemoveRequest
 	(*RemoveResponse)(nil),           // 18: zephyr.v1.RemoveResponse
-	(*VerifyRequest)(nil),            // 19: zephyr.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 20: zephyr.v1.VerifyResponse
-	(*ReplicaChecksum)(nil),          // 21: zephyr.v1.ReplicaChecksum
-	(*RecoverRequest)(nil),           // 22: zephyr.v1.RecoverRequest
-	(*RecoverResponse)(nil),          // 23: zephyr.v1.RecoverResponse
-	(*LocateKeyRequest)(nil),         // 24: zephyr.v1.LocateKeyRequest
-	(*LocateKeyResponse)(nil),        // 25: zephyr.v1.LocateKeyResponse
-	(*MaintenanceStatus)(nil),        // 26: zephyr.v1.MaintenanceStatus
-	(*Release)(nil),                  // 27: zephyr.v1.Release
-	(*MaintenanceRequest)(nil),       // 28: zephyr.v1.MaintenanceRequest
-	(*ExportPartRequest)(nil),        // 29: zephyr.v1.ExportPartRequest
-	(*GetUpgradeStatusRequest)(nil),  // 30: zephyr.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),   // 31: zephyr.v1.FinalizeUpgradeRequest
-	(*ListSettingsRequest)(nil),      // 32: zephyr.v1.ListSettingsRequest
-	(*ChangeSettingRequest)(nil),     // 33: zephyr.v1.ChangeSettingRequest
-	(*ListLimitsRequest)(nil),        // 34: zephyr.v1.ListLimitsRequest
-	(*ChangeLimitRequest)(nil),       // 35: zephyr.v1.ChangeLimitRequest
-	(*MaintenanceResponse)(nil),      // 36: zephyr.v1.MaintenanceResponse
-	(*ExportPartResponse)(nil),       // 37: zephyr.v1.ExportPartResponse
-	(*GetUpgradeStatusResponse)(nil), // 38: zephyr.v1.GetUpgradeStatusResponse
-	(*FinalizeUpgradeResponse)(nil),  // 39: zephyr.v1.FinalizeUpgradeResponse
-	(*ListSettingsResponse)(nil),     // 40: zephyr.v1.ListSettingsResponse
-	(*ChangeSettingResponse)(nil),    // 41: zephyr.v1.ChangeSettingResponse
-	(*ListLimitsResponse)(nil),       // 42: zephyr.v1.ListLimitsResponse
-	(*ChangeLimitResponse)(nil),      // 43: zephyr.v1.ChangeLimitResponse
+	(*ReplaceCellRequest)(nil),       // 19: zephyr.v1.ReplaceCellRequest
+	(*ReplaceCellResponse)(nil),      // 20: zephyr.v1.ReplaceCellResponse
+	(*VerifyRequest)(nil),            // 21: zephyr.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 22: zephyr.v1.VerifyResponse
+	(*ReplicaChecksum)(nil),          // 23: zephyr.v1.ReplicaChecksum
+	(*RecoverRequest)(nil),           // 24: zephyr.v1.RecoverRequest
+	(*RecoverResponse)(nil),          // 25: zephyr.v1.RecoverResponse
+	(*LocateKeyRequest)(nil),         // 26: zephyr.v1.LocateKeyRequest
+	(*LocateKeyResponse)(nil),        // 27: zephyr.v1.LocateKeyResponse
+	(*MaintenanceStatus)(nil),        // 28: zephyr.v1.MaintenanceStatus
+	(*Release)(nil),                  // 29: zephyr.v1.Release
+	(*MaintenanceRequest)(nil),       // 30: zephyr.v1.MaintenanceRequest
+	(*ExportPartRequest)(nil),        // 31: zephyr.v1.ExportPartRequest
+	(*GetUpgradeStatusRequest)(nil),  // 32: zephyr.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),   // 33: zephyr.v1.FinalizeUpgradeRequest
+	(*ListSettingsRequest)(nil),      // 34: zephyr.v1.ListSettingsRequest
+	(*ChangeSettingRequest)(nil),     // 35: zephyr.v1.ChangeSettingRequest
+	(*ListLimitsRequest)(nil),        // 36: zephyr.v1.ListLimitsRequest
+	(*ChangeLimitRequest)(nil),       // 37: zephyr.v1.ChangeLimitRequest
+	(*MaintenanceResponse)(nil),      // 38: zephyr.v1.MaintenanceResponse
+	(*ExportPartResponse)(nil),       // 39: zephyr.v1.ExportPartResponse
+	(*GetUpgradeStatusResponse)(nil), // 40: zephyr.v1.GetUpgradeStatusResponse
+	(*FinalizeUpgradeResponse)(nil),  // 41: zephyr.v1.FinalizeUpgradeResponse
+	(*ListSettingsResponse)(nil),     // 42: zephyr.v1.ListSettingsResponse
+	(*ChangeSettingResponse)(nil),    // 43: zephyr.v1.ChangeSettingResponse
+	(*ListLimitsResponse)(nil),       // 44: zephyr.v1.ListLimitsResponse
+	(*ChangeLimitResponse)(nil),      // 45: zephyr.v1.ChangeLimitResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
@@ -2467,50 +2584,52 @@ var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	5,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
 	6,  // 4: zephyr.v1.CellStatus.departed_nodes:type_name -> zephyr.v1.NodeStatus
 	4,  // 5: zephyr.v1.CellStatus.critical_domains:type_name -> zephyr.v1.CriticalDomain
-	26, // 6: zephyr.v1.CellStatus.maintenances:type_name -> zephyr.v1.MaintenanceStatus
+	28, // 6: zephyr.v1.CellStatus.maintenances:type_name -> zephyr.v1.MaintenanceStatus
 	3,  // 7: zephyr.v1.CellStatus.change_queue:type_name -> zephyr.v1.ChangeQueueStatus
 	7,  // 8: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
 	7,  // 9: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
 	7,  // 10: zephyr.v1.NodeStatus.keys:type_name -> zephyr.v1.NamedLoad
-	27, // 11: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
+	29, // 11: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
 	12, // 12: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
 	11, // 13: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
 	12, // 14: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
-	21, // 15: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	23, // 15: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
 	0,  // 16: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
 	9,  // 17: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
 	13, // 18: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
 	15, // 19: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
 	17, // 20: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	28, // 21: zephyr.v1.AdminService.Maintenance:input_type -> zephyr.v1.MaintenanceRequest
-	19, // 22: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	29, // 23: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
-	22, // 24: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	24, // 25: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
-	30, // 26: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
-	31, // 27: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
-	32, // 28: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
-	33, // 29: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
-	34, // 30: zephyr.v1.AdminService.ListLimits:input_type -> zephyr.v1.ListLimitsRequest
-	35, // 31: zephyr.v1.AdminService.ChangeLimit:input_type -> zephyr.v1.ChangeLimitRequest
-	1,  // 32: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	10, // 33: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	14, // 34: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	16, // 35: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	18, // 36: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	36, // 37: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
-	20, // 38: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	37, // 39: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	23, // 40: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	25, // 41: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
-	38, // 42: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
-	39, // 43: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
-	40, // 44: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
-	41, // 45: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
-	42, // 46: zephyr.v1.AdminService.ListLimits:output_type -> zephyr.v1.ListLimitsResponse
-	43, // 47: zephyr.v1.AdminService.ChangeLimit:output_type -> zephyr.v1.ChangeLimitResponse
-	32, // [32:48] is the sub-list for method output_type
-	16, // [16:32] is the sub-list for method input_type
+	30, // 21: zephyr.v1.AdminService.Maintenance:input_type -> zephyr.v1.MaintenanceRequest
+	21, // 22: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	31, // 23: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	24, // 24: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	19, // 25: zephyr.v1.AdminService.ReplaceCell:input_type -> zephyr.v1.ReplaceCellRequest
+	26, // 26: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
+	32, // 27: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
+	33, // 28: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
+	34, // 29: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
+	35, // 30: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
+	36, // 31: zephyr.v1.AdminService.ListLimits:input_type -> zephyr.v1.ListLimitsRequest
+	37, // 32: zephyr.v1.AdminService.ChangeLimit:input_type -> zephyr.v1.ChangeLimitRequest
+	1,  // 33: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	10, // 34: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	14, // 35: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	16, // 36: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	18, // 37: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	38, // 38: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
+	22, // 39: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	39, // 40: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	25, // 41: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	20, // 42: zephyr.v1.AdminService.ReplaceCell:output_type -> zephyr.v1.ReplaceCellResponse
+	27, // 43: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	40, // 44: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
+	41, // 45: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
+	42, // 46: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
+	43, // 47: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
+	44, // 48: zephyr.v1.AdminService.ListLimits:output_type -> zephyr.v1.ListLimitsResponse
+	45, // 49: zephyr.v1.AdminService.ChangeLimit:output_type -> zephyr.v1.ChangeLimitResponse
+	33, // [33:50] is the sub-list for method output_type
+	16, // [16:33] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -2533,7 +2652,7 @@ func file_zephyr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_admin_proto_rawDesc), len(file_zephyr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -325,6 +325,32 @@ func (m *RemoveResponse) CheckKnownFields() error {
 }
 
 // CheckKnownFields implements knownfields.Checker.
+func (m *ReplaceCellRequest) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ReplaceCellResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
 func (m *VerifyRequest) CheckKnownFields() error {
 	if m == nil {
 		return nil

@@ -322,7 +322,9 @@ type BackupManifest struct {
 	// In key order. They cover every user key exactly once, or at most once if is_partial is set.
 	Parts []*BackupPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The backup may lack writes that were acknowledged before started_at.
-	IsPartial     bool `protobuf:"varint,6,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsPartial bool `protobuf:"varint,6,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// In place of parts, and only in format version 4. They are in key order, and cover every user key exactly once.
+	Segments      []*BackupSegment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +401,74 @@ func (x *BackupManifest) GetIsPartial() bool {
 	return false
 }
 
+func (x *BackupManifest) GetSegments() []*BackupSegment {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+// BackupSegment names a file with a BackupManifest that has only the parts within the bounds.
+type BackupSegment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartBound    []byte                 `protobuf:"bytes,1,opt,name=start_bound,json=startBound,proto3" json:"start_bound,omitempty"`
+	EndBound      []byte                 `protobuf:"bytes,2,opt,name=end_bound,json=endBound,proto3" json:"end_bound,omitempty"`
+	File          *BackupFile            `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupSegment) Reset() {
+	*x = BackupSegment{}
+	mi := &file_zephyr_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupSegment) ProtoMessage() {}
+
+func (x *BackupSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
+func (*BackupSegment) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackupSegment) GetStartBound() []byte {
+	if x != nil {
+		return x.StartBound
+	}
+	return nil
+}
+
+func (x *BackupSegment) GetEndBound() []byte {
+	if x != nil {
+		return x.EndBound
+	}
+	return nil
+}
+
+func (x *BackupSegment) GetFile() *BackupFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
 // BackupProgress is the content of a progress file, which has some finished parts of an uncommitted backup.
 type BackupProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +482,7 @@ type BackupProgress struct {
 
 func (x *BackupProgress) Reset() {
 	*x = BackupProgress{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[4]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +494,7 @@ func (x *BackupProgress) String() string {
 func (*BackupProgress) ProtoMessage() {}
 
 func (x *BackupProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[4]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +507,7 @@ func (x *BackupProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupProgress.ProtoReflect.Descriptor instead.
 func (*BackupProgress) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupProgress) GetManifest() *BackupManifest {
@@ -501,7 +571,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +583,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +596,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupPart) GetStartBound() []byte {
@@ -688,7 +758,7 @@ type RangePosition struct {
 
 func (x *RangePosition) Reset() {
 	*x = RangePosition{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +770,7 @@ func (x *RangePosition) String() string {
 func (*RangePosition) ProtoMessage() {}
 
 func (x *RangePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +783,7 @@ func (x *RangePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangePosition.ProtoReflect.Descriptor instead.
 func (*RangePosition) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangePosition) GetRangeId() uint64 {
@@ -755,7 +825,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +837,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +850,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupFile) GetBackupNumber() uint32 {
@@ -857,7 +927,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\"\n" +
 	"\raccess_key_id\x18\x04 \x01(\tR\vaccessKeyId\x12/\n" +
 	"\x11secret_access_key\x18\x05 \x01(\tB\x03\x80\x01\x01R\x0fsecretAccessKey\x12(\n" +
-	"\rsession_token\x18\x06 \x01(\tB\x03\x80\x01\x01R\fsessionToken\"\xf5\x01\n" +
+	"\rsession_token\x18\x06 \x01(\tB\x03\x80\x01\x01R\fsessionToken\"\xab\x02\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1d\n" +
@@ -867,7 +937,13 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"p\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\x124\n" +
+	"\bsegments\x18\a \x03(\v2\x18.zephyr.v1.BackupSegmentR\bsegments\"x\n" +
+	"\rBackupSegment\x12\x1f\n" +
+	"\vstart_bound\x18\x01 \x01(\fR\n" +
+	"startBound\x12\x1b\n" +
+	"\tend_bound\x18\x02 \x01(\fR\bendBound\x12)\n" +
+	"\x04file\x18\x03 \x01(\v2\x15.zephyr.v1.BackupFileR\x04file\"p\n" +
 	"\x0eBackupProgress\x125\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x19.zephyr.v1.BackupManifestR\bmanifest\x12'\n" +
 	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\xe3\x06\n" +
@@ -926,36 +1002,39 @@ func file_zephyr_v1_backup_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_backup_proto_rawDescData
 }
 
-var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zephyr_v1_backup_proto_goTypes = []any{
 	(*ExportPartRequest)(nil),     // 0: zephyr.v1.ExportPartRequest
 	(*ExportPartResponse)(nil),    // 1: zephyr.v1.ExportPartResponse
 	(*BackupLocation)(nil),        // 2: zephyr.v1.BackupLocation
 	(*BackupManifest)(nil),        // 3: zephyr.v1.BackupManifest
-	(*BackupProgress)(nil),        // 4: zephyr.v1.BackupProgress
-	(*BackupPart)(nil),            // 5: zephyr.v1.BackupPart
-	(*RangePosition)(nil),         // 6: zephyr.v1.RangePosition
-	(*BackupFile)(nil),            // 7: zephyr.v1.BackupFile
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*BackupSegment)(nil),         // 4: zephyr.v1.BackupSegment
+	(*BackupProgress)(nil),        // 5: zephyr.v1.BackupProgress
+	(*BackupPart)(nil),            // 6: zephyr.v1.BackupPart
+	(*RangePosition)(nil),         // 7: zephyr.v1.RangePosition
+	(*BackupFile)(nil),            // 8: zephyr.v1.BackupFile
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_zephyr_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.ExportPartRequest.location:type_name -> zephyr.v1.BackupLocation
-	5,  // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
-	6,  // 2: zephyr.v1.ExportPartRequest.retained_view:type_name -> zephyr.v1.RangePosition
-	5,  // 3: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
-	8,  // 4: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
-	5,  // 5: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
-	3,  // 6: zephyr.v1.BackupProgress.manifest:type_name -> zephyr.v1.BackupManifest
-	7,  // 7: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
-	7,  // 8: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
-	7,  // 9: zephyr.v1.BackupPart.patches:type_name -> zephyr.v1.BackupFile
-	6,  // 10: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
-	7,  // 11: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
+	7,  // 2: zephyr.v1.ExportPartRequest.retained_view:type_name -> zephyr.v1.RangePosition
+	6,  // 3: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
+	9,  // 4: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
+	6,  // 5: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
+	4,  // 6: zephyr.v1.BackupManifest.segments:type_name -> zephyr.v1.BackupSegment
+	8,  // 7: zephyr.v1.BackupSegment.file:type_name -> zephyr.v1.BackupFile
+	3,  // 8: zephyr.v1.BackupProgress.manifest:type_name -> zephyr.v1.BackupManifest
+	8,  // 9: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
+	8,  // 10: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
+	8,  // 11: zephyr.v1.BackupPart.patches:type_name -> zephyr.v1.BackupFile
+	7,  // 12: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
+	8,  // 13: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_backup_proto_init() }
@@ -969,7 +1048,7 @@ func file_zephyr_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_backup_proto_rawDesc), len(file_zephyr_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,6 +72,27 @@ func (m *BackupManifest) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.Segments {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *BackupSegment) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetFile().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 

@@ -63,17 +63,23 @@ func (b *bucket) Read(ctx context.Context, name string, buffer []byte) ([]byte, 
 }
 
 func (b *bucket) List(ctx context.Context, directory string) (map[string]int64, error) {
-	sizes, prefix := map[string]int64{}, *b.getKey(directory)+"/"
+	return collectSizes(ctx, b, directory)
+}
+
+func (b *bucket) visitFiles(ctx context.Context, directory string, visit func(name string, size int64) error) error {
+	prefix := *b.getKey(directory) + "/"
 	for pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, object := range page.Contents {
-			sizes[directory+"/"+strings.TrimPrefix(aws.ToString(object.Key), prefix)] = aws.ToInt64(object.Size)
+			if err := visit(directory+"/"+strings.TrimPrefix(aws.ToString(object.Key), prefix), aws.ToInt64(object.Size)); err != nil {
+				return err
+			}
 		}
 	}
-	return sizes, nil
+	return nil
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
+	"syscall"
 )
 
 // Stores and operators may be different users of one group.
@@ -116,26 +118,59 @@ func (d Directory) readFile(name string, destination *revocableBuffer) error {
 
 // List implements Repository.
 func (d Directory) List(ctx context.Context, directory string) (map[string]int64, error) {
-	sizes := map[string]int64{}
-	if err := d.runCancellable(ctx, func() error { return d.collectSizes(directory, sizes) }); err != nil {
-		return nil, err
-	}
-	return sizes, nil
+	return collectSizes(ctx, d, directory)
 }
 
-func (d Directory) collectSizes(directory string, sizes map[string]int64) error {
-	return fs.WalkDir(os.DirFS(string(d)), directory, func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
-				sizes[name] = info.Size()
+func (d Directory) visitFiles(ctx context.Context, directory string, visit func(name string, size int64) error) error {
+	var mutex sync.Mutex
+	var hasReturned bool // An abandoned call must not use visit.
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		hasReturned = true
+	}()
+	return d.runCancellable(ctx, func() error {
+		return d.walkDirectory(directory, func(name string, size int64) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if hasReturned {
+				return errBufferRevoked
+			}
+			return visit(name, size)
+		})
+	})
+}
+
+// walkDirectory, unlike fs.WalkDir, reads a directory in batches.
+func (d Directory) walkDirectory(name string, visit func(name string, size int64) error) error {
+	const batchLength = 1024
+	directory, err := os.Open(d.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer directory.Close()
+	for err == nil {
+		var infos []fs.FileInfo
+		infos, err = directory.Readdir(batchLength)
+		for index := 0; index < len(infos) && err == nil; index++ {
+			if info := infos[index]; info.IsDir() {
+				err = d.walkDirectory(path.Join(name, info.Name()), visit)
+			} else {
+				err = visit(path.Join(name, info.Name()), info.Size())
 			}
 		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
-	})
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ENOENT) && isMissing(d.getPath(name)) {
+		return nil
+	}
+	return err
+}
+
+func isMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // Delete implements Repository.

@@ -25,6 +25,35 @@ type Repository interface {
 	Delete(ctx context.Context, name string) error
 }
 
+// VisitFiles is Repository.List in any order, until visit fails. It holds no listing of a directory or a bucket in memory.
+func VisitFiles(ctx context.Context, files Repository, directory string, visit func(name string, size int64) error) error {
+	switch files := files.(type) {
+	case Directory:
+		return files.visitFiles(ctx, directory, visit)
+	case *bucket:
+		return files.visitFiles(ctx, directory, visit)
+	}
+	sizes, err := files.List(ctx, directory)
+	for name, size := range sizes {
+		if err == nil {
+			err = visit(name, size)
+		}
+	}
+	return err
+}
+
+func collectSizes(ctx context.Context, files Repository, directory string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	err := VisitFiles(ctx, files, directory, func(name string, size int64) error {
+		sizes[name] = size
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return sizes, nil
+}
+
 // errInvalidURL does not quote the URL, which may hold a password.
 var errInvalidURL = errors.New("expected a URL of the form file:///DIRECTORY or s3://BUCKET/PREFIX, without a user, port or query")
 

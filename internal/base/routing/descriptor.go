@@ -3,6 +3,7 @@ package routing
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -119,6 +120,9 @@ func IsSettled(d *wire.Descriptor) bool {
 	})
 }
 
+// ErrRestoring is the refusal of a range with a RestoringCell.
+var ErrRestoring = errors.New(`the range replaces keys of a lost cell, and serves nothing until "zephyr restore --cell" has succeeded`)
+
 // RecoveryGenerationGap is how many generations a recovered range skips, so that it outranks whatever
 // its lost replicas went on to do.
 const RecoveryGenerationGap = 1 << 20
@@ -147,6 +151,7 @@ func LacksBoundaryID(left, right *wire.Descriptor) bool {
 // CanMerge reports whether right can be frozen for a merge into left.
 func CanMerge(left, right *wire.Descriptor) bool {
 	return (left.NextRangeId == GetBoundaryID(right) || LacksBoundaryID(left, right)) && left.Cell == right.Cell &&
+		left.RestoringCell == 0 && right.RestoringCell == 0 &&
 		left.StateMachineVersion == right.StateMachineVersion && IsSettled(left) && IsSettled(right) && len(left.Replicas) == len(right.Replicas) &&
 		!slices.ContainsFunc(left.Replicas, func(replica *wire.Replica) bool {
 			return FindReplicaOnStore(right, replica.Store.GetId()) == nil

@@ -63,8 +63,10 @@ func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, bou
 		return 0, errors.New("scattering needs at least 2 distinct boundaries and 1 cell")
 	}
 	rangeCount := len(boundaries) - 1
-	if err := Split(ctx, client, boundaries[rangeCount], 0); err != nil {
-		return 0, err
+	if string(boundaries[rangeCount]) != keys.UserEnd {
+		if err := Split(ctx, client, boundaries[rangeCount], 0); err != nil {
+			return 0, err
+		}
 	}
 	// Each step splits a span in the middle and moves the upper half, and both halves continue in
 	// parallel. So the source cell changes with every step, and the time is logarithmic.

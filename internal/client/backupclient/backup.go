@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -17,10 +19,14 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // progressInterval is about how much work a killed backup loses.
 const progressInterval = 2 * time.Second
+
+// segmentsPerCell run at a time, so that the stores stay busy while one ends.
+const segmentsPerCell = 2
 
 // Source is a running cluster, or the disks of stopped stores.
 type Source interface {
@@ -43,38 +49,54 @@ type Options struct {
 
 // BackUp adds a backup of source to files.
 func BackUp(ctx context.Context, source Source, files repository.Repository, options Options) (*Summary, error) {
-	ranges, err := source.ListRanges(ctx)
+	r := &runner{source: source, files: files, options: options, storeSlots: map[storeName]chan struct{}{}}
+	spans, cellCount := []storage.Span{userSpan}, 1
+	cluster, isCluster := source.(Cluster)
+	var err error
+	if isCluster {
+		spans, cellCount, err = cluster.divideKeys(ctx)
+		r.source = cluster
+	}
 	if directory, isDirectory := files.(repository.Directory); err == nil && isDirectory {
 		err = directory.Create(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	job, err := backup.NewJob(ctx, files, options.Location, options.Mode, time.Now())
-	if _, isCluster := source.(Cluster); err == nil && isCluster {
-		if err = job.CheckPreviousCluster(); err == nil {
-			err = job.Resume(ctx)
-		}
+	job, err := backup.OpenJob(ctx, files, options.Location, options.Mode, time.Now())
+	if err != nil {
+		return nil, err
 	}
-	if disks, hasClusterID := source.(interface{ GetClusterID() uint64 }); err == nil && hasClusterID {
+	defer job.Close()
+	if isCluster {
+		if err = job.CheckPreviousCluster(); err == nil {
+			err = job.Resume(ctx, true)
+		}
+	} else if disks, hasClusterID := source.(interface{ GetClusterID() uint64 }); hasClusterID {
 		err = job.SetClusterID(disks.GetClusterID()) // They may supply no part.
 	}
 	if err != nil {
 		return nil, err
 	}
 	job.LimitVerification(options.KeepCount)
-	r := &runner{source: source, files: files, options: options, job: job}
-	if err := bulkjob.ReportProgress(options.Progress, r.formatProgress, func() error { return r.run(ctx, ranges) }); err != nil {
-		saveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), progressInterval)
-		defer cancel()
-		r.saveProgress(saveContext)
+	// Adjacent segments are often in the same cell.
+	rand.Shuffle(len(spans), func(a, b int) { spans[a], spans[b] = spans[b], spans[a] })
+	err = bulkjob.ReportProgress(options.Progress, r.formatProgress, func() error {
+		return bulkjob.ForEach(ctx, spans, segmentsPerCell*max(1, cellCount), func(ctx context.Context, span storage.Span) error {
+			return r.runSegment(ctx, job, span, len(spans) > 1)
+		})
+	})
+	if err != nil {
 		return nil, job.ExplainFailure(ctx, err)
 	}
 	manifest, err := job.Commit(ctx)
 	if err != nil {
 		return nil, err
 	}
-	summary := summarize(manifest)
+	summary, err := summarize(ctx, files, manifest)
+	if err != nil {
+		return nil, err
+	}
 	if err := summary.checkCompleteness(); err != nil && options.KeepCount > 0 {
 		fmt.Fprintf(options.Progress, "keeping all earlier backups, because %v\n", err)
 		options.KeepCount = 0
@@ -85,56 +107,99 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 	return summary, nil
 }
 
-// runner executes the requests of a job, as many at a time as each store takes.
+// runner executes the segments of a backup, with as many requests at a time as each store takes.
 type runner struct {
 	source  Source
 	files   repository.Repository
 	options Options
 
-	mutex                     sync.Mutex // guards the fields below
-	job                       *backup.Job
+	mutex sync.Mutex // guards the fields below, and the jobs of the segments
+	// storeSlots has an element for each running request.
+	storeSlots                map[storeName]chan struct{}
 	spanCount, finishedCount  int
 	objectCount, writtenBytes uint64
 }
 
-func (r *runner) run(ctx context.Context, ranges []*zephyrv1.RangeStatus) error {
+type storeName struct {
+	cell uint32
+	name string
+}
+
+// runSegment backs up the user keys of span as a segment of root. With hasOthers, it leaves one progress file for all its parts.
+func (r *runner) runSegment(ctx context.Context, root *backup.Job, span storage.Span, hasOthers bool) error {
+	source := r.source
+	cluster, isCluster := source.(Cluster)
+	if isCluster {
+		cluster.span = span
+		source = cluster
+	}
+	ranges, err := source.ListRanges(ctx)
+	if err != nil {
+		return err
+	}
+	job, err := root.StartSegment(ctx, encodeBounds(span))
+	if err != nil {
+		return err
+	}
 	var boundaries [][]byte
 	for _, listed := range ranges {
 		boundaries = append(boundaries, listed.StartKey, listed.EndKey)
 	}
-	requestsByStore := map[string][]*zephyrv1.ExportPartRequest{}
-	planRequests := r.job.Plan
-	if _, isCluster := r.source.(Cluster); isCluster {
-		planRequests = r.job.PlanOnline
+	planRequests := job.Plan
+	if isCluster {
+		planRequests = job.PlanOnline
 	}
-	r.mutex.Lock()
-	planned := planRequests(boundaries)
-	rangesByRequest := assignRanges(ranges, planned)
-	for _, request := range planned {
-		leader := rangesByRequest[request].GetLeader()
-		requestsByStore[leader] = append(requestsByStore[leader], request)
-		r.spanCount++
-	}
-	r.mutex.Unlock()
-
-	group, groupContext := errgroup.WithContext(ctx)
-	for _, requests := range requestsByStore {
-		group.Go(func() error {
-			return bulkjob.ForEach(groupContext, requests, backup.MaxExportsPerStore, func(ctx context.Context, request *zephyrv1.ExportPartRequest) error {
-				return r.exportSpan(ctx, request, rangesByRequest[request])
-			})
-		})
-	}
-	result := make(chan error)
-	go func() { result <- group.Wait() }()
+	result, planned := make(chan error), planRequests(boundaries)
+	go func() { result <- r.exportSpans(ctx, job, planned, ranges) }()
+	var progressNames []string
 	for ticks := time.Tick(progressInterval); ; {
 		select {
 		case <-ticks:
-			r.saveProgress(ctx)
-		case err := <-result:
-			return err
+			progressNames = append(progressNames, r.saveProgress(ctx, job.TakeProgress))
+			continue
+		case err = <-result:
+		}
+		break
+	}
+	if err != nil || hasOthers {
+		saveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), progressInterval)
+		defer cancel()
+		if lastName := r.saveProgress(saveContext, job.TakeAllProgress); lastName != "" && err == nil {
+			for _, name := range slices.DeleteFunc(progressNames, func(name string) bool { return name == "" || name == lastName }) {
+				_ = r.files.Delete(ctx, name) // The pruning deletes it otherwise.
+			}
 		}
 	}
+	if err != nil {
+		return err
+	}
+	return root.FinishSegment(ctx, job)
+}
+
+func (r *runner) exportSpans(ctx context.Context, job *backup.Job, planned []*zephyrv1.ExportPartRequest, ranges []*zephyrv1.RangeStatus) error {
+	rangesByRequest, requestsBySlots := assignRanges(ranges, planned), map[chan struct{}][]*zephyrv1.ExportPartRequest{}
+	r.mutex.Lock()
+	r.spanCount += len(planned)
+	for _, request := range planned {
+		store := storeName{rangesByRequest[request].GetCell(), rangesByRequest[request].GetLeader()}
+		if r.storeSlots[store] == nil {
+			r.storeSlots[store] = make(chan struct{}, backup.MaxExportsPerStore)
+		}
+		requestsBySlots[r.storeSlots[store]] = append(requestsBySlots[r.storeSlots[store]], request)
+	}
+	r.mutex.Unlock()
+
+	group, ctx := errgroup.WithContext(ctx)
+	for slots, requests := range requestsBySlots {
+		group.Go(func() error {
+			return bulkjob.ForEach(ctx, requests, backup.MaxExportsPerStore, func(ctx context.Context, request *zephyrv1.ExportPartRequest) error {
+				slots <- struct{}{}
+				defer func() { <-slots }()
+				return r.exportSpan(ctx, job, request, rangesByRequest[request])
+			})
+		})
+	}
+	return group.Wait()
 }
 
 // assignRanges returns the newest of ranges that has the start of each request. requests are in key order.
@@ -155,44 +220,47 @@ func assignRanges(ranges []*zephyrv1.RangeStatus, requests []*zephyrv1.ExportPar
 }
 
 // exportSpan has parts written until they cover the keys of request.
-func (r *runner) exportSpan(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) error {
+func (r *runner) exportSpan(ctx context.Context, job *backup.Job, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) error {
 	for request != nil {
 		response, err := r.source.ExportPart(ctx, request, listed)
 		if ctx.Err() != nil {
 			return context.Cause(ctx) // A partial backup must not take this for an outage.
 		}
-		if request, err = r.recordResult(request, response, err); err != nil {
+		if request, err = r.recordResult(job, request, response, err); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// saveProgress writes a progress file with the parts that have been finished since the previous one.
-func (r *runner) saveProgress(ctx context.Context) {
+// saveProgress returns the name of the progress file that it has written, or "". Without the file, a repetition exports those parts again.
+func (r *runner) saveProgress(ctx context.Context, takeProgress func() *zephyrv1.BackupProgress) string {
 	r.mutex.Lock()
-	progress := r.job.TakeProgress()
+	progress := takeProgress()
 	r.mutex.Unlock()
 	if progress != nil {
-		_ = backup.WriteProgress(ctx, r.files, progress) // Without the file, a repetition exports those parts again.
+		if name, err := backup.WriteProgress(ctx, r.files, progress); err == nil {
+			return name
+		}
 	}
+	return ""
 }
 
 // recordResult returns the request for the remaining keys, or nil.
 func (r *runner) recordResult(
-	request *zephyrv1.ExportPartRequest, response *zephyrv1.ExportPartResponse, exportErr error,
+	job *backup.Job, request *zephyrv1.ExportPartRequest, response *zephyrv1.ExportPartResponse, exportErr error,
 ) (remaining *zephyrv1.ExportPartRequest, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch unavailable, isUnavailable := errors.AsType[backup.UnavailableError](exportErr); {
 	case isUnavailable && r.options.Mode == backup.Partial:
-		remaining = r.job.Skip(request, unavailable)
+		remaining = job.Skip(request, unavailable)
 	case exportErr != nil:
 		return nil, exportErr
 	default:
 		r.objectCount += response.Part.ObjectCount
 		r.writtenBytes += countBytes(response.Part, request.BackupNumber)
-		remaining, err = r.job.AddPart(request, response)
+		remaining, err = job.AddPart(request, response)
 	}
 	if remaining == nil {
 		r.finishedCount++
@@ -203,5 +271,5 @@ func (r *runner) recordResult(
 func (r *runner) formatProgress() string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return fmt.Sprintf("finished %d of %d spans, %d objects, wrote %d MiB", r.finishedCount, r.spanCount, r.objectCount, r.writtenBytes>>20)
+	return fmt.Sprintf("finished %d of %d planned spans, %d objects, wrote %d MiB", r.finishedCount, r.spanCount, r.objectCount, r.writtenBytes>>20)
 }

@@ -3,8 +3,12 @@ package backupclient
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"runtime/metrics"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -18,6 +22,7 @@ import (
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
 )
 
 // listedSource has empty ranges, of which only the healthy ones can be read.
@@ -195,4 +200,102 @@ func TestOvertakenBackupReportsTheConflictAndNoFailedCondition(t *testing.T) {
 	_, err := BackUp(t.Context(), overtakenSource{files: files}, files, Options{Progress: io.Discard})
 	require.ErrorIs(t, err, backup.ErrConflict)
 	require.NotEqual(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+}
+
+// fleetAdmin has rangeCount ranges of partsPerRange parts, which it lists in pages.
+type fleetAdmin struct {
+	zephyrv1connect.AdminServiceClient
+	rangeCount, partsPerRange int
+	// exportCount counts the exports, and resumedCount those with a previous part. They fail above maxExportCount, unless that is 0.
+	exportCount, resumedCount atomic.Int64
+	maxExportCount            int64
+}
+
+func (a *fleetAdmin) getKey(partIndex int) []byte {
+	switch partIndex {
+	case 0:
+		return userStart
+	case a.rangeCount * a.partsPerRange:
+		return userEnd
+	}
+	return fmt.Appendf(nil, "k%010d", partIndex)
+}
+
+func parsePartIndex(key []byte) int {
+	index, _ := strconv.Atoi(string(key[1:])) // It is 0 for userStart.
+	return index
+}
+
+func (a *fleetAdmin) ListRanges(_ context.Context, request *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+	response, first := &zephyrv1.ListRangesResponse{}, parsePartIndex(request.Msg.StartKey)/a.partsPerRange
+	for index := first; index < min(first+64, a.rangeCount); index++ {
+		response.NextKey = a.getKey((index + 1) * a.partsPerRange)
+		response.Ranges = append(response.Ranges, &zephyrv1.RangeStatus{
+			StartKey: a.getKey(index * a.partsPerRange), EndKey: response.NextKey, Cell: uint32(1 + index%4), Leader: fmt.Sprint(index % 3),
+		})
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (a *fleetAdmin) ExportPart(_ context.Context, request *connect.Request[zephyrv1.ExportPartRequest]) (*connect.Response[zephyrv1.ExportPartResponse], error) {
+	if a.exportCount.Add(1) > a.maxExportCount && a.maxExportCount > 0 {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("interrupted"))
+	}
+	if request.Msg.Previous != nil {
+		a.resumedCount.Add(1)
+	}
+	index := parsePartIndex(request.Msg.StartBound)
+	return connect.NewResponse(&zephyrv1.ExportPartResponse{ClusterId: 1, Part: &zephyrv1.BackupPart{
+		StartBound: request.Msg.StartBound, EndBound: a.getKey(index + 1), BackupNumber: request.Msg.BackupNumber, RangeId: uint64(index), ObjectCount: 1, MayHaveRevisions: true,
+	}}), nil
+}
+
+func TestSegmentsResumeAndOutlastADamagedManifest(t *testing.T) {
+	files, admin := &backuptest.Repository{}, &fleetAdmin{rangeCount: 200, partsPerRange: 3, maxExportCount: 400}
+	backUp := func() (*Summary, error) {
+		admin.resumedCount.Store(0)
+		return BackUp(t.Context(), Cluster{Admin: admin, Timeout: time.Minute}, files, Options{KeepCount: 1, Progress: io.Discard})
+	}
+	_, err := backUp()
+	require.ErrorContains(t, err, "interrupted")
+	admin.maxExportCount = 0
+	summary, err := backUp()
+	require.NoError(t, err)
+	require.EqualValues(t, 600, summary.ObjectCount)
+	require.Greater(t, admin.resumedCount.Load(), int64(350))
+
+	manifest, err := backup.FindRootManifest(t.Context(), files, 0)
+	require.NoError(t, err)
+	require.NoError(t, files.Write(t.Context(), fmt.Sprintf("data/00000001/%x", manifest.Segments[1].File.Checksum), make([]byte, manifest.Segments[1].File.Size)))
+	_, err = Restore(t.Context(), files, RestoreOptions{IsVerificationOnly: true, Progress: io.Discard})
+	require.ErrorContains(t, err, "is damaged")
+	_, err = backUp()
+	require.NoError(t, err)
+	require.EqualValues(t, 600-3*rangesPerSegment, admin.resumedCount.Load())
+	_, err = Restore(t.Context(), files, RestoreOptions{IsVerificationOnly: true, Progress: io.Discard})
+	require.NoError(t, err)
+	sizes, err := files.List(t.Context(), "data")
+	require.NoError(t, err)
+	require.Len(t, sizes, len(manifest.Segments))
+}
+
+// BenchmarkBackupMemory reports the peak heap of a full and an incremental backup of imitated stores, whose parts have no files.
+func BenchmarkBackupMemory(b *testing.B) {
+	for _, rangeCount := range []int{3700, 37000, 370000} {
+		b.Run(fmt.Sprint(rangeCount), func(b *testing.B) {
+			files, source := repository.Directory(b.TempDir()), Cluster{Admin: &fleetAdmin{rangeCount: rangeCount, partsPerRange: 8}, Timeout: time.Minute}
+			var peakBytes atomic.Uint64
+			go func() {
+				for sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; b.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+					metrics.Read(sample)
+					peakBytes.Store(max(peakBytes.Load(), sample[0].Value.Uint64()))
+				}
+			}()
+			for range 2 {
+				_, err := BackUp(b.Context(), source, files, Options{KeepCount: 1, Progress: io.Discard})
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(peakBytes.Load())/(1<<20), "live-MiB")
+		})
+	}
 }

@@ -61,7 +61,7 @@ var errStopped = errors.New("the visitor has stopped")
 // RestoreBucket imports one bucket of a backup into a live cluster. It reads only the parts that have
 // the bucket, and changes nothing before it has verified them.
 func RestoreBucket(ctx context.Context, files repository.Repository, options BucketOptions) (*BucketResult, error) {
-	manifest, err := backup.FindManifest(ctx, files, options.Number)
+	manifest, err := backup.FindRootManifest(ctx, files, options.Number)
 	if err != nil {
 		return nil, err
 	}
@@ -69,13 +69,17 @@ func RestoreBucket(ctx context.Context, files repository.Repository, options Buc
 	bounds := storage.Span{Start: backup.EncodeBound(span.Start), End: backup.EncodeBound(span.End)}
 	r := &bucketRestorer{BucketOptions: options, files: files, result: BucketResult{Number: manifest.Number}}
 	r.TargetBucket = cmp.Or(r.TargetBucket, r.Bucket)
-	for _, part := range manifest.Parts {
-		if backup.GetBounds(part).Overlaps(bounds) {
-			r.parts = append(r.parts, backup.NarrowPart(part, bounds))
-		}
+	summary, err := summarizeSpan(ctx, files, manifest, bounds)
+	if err == nil {
+		err = summary.checkRestorability(options.AllowsGaps)
 	}
-	manifest.Parts = r.parts
-	if err := summarizeSpan(manifest, bounds).checkRestorability(options.AllowsGaps); err != nil {
+	if err == nil {
+		err = backup.VisitManifest(ctx, files, manifest, bounds, func(part *zephyrv1.BackupPart) error {
+			r.parts = append(r.parts, backup.NarrowPart(part, bounds))
+			return nil
+		})
+	}
+	if err != nil {
 		return nil, err
 	}
 	// The loader would retry a wrong endpoint or cluster ID until its timeout.

@@ -31,22 +31,71 @@ type Cluster struct {
 	Timeout time.Duration
 	// SkipsOutages gives up on the keys that have no quorum or no controller for minOutageDuration at the start.
 	SkipsOutages bool
+
+	// span is empty, or has the user keys of a segment.
+	span storage.Span
+	// firstListing has the ranges of a cluster with a single segment.
+	firstListing []*zephyrv1.RangeStatus
+}
+
+// rangesPerSegment keeps both a segment and the list of segments small: about 3,000 parts, and 23,000 segments for 370,000 ranges.
+const rangesPerSegment = 16
+
+// divideKeys returns the user keys of each segment, and the number of cells that have any.
+func (c *Cluster) divideKeys(ctx context.Context) (spans []storage.Span, cellCount int, err error) {
+	start, rangeCount, cells := userStart, 0, map[uint32]bool{}
+	_, err = visitRanges(ctx, c.Admin, c.Timeout, userSpan, func(listed *zephyrv1.RangeStatus) {
+		if cells[listed.Cell] = true; rangeCount >= rangesPerSegment && bytes.Compare(listed.StartKey, start) > 0 {
+			spans, start, rangeCount = append(spans, storage.Span{Start: start, End: listed.StartKey}), listed.StartKey, 0
+		}
+		if rangeCount, c.firstListing = rangeCount+1, append(c.firstListing, listed); len(spans) > 0 {
+			c.firstListing = nil
+		}
+	})
+	return append(spans, storage.Span{Start: start, End: userEnd}), len(cells), err
+}
+
+// visitRanges calls visit for the listed ranges that overlap span, by their start keys. isComplete is false if a controller has not answered.
+func visitRanges(
+	ctx context.Context, admin zephyrv1connect.AdminServiceClient, timeout time.Duration, span storage.Span, visit func(*zephyrv1.RangeStatus),
+) (isComplete bool, _ error) {
+	isComplete = true
+	for start := span.Start; len(start) > 0 && bytes.Compare(start, span.End) < 0; {
+		pageContext, cancel := context.WithTimeout(ctx, timeout)
+		response, err := admin.ListRanges(pageContext, connect.NewRequest(&zephyrv1.ListRangesRequest{AllowPartial: true, StartKey: start}))
+		if cancel(); err != nil {
+			return false, fmt.Errorf("list the ranges: %w", err)
+		}
+		for _, listed := range response.Msg.Ranges {
+			if (storage.Span{Start: start, End: span.End}).Overlaps(storage.Span{Start: listed.StartKey, End: listed.EndKey}) {
+				visit(listed)
+			}
+		}
+		start, isComplete = response.Msg.NextKey, isComplete && len(response.Msg.IncompleteCells) == 0
+	}
+	return isComplete, nil
 }
 
 // ListRanges implements Source. With SkipsOutages, it returns the ranges that any of several listings has shown as
 // available. One listing proves no outage, because the reports of a split or an election arrive one by one.
 func (c Cluster) ListRanges(ctx context.Context) (available []*zephyrv1.RangeStatus, _ error) {
+	if c.span.IsEmpty() {
+		c.span = userSpan
+	}
 	deadline := time.Now().Add(minOutageDuration)
-	for {
+	for ranges := c.firstListing; ; ranges = nil {
 		isLastListing := !time.Now().Before(deadline)
-		ranges, err := c.requestRanges(ctx)
+		var err error
+		if ranges == nil {
+			_, err = visitRanges(ctx, c.Admin, c.Timeout, c.span, func(listed *zephyrv1.RangeStatus) { ranges = append(ranges, listed) })
+		}
 		if err != nil || !c.SkipsOutages {
 			return ranges, err
 		}
 		available = append(slices.DeleteFunc(ranges, isUnreadable), available...)
 		slices.SortStableFunc(available, compareRanges)
 		available = slices.CompactFunc(available, func(a, b *zephyrv1.RangeStatus) bool { return compareRanges(a, b) == 0 })
-		if isLastListing || coversUserKeys(available) {
+		if isLastListing || coversSpan(available, c.span) {
 			return available, nil
 		}
 		select {
@@ -62,32 +111,22 @@ func isUnreadable(r *zephyrv1.RangeStatus) bool {
 	countRunning := func(names []string) int {
 		return len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(r.DownNodes, name) }))
 	}
-	return r.IsLoadUnknown || r.State == "unavailable" && (countRunning(r.Witnesses) > 0 || countRunning(r.Voters) <= len(r.Voters)/2)
+	return r.IsLoadUnknown || r.RestoringCell != 0 || r.State == "unavailable" && (countRunning(r.Witnesses) > 0 || countRunning(r.Voters) <= len(r.Voters)/2)
 }
 
 func compareRanges(a, b *zephyrv1.RangeStatus) int {
 	return cmp.Or(bytes.Compare(a.StartKey, b.StartKey), cmp.Compare(a.Generation, b.Generation))
 }
 
-// coversUserKeys requires ranges to be sorted by their start keys.
-func coversUserKeys(ranges []*zephyrv1.RangeStatus) bool {
-	coveredEnd := userStart
+// coversSpan requires ranges to be sorted by their start keys.
+func coversSpan(ranges []*zephyrv1.RangeStatus, span storage.Span) bool {
+	coveredEnd := span.Start
 	for _, r := range ranges {
 		if bytes.Compare(r.StartKey, coveredEnd) <= 0 {
 			coveredEnd = storage.GetMaxKey(coveredEnd, r.EndKey)
 		}
 	}
-	return bytes.Compare(coveredEnd, userEnd) >= 0
-}
-
-func (c Cluster) requestRanges(ctx context.Context) ([]*zephyrv1.RangeStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	response, err := c.Admin.ListRanges(ctx, connect.NewRequest(&zephyrv1.ListRangesRequest{AllowPartial: true}))
-	if err != nil {
-		return nil, fmt.Errorf("list the ranges: %w", err)
-	}
-	return response.Msg.Ranges, nil
+	return bytes.Compare(coveredEnd, span.End) >= 0
 }
 
 // ExportPart implements Source.

@@ -2,6 +2,7 @@ package backupclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,12 +25,36 @@ const (
 	versionInterval = 16 * time.Nanosecond
 )
 
-// clusterState has each range of a restore's target once per keyspace.
+// clusterState stands for the ranges of a restore's target. It has one element for each rangeClass, so it does not grow with them.
 type clusterState []*wire.ImportTarget
 
+// rangeClass has all that a restore asks of a range's keyspace, apart from maxima.
+type rangeClass struct {
+	marker                     string
+	versionsAboveMarker        uint64 // up to 2
+	isEmpty, hasIssuedVersions bool
+}
+
+func classifyRange(target *wire.ImportTarget) rangeClass {
+	marker := target.ImportHistory.GetRestore()
+	encoded, _ := marker.MarshalVT() // It cannot fail.
+	return rangeClass{string(encoded), min(target.LastVersion-marker.GetVersion(), 2), bytes.Equal(target.GapEnd, target.SpanEnd), hasIssuedVersions(target)}
+}
+
 func readClusterState(ctx context.Context, loader *importer.Loader) (state clusterState, err error) {
+	indexes := map[rangeClass]int{}
 	addRange := func(target *wire.ImportTarget) error {
-		state = append(state, target)
+		class := classifyRange(target)
+		index, isKnown := indexes[class]
+		if !isKnown {
+			index, indexes[class], state = len(state), len(state), append(state, target)
+		}
+		first := state[index]
+		first.LastVersion = max(first.LastVersion, target.LastVersion)
+		if sequence := importhistory.NewRun(nil, []*wire.ImportHistory{target.ImportHistory}).Sequence - 1; sequence > first.ImportHistory.GetMinSequence() {
+			first.ImportHistory = cmp.Or(first.ImportHistory, &wire.ImportHistory{})
+			first.ImportHistory.MinSequence = sequence // for newRun
+		}
 		return nil
 	}
 	for _, keyspace := range keys.Keyspaces {
@@ -38,6 +63,13 @@ func readClusterState(ctx context.Context, loader *importer.Loader) (state clust
 		}
 	}
 	return state, nil
+}
+
+// getBackupNumber returns the number in a result of computeInputID.
+func getBackupNumber(inputID []byte) []byte {
+	_, rest, _ := bytes.Cut(inputID, []byte("/"))
+	number, _, _ := bytes.Cut(rest, []byte("/"))
+	return number
 }
 
 func computeInputID(manifest *zephyrv1.BackupManifest) []byte {
@@ -59,6 +91,9 @@ func (s clusterState) checkRestoreTarget(markerVersion uint64) error {
 		return err
 	}
 	for _, target := range s {
+		if target.ImportHistory.GetRestore().GetIsAbandoned() {
+			return errors.New("an earlier restore into the cluster was abandoned; restore into a new cluster")
+		}
 		if hasIssuedVersions(target) && target.ImportHistory.GetRestore().GetVersion() != markerVersion {
 			return errors.New("the cluster has had objects, whose versions the backup may repeat; restore into a new cluster")
 		}
@@ -79,7 +114,7 @@ func (s clusterState) findInterruptedRestore() (newest *wire.RestoreMarker) {
 // findCompletedRestore returns nil unless a restore has ended in every range, and no client has written since.
 func (s clusterState) findCompletedRestore() (marker *wire.RestoreMarker) {
 	for _, target := range s {
-		if marker = target.ImportHistory.GetRestore(); !marker.GetIsComplete() || !marker.HasNoDeletes || target.LastVersion != marker.Version+1 {
+		if marker = target.ImportHistory.GetRestore(); !marker.GetIsComplete() || marker.IsAbandoned || !marker.HasNoDeletes || target.LastVersion != marker.Version+1 {
 			return nil
 		}
 	}
@@ -87,15 +122,13 @@ func (s clusterState) findCompletedRestore() (marker *wire.RestoreMarker) {
 }
 
 // chooseMarker returns the marker of an interrupted restore of manifest, or else one that no range has reached.
-func (s clusterState) chooseMarker(manifest *zephyrv1.BackupManifest, now time.Time) *wire.RestoreMarker {
+func (s clusterState) chooseMarker(manifest *zephyrv1.BackupManifest, summary *Summary, now time.Time) *wire.RestoreMarker {
 	marker := &wire.RestoreMarker{InputId: computeInputID(manifest), BackupNumber: manifest.Number, HasNoDeletes: true}
 	if interrupted := s.findInterruptedRestore(); bytes.Equal(interrupted.GetInputId(), marker.InputId) {
 		marker.Version = interrupted.Version
 		return marker
 	}
-	for _, part := range manifest.Parts {
-		marker.Version = max(marker.Version, part.LastVersion)
-	}
+	marker.Version = summary.lastVersion
 	for _, target := range s {
 		marker.Version = max(marker.Version, target.LastVersion)
 	}

@@ -24,16 +24,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
-const (
-	// A range takes one stream, so a cell needs several to be busy. A stream is small enough not to
-	// split, and large enough to be worth a range.
-	streamsPerCell                 = 8
-	minStreamBytes, maxStreamBytes = 8 << 20, 4 << 30
-	// maxConcurrentStreams bounds the memory, because each holds a part.
-	maxConcurrentStreams = 32
-)
-
 var userStart, userEnd = []byte(keys.UserStart), []byte(keys.UserEnd)
+
+var userSpan = storage.Span{Start: userStart, End: userEnd}
 
 // RestoreOptions configures [Restore].
 type RestoreOptions struct {
@@ -42,24 +35,23 @@ type RestoreOptions struct {
 	AllowsGaps bool
 	// IsVerificationOnly reads all files, and does not contact the cluster.
 	IsVerificationOnly bool
-	Admin              zephyrv1connect.AdminServiceClient
-	Loader             *importer.Loader
-	Progress           io.Writer
+	// Location is where the stores find the files. If it is nil, or they do not, the command reads the files.
+	Location *zephyrv1.BackupLocation
+	Admin    zephyrv1connect.AdminServiceClient
+	Loader   *importer.Loader
+	Progress io.Writer
 }
 
 type restorer struct {
-	RestoreOptions
-	files    repository.Repository
-	manifest *zephyrv1.BackupManifest
-	summary  *Summary
-	cells    []uint32
-	run      *wire.ImportRun
+	*streamLoader
+	summary *Summary
+	run     *wire.ImportRun
 }
 
-// Restore loads a backup into a cluster that has never had an object, or completes an interrupted restore. It changes nothing
+// Restore loads a backup into a cluster that has never had an object, or completes an interrupted restore. It loads nothing
 // before it has verified every file.
 func Restore(ctx context.Context, files repository.Repository, options RestoreOptions) (*Summary, error) {
-	manifest, err := backup.FindManifest(ctx, files, options.Number)
+	manifest, err := backup.FindRootManifest(ctx, files, options.Number)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +72,7 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 	}
 	if earlier != nil && slices.ContainsFunc(state, hasIssuedVersions) {
 		if options.Number == 0 && !earlier.IsComplete {
-			manifest, err = backup.FindManifest(ctx, files, earlier.BackupNumber)
+			manifest, err = backup.FindRootManifest(ctx, files, earlier.BackupNumber)
 		}
 		if err == nil && !bytes.Equal(earlier.InputId, computeInputID(manifest)) {
 			err = fmt.Errorf("this is another backup, with the number %d", manifest.Number)
@@ -90,11 +82,17 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 		}
 		if earlier.IsComplete { // The command may have been killed after its last entry.
 			fmt.Fprintf(options.Progress, "an earlier run has restored backup %d, and no client has written since\n", manifest.Number)
-			return summarize(manifest), nil
+			return summarize(ctx, files, manifest)
 		}
 	}
-	r := &restorer{RestoreOptions: options, files: files, manifest: manifest, summary: summarize(manifest), cells: cells}
+	r := &restorer{streamLoader: newStreamLoader(options, files, manifest, cells)}
+	if r.summary, err = summarize(ctx, files, manifest); err != nil {
+		return nil, err
+	}
 	if err := r.summary.checkRestorability(options.AllowsGaps); err != nil {
+		return nil, err
+	}
+	if err := backup.CheckPresence(ctx, files, manifest); err != nil {
 		return nil, err
 	}
 	if options.IsVerificationOnly {
@@ -110,6 +108,9 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 		return err
 	}
 	fmt.Fprintf(r.Progress, "restoring backup %d\n", r.manifest.Number)
+	if err := r.scatterStreams(ctx, userSpan, r.getStreamBytes(r.summary.TotalBytes), r.cells); err != nil {
+		return err
+	}
 	if err := r.verifyFiles(ctx); err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	if err != nil || wasInterrupted && bytes.Equal(state.findCompletedRestore().GetInputId(), r.run.InputId) {
 		return err
 	}
-	marker := state.chooseMarker(r.manifest, r.Loader.Now())
+	marker := state.chooseMarker(r.manifest, r.summary, r.Loader.Now())
 	if err := state.checkRestoreTarget(marker.Version); err != nil {
 		return err
 	}
@@ -164,7 +165,7 @@ func checkEmptiness(ranges []*wire.ImportTarget, marker uint64) error {
 }
 
 func (r *restorer) checkCluster(ctx context.Context, state clusterState) error {
-	if err := state.checkRestoreTarget(state.chooseMarker(r.manifest, r.Loader.Now()).Version); err != nil {
+	if err := state.checkRestoreTarget(state.chooseMarker(r.manifest, r.summary, r.Loader.Now()).Version); err != nil {
 		return err
 	}
 	return adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {
@@ -176,54 +177,33 @@ func (r *restorer) checkCluster(ctx context.Context, state clusterState) error {
 	})
 }
 
+func (r *restorer) visitAllStreams(ctx context.Context, visit func(stream) error) error {
+	return r.visitStreams(ctx, userSpan, r.getStreamBytes(r.summary.TotalBytes), visit)
+}
+
 func (r *restorer) verifyFiles(ctx context.Context) error {
-	if err := backup.CheckPresence(ctx, r.files, r.manifest); err != nil {
-		return err
-	}
 	var byteCount atomic.Uint64
 	formatProgress := func() string {
 		return fmt.Sprintf("verified %d of %d MiB", byteCount.Load()>>20, r.summary.TotalBytes>>20)
 	}
 	return bulkjob.ReportProgress(r.Progress, formatProgress, func() error {
-		return bulkjob.ForEach(ctx, r.manifest.Parts, backup.MaxConcurrentReads, func(ctx context.Context, part *zephyrv1.BackupPart) error {
-			defer byteCount.Add(countBytes(part, 0))
-			return backup.VerifyPart(ctx, r.files, part)
+		return r.runStreams(ctx, r.visitAllStreams, func(ctx context.Context, s stream) error {
+			err := r.loadStream(ctx, s, nil, &atomic.Int64{})
+			for _, part := range s.parts {
+				byteCount.Add(countBytes(part, 0))
+			}
+			return err
 		})
 	})
 }
 
 func (r *restorer) loadParts(ctx context.Context) error {
-	streamCount := streamsPerCell * len(r.cells)
-	streams := divideParts(r.manifest.Parts, min(max(r.summary.TotalBytes/uint64(streamCount), minStreamBytes), maxStreamBytes))
-	// From right to left, each new range leaves the first range's cell while it is empty, and only once.
-	for index := len(streams) - 1; index > 0; index-- {
-		key, _ := backup.DecodeBound(streams[index][0].StartBound)
-		if err := adminclient.Split(ctx, r.Loader.WithSplitRetries(r.Admin), key, r.cells[index%len(r.cells)]); err != nil {
-			return err
-		}
-	}
 	var recordCount atomic.Int64
 	formatProgress := func() string {
-		return fmt.Sprintf("loaded %d of %d records", recordCount.Load(), r.summary.ObjectCount+r.summary.GarbageCount+r.summary.HistoryCount+r.summary.ChangeCount+r.summary.AttachmentRecordCount)
+		s := r.summary
+		return fmt.Sprintf("loaded %d of %d records", recordCount.Load(), s.ObjectCount+s.GarbageCount+s.HistoryCount+s.ChangeCount+s.AttachmentRecordCount)
 	}
 	return bulkjob.ReportProgress(r.Progress, formatProgress, func() error {
-		return bulkjob.ForEach(ctx, streams, min(streamCount, maxConcurrentStreams), func(ctx context.Context, parts []*zephyrv1.BackupPart) error {
-			source := func(start []byte, visit func(key, value []byte) error) error {
-				return backup.VisitParts(ctx, r.files, parts, start, visit)
-			}
-			return r.Loader.Load(ctx, importer.Stream{Source: source, Run: r.run, KeepsVersions: true, LoadedCount: &recordCount})
-		})
+		return r.runStreams(ctx, r.visitAllStreams, func(ctx context.Context, s stream) error { return r.loadStream(ctx, s, r.run, &recordCount) })
 	})
-}
-
-// divideParts returns streams of at least streamBytes, except for the last. Each starts where a range can.
-func divideParts(parts []*zephyrv1.BackupPart, streamBytes uint64) (streams [][]*zephyrv1.BackupPart) {
-	first, byteCount := 0, uint64(0)
-	for index, part := range parts {
-		if key, position := backup.DecodeBound(part.StartBound); byteCount >= streamBytes && position == nil && keys.ValidateBoundary(key) == nil {
-			streams, first, byteCount = append(streams, parts[first:index]), index, 0
-		}
-		byteCount += countBytes(part, 0)
-	}
-	return append(streams, parts[first:])
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
@@ -31,11 +33,19 @@ func TestOnlyAnInterruptedRestoreMayHaveKeys(t *testing.T) {
 func TestStreamsStartOnlyAtValidBoundaries(t *testing.T) {
 	manifest, err := backup.FindManifest(t.Context(), repository.Directory("../../backup/testdata/v1cluster"), 0)
 	require.NoError(t, err)
-	streams := divideParts(manifest.Parts, 1)
-	require.Equal(t, manifest.Parts, slices.Concat(streams...))
+	var streams []stream
+	loader := newStreamLoader(RestoreOptions{}, nil, manifest, nil)
+	require.NoError(t, loader.visitStreams(t.Context(), userSpan, 1, func(s stream) error {
+		streams = append(streams, s)
+		return nil
+	}))
 	require.Greater(t, len(streams), 1)
-	for _, parts := range streams {
-		key, _ := backup.DecodeBound(parts[0].StartBound)
+	var parts []*zephyrv1.BackupPart
+	for _, s := range streams {
+		key, _ := backup.DecodeBound(s.parts[0].StartBound)
 		require.NoError(t, keys.ValidateBoundary(key))
+		require.Equal(t, key, s.span.Start)
+		parts = append(parts, s.parts...)
 	}
+	require.True(t, slices.EqualFunc(manifest.Parts, parts, func(a, b *zephyrv1.BackupPart) bool { return proto.Equal(a, b) }))
 }

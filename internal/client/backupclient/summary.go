@@ -2,13 +2,14 @@ package backupclient
 
 import (
 	"bytes"
+	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -36,6 +37,8 @@ type Summary struct {
 	OlderSpans   []string `json:"older_spans,omitempty"`
 	// IncompleteSpans are salvaged, and not proven to be current.
 	IncompleteSpans []string `json:"incomplete_spans,omitempty"`
+
+	lastVersion uint64
 }
 
 // checkCompleteness returns an error unless the backup has every write that was acknowledged before it began.
@@ -62,17 +65,35 @@ func (s *Summary) checkRestorability(allowsGaps bool) error {
 	return nil
 }
 
-func summarize(manifest *zephyrv1.BackupManifest) *Summary {
-	return summarizeSpan(manifest, storage.Span{Start: backup.EncodeBound(userStart), End: backup.EncodeBound(userEnd)})
+func summarize(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest) (*Summary, error) {
+	return summarizeSpan(ctx, files, manifest, backup.AllBounds())
 }
 
-// summarizeSpan requires that the parts of manifest lie within covered, which is a span of bounds.
-func summarizeSpan(manifest *zephyrv1.BackupManifest, covered storage.Span) *Summary {
+// spanList joins adjacent bounds with the same note, which follows their text.
+type spanList struct {
+	texts    *[]string
+	last     storage.Span
+	lastNote string
+}
+
+func (l *spanList) addSpan(bounds storage.Span, note string) {
+	if bounds.IsEmpty() {
+		return
+	}
+	if bytes.Equal(l.last.End, bounds.Start) && l.lastNote == note {
+		bounds.Start, *l.texts = l.last.Start, (*l.texts)[:len(*l.texts)-1]
+	}
+	l.last, l.lastNote, *l.texts = bounds, note, append(*l.texts, backup.FormatBounds(bounds)+note)
+}
+
+// summarizeSpan describes the parts of manifest that overlap covered, which is a span of bounds.
+func summarizeSpan(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest, covered storage.Span) (*Summary, error) {
 	s := &Summary{
 		Number: manifest.Number, ClusterID: fmt.Sprintf("%016x", manifest.ClusterId), StartedAt: manifest.StartedAt.AsTime(), IsPartial: manifest.IsPartial,
 	}
-	var runStart []byte // of the adjacent parts that come from one backup
-	for index, part := range manifest.Parts {
+	missing, older, incomplete := spanList{texts: &s.MissingSpans}, spanList{texts: &s.OlderSpans}, spanList{texts: &s.IncompleteSpans}
+	coveredEnd := covered.Start
+	err := backup.VisitManifest(ctx, files, manifest, covered, func(part *zephyrv1.BackupPart) error {
 		s.ObjectCount += part.ObjectCount
 		s.GarbageCount += part.GarbageCount
 		s.HistoryCount += part.HistoryCount
@@ -81,28 +102,21 @@ func summarizeSpan(manifest *zephyrv1.BackupManifest, covered storage.Span) *Sum
 		s.PatchRecordCount += backup.CountPatchRecords(part)
 		s.TotalBytes += countBytes(part, 0)
 		s.WrittenBytes += countBytes(part, manifest.Number)
-		if runStart == nil {
-			runStart = part.StartBound
-		}
-		if rest := manifest.Parts[index+1:]; len(rest) > 0 && rest[0].BackupNumber == part.BackupNumber && bytes.Equal(rest[0].StartBound, part.EndBound) {
-			continue
-		}
+		s.lastVersion = max(s.lastVersion, part.LastVersion)
+		bounds := backup.GetBounds(part).Intersect(covered)
 		if part.BackupNumber != manifest.Number {
-			bounds := backup.FormatBounds(storage.Span{Start: runStart, End: part.EndBound})
-			s.OlderSpans = append(s.OlderSpans, fmt.Sprintf("%s (backup %d)", bounds, part.BackupNumber))
+			older.addSpan(bounds, fmt.Sprintf(" (backup %d)", part.BackupNumber))
 		}
-		runStart = nil
-	}
-	partsWithState := slices.DeleteFunc(slices.Clone(manifest.Parts), (*zephyrv1.BackupPart).GetLacksState)
-	for _, gap := range backup.ListGaps(partsWithState) {
-		if gap.Overlaps(covered) {
-			s.MissingSpans = append(s.MissingSpans, backup.FormatBounds(gap.Intersect(covered)))
+		if !part.LacksState {
+			missing.addSpan(storage.Span{Start: coveredEnd, End: bounds.Start}, "")
+			if coveredEnd = bounds.End; part.IncompleteUntil != nil {
+				incomplete.addSpan(bounds, "")
+			}
 		}
-	}
-	for _, span := range backup.ListIncompleteSpans(partsWithState) {
-		s.IncompleteSpans = append(s.IncompleteSpans, backup.FormatBounds(span))
-	}
-	return s
+		return nil
+	})
+	missing.addSpan(storage.Span{Start: coveredEnd, End: covered.End}, "")
+	return s, err
 }
 
 // countBytes returns the size of those files of part that backups from minBackupNumber on have written.

@@ -11,6 +11,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
@@ -101,10 +102,31 @@ func (l *Loader) UpdateRanges(ctx context.Context, start, end []byte, update *wi
 	})
 }
 
+// OpenRanges lets the ranges in [start, end) serve that replace keys of restoringCell. It fails if a later run than run,
+// which may be nil, has begun in one.
+func (l *Loader) OpenRanges(ctx context.Context, start, end []byte, restoringCell uint32, run *wire.ImportRun) error {
+	return l.VisitRanges(ctx, start, end, func(target *wire.ImportTarget) error {
+		if target.Range.RestoringCell != restoringCell {
+			return nil
+		}
+		if importhistory.IsFenced(target.ImportHistory, run) {
+			return errFenced
+		}
+		_, err := l.sendImport(target, &wire.Import{OpensRange: true})
+		return err
+	})
+}
+
 // checkTarget returns an error unless run, which may be nil, can change the range of target now.
 func checkTarget(target *wire.ImportTarget, run *wire.ImportRun) error {
 	if importhistory.IsFenced(target.ImportHistory, run) {
 		return errFenced
+	}
+	// The entry is conditional on the generation, which the opening of a range ends.
+	if restoringCell := target.Range.RestoringCell; restoringCell != run.GetRestoringCell() && restoringCell == 0 {
+		return errFenced
+	} else if restoringCell != run.GetRestoringCell() {
+		return fmt.Errorf("range %d: %w", target.Range.RangeId, routing.ErrRestoring)
 	}
 	// A snapshot in transit would lack the files, and the move would end the generation anyway.
 	if slices.ContainsFunc(target.Range.Replicas, func(member *wire.Replica) bool { return member.Role != wire.ReplicaRole_REPLICA_ROLE_VOTER }) {

@@ -22,11 +22,17 @@ import (
 // callTimeout covers the sync of a file, or the flush of a full memtable.
 const callTimeout = 15 * time.Second
 
-// nativeNetwork implements Network with a cache's admin service and the stores' native ports.
+// LoadPartsTimeout is that of a wire.LoadParts, which the store ends early unless it waits for its repository.
+const LoadPartsTimeout = time.Minute
+
+// FindLeaderFunc is Network.FindLeader, and also returns the cluster's ID.
+type FindLeaderFunc func(ctx context.Context, key []byte) (clusterID, rangeID uint64, leader *wire.Member, err error)
+
+// nativeNetwork implements Network with the stores' native ports.
 type nativeNetwork struct {
-	admin zephyrv1connect.AdminServiceClient
-	loop  *transport.Loop
-	peers *rpc.Pool // belongs to loop
+	findLeader FindLeaderFunc
+	loop       *transport.Loop
+	peers      *rpc.Pool // belongs to loop
 }
 
 // Connect returns a loader for the cluster of admin. An empty certificateDirectory means plaintext.
@@ -36,11 +42,18 @@ func Connect(admin zephyrv1connect.AdminServiceClient, certificateDirectory stri
 	if err != nil {
 		return nil, err
 	}
+	return NewLoader(credentials, timeout, func(ctx context.Context, key []byte) (uint64, uint64, *wire.Member, error) {
+		return locateKey(ctx, admin, key)
+	})
+}
+
+// NewLoader returns a loader with a loop of its own. The caller must close it.
+func NewLoader(credentials *certs.Credentials, timeout time.Duration, findLeader FindLeaderFunc) (*Loader, error) {
 	loop, err := transport.NewLoop(transport.LoopConfig{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, err
 	}
-	return &Loader{Network: &nativeNetwork{admin: admin, loop: loop, peers: rpc.NewPool(loop)}, Timeout: timeout}, nil
+	return &Loader{Network: &nativeNetwork{findLeader: findLeader, loop: loop, peers: rpc.NewPool(loop)}, Timeout: timeout}, nil
 }
 
 // NewLocateKeyRequest returns the request with which this release finds the store for key.
@@ -48,27 +61,39 @@ func NewLocateKeyRequest(key []byte) *zephyrv1.LocateKeyRequest {
 	return &zephyrv1.LocateKeyRequest{Key: key, ReleaseVersion: uint32(clusterversion.Latest)}
 }
 
-func (n *nativeNetwork) FindLeader(ctx context.Context, key []byte) (uint64, *wire.Member, error) {
+func locateKey(ctx context.Context, admin zephyrv1connect.AdminServiceClient, key []byte) (clusterID, rangeID uint64, leader *wire.Member, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := n.admin.LocateKey(ctx, connect.NewRequest(NewLocateKeyRequest(key)))
+	response, err := admin.LocateKey(ctx, connect.NewRequest(NewLocateKeyRequest(key)))
 	if adminclient.IsRetryable(err) || connect.CodeOf(err) == connect.CodeResourceExhausted {
-		return 0, nil, &CallError{"the endpoint", &wire.Error{Code: wire.Code_CODE_UNAVAILABLE, Message: err.Error()}}
+		return 0, 0, nil, &CallError{"the endpoint", &wire.Error{Code: wire.Code_CODE_UNAVAILABLE, Message: err.Error()}}
 	} else if err != nil {
+		return 0, 0, nil, err
+	}
+	return response.Msg.ClusterId, response.Msg.RangeId, &wire.Member{Id: response.Msg.LeaderId, Address: response.Msg.LeaderAddress}, nil
+}
+
+func (n *nativeNetwork) FindLeader(ctx context.Context, key []byte) (uint64, *wire.Member, error) {
+	clusterID, rangeID, leader, err := n.findLeader(ctx, key)
+	if err != nil {
 		return 0, nil, err
 	}
 	n.loop.Post(func() {
 		if n.loop.GetIdentity().ClusterID == 0 {
-			n.loop.SetIdentity(event.Identity{ClusterID: response.Msg.ClusterId})
+			n.loop.SetIdentity(event.Identity{ClusterID: clusterID})
 		}
 	})
-	return response.Msg.RangeId, &wire.Member{Id: response.Msg.LeaderId, Address: response.Msg.LeaderAddress}, nil
+	return rangeID, leader, nil
 }
 
 func (n *nativeNetwork) StartCall(store *wire.Member, request *wire.StoreRequest) func() *wire.Message {
 	replies, message := make(chan *wire.Message, 1), &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: request}}
+	timeout := callTimeout
+	if request.GetLoadParts() != nil {
+		timeout = LoadPartsTimeout
+	}
 	n.loop.Post(func() {
-		n.peers.GetMember(store).Call(message, callTimeout, func(reply *wire.Message) { replies <- reply })
+		n.peers.GetMember(store).Call(message, timeout, func(reply *wire.Message) { replies <- reply })
 	})
 	return func() *wire.Message { return <-replies }
 }

@@ -54,9 +54,15 @@ type Stream struct {
 // Load creates those records of stream whose keys do not exist. After a success, none of its attempts
 // can take effect any more. Concurrent streams should have different ranges, or they repeat work.
 func (l *Loader) Load(ctx context.Context, stream Stream) error {
-	s := &streamLoader{Loader: l, Stream: stream, uploadBytes: l.getMaxUploadBytes(), sendDelay: maxSendDelay}
+	_, err := l.LoadFrom(ctx, stream, nil)
+	return err
+}
+
+// LoadFrom is Load for the keys from start on. All keys of stream below resumeKey are loaded, even after an error.
+func (l *Loader) LoadFrom(ctx context.Context, stream Stream, start []byte) (resumeKey []byte, _ error) {
+	s := &streamLoader{Loader: l, Stream: stream, resumeKey: start, uploadBytes: l.getMaxUploadBytes(), sendDelay: maxSendDelay}
 	s.records = make([]byte, 0, l.getMinUploadBytes()+keys.MaxObjectBytes)
-	return l.retry(ctx, &s.resumeKey, func() error {
+	err := l.retry(ctx, &s.resumeKey, func() error {
 		err := stream.Source(s.resumeKey, func(key, value []byte) error { return s.addRecord(ctx, key, value) })
 		if err == nil {
 			err = s.finishPart()
@@ -64,6 +70,7 @@ func (l *Loader) Load(ctx context.Context, stream Stream) error {
 		s.discardPart(err)
 		return err
 	})
+	return s.resumeKey, err
 }
 
 // streamLoader divides a stream into parts, each within one range. A part starts in memory. If it

@@ -50,6 +50,7 @@ type cellController struct {
 	// foreignProbes has, by store ID, those of probeForeignVoters.
 	foreignProbes map[uint32]*health.Probe
 	restores      *restoreVersionPublisher
+	replacements  *replacementSet
 }
 
 func newCellController(env *environment, state *persistentState) *cellController {
@@ -78,6 +79,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.migrations = &migrationLog{cell: c, spans: state.migrations, sources: map[uint64]*wire.Descriptor{}, isConfirming: map[uint64]bool{}}
 	c.recoveries = newRecoverySet(c, state.recoveries)
 	c.restores = &restoreVersionPublisher{cell: c}
+	c.replacements = newReplacementSet(c)
 	c.metrics.isLeader.Set(1)
 	c.caches.publishCell()
 	event.Every(c.loop, tickInterval, func() bool {
@@ -88,6 +90,9 @@ func newCellController(env *environment, state *persistentState) *cellController
 }
 
 func (c *cellController) tick() {
+	if c.replacements.checkOwnCell() != nil {
+		return
+	}
 	c.uptime += tickInterval
 	c.maintenance.tick()
 	c.revoker.tick()
@@ -98,6 +103,7 @@ func (c *cellController) tick() {
 		c.pins.tick()
 		c.alarms.convertLegacyRecords()
 		c.cleaner.tick()
+		c.replacements.tick()
 		c.recoveries.tick()
 		c.migrations.tick()
 		c.probeForeignVoters()
@@ -119,6 +125,10 @@ func (c *cellController) checkReports() {
 func (c *cellController) handleRequest(r request, control *wire.Control) {
 	if control.Cell != c.term.Cell {
 		c.redirectRequest(r, control.Cell)
+		return
+	}
+	if failure := c.replacements.checkOwnCell(); failure != nil && control.GetListCells() == nil {
+		r.send(failure)
 		return
 	}
 	switch body := control.Body.(type) {
@@ -170,6 +180,8 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 		handleRetireNode(c, r, body.RetireNode.GetNodeId())
 	case *wire.Control_DeclareCellLost:
 		c.migrations.handleDeclareCellLost(r, body.DeclareCellLost.GetCell())
+	case *wire.Control_ReplaceCell:
+		c.replacements.handleCheck(r, body.ReplaceCell.GetCell())
 	case *wire.Control_ConfirmMigration:
 		c.migrations.handleConfirm(r, body.ConfirmMigration)
 	case *wire.Control_Verify:

@@ -96,6 +96,10 @@ func (s *recoverySet) start(plan *wire.RecoveryRecord) *recoveryAttempt {
 	}
 	attempt := &recoveryAttempt{RecoveryRecord: plan, cell: s.cell}
 	s.attempts = append(slices.DeleteFunc(s.attempts, func(a *recoveryAttempt) bool { return a == earlier }), attempt)
+	if plan.Request.EmptyRange != nil { // No replica of this cell can commit for those keys, so it needs no fence.
+		s.cell.storage.commit(attempt.encodeRecord())
+		return attempt
+	}
 	plan.FenceVersion = m.record.RecoveryFence.GetVersion() + 1
 	m.cell.recoveries.changeFence(func(fence *wire.RecoveryFence) {
 		for _, n := range m.nodes {
@@ -225,7 +229,7 @@ func (s *recoverySet) isSpareSurvivor(held *wire.Descriptor, storeID uint32, new
 func (s *recoverySet) describeUnfinished() (descriptions []string) {
 	for _, a := range s.attempts {
 		switch {
-		case a.isFinished():
+		case a.isFinished() || a.Request.EmptyRange != nil:
 		case len(a.UninformedCells) > 0 && !s.cell.migrations.isCellLost(a.UninformedCells[0]):
 			descriptions = append(descriptions, fmt.Sprintf(`Range %d takes no write until the controller and the witnesses of cell %d know of its recovery. `+
 				`If all stores of that cell are lost, run "zephyr remove --cell %[2]d".`, a.Range.RangeId, a.UninformedCells[0]))
@@ -268,7 +272,7 @@ func (a *recoveryAttempt) canSurvivorFinish() bool {
 	if n == nil || n.state == placement.Dead || a.isSurvivorDamaged() {
 		return false
 	}
-	return a.isFinished() || !n.hasCurrentReport() || n.replicas[a.Range.RangeId].descriptor != nil
+	return a.isFinished() || a.Request.EmptyRange != nil || !n.hasCurrentReport() || n.replicas[a.Range.RangeId].descriptor != nil
 }
 
 func (a *recoveryAttempt) isSurvivorDamaged() bool {

@@ -96,6 +96,8 @@ func (c *rootController) handleRequest(r request, control *wire.Control) {
 		c.handleChangeSetting(r, body.ChangeSetting)
 	case *wire.Control_ChangeLimit:
 		c.handleChangeLimit(r, body.ChangeLimit)
+	case *wire.Control_ReplaceCell:
+		c.handleReplaceCell(r, body.ReplaceCell)
 	case *wire.Control_ListCells:
 		if cell := c.findAwaitedCell(); cell != rootCell { // "zephyr init" could take the number of a cell that is not listed yet.
 			r.fail(wire.Code_CODE_UNAVAILABLE, `the rebuilt root range waits for cell %d; start it, or run "zephyr remove --cell %[1]d"`, cell)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -143,7 +144,7 @@ func handleListRanges(c *cellController, r request, query *wire.ListRanges) {
 
 func selectRoutes(table *routing.Table, query *wire.ListRanges) (routes []*wire.Route, nextKey []byte) {
 	if !query.GetIsLookup() {
-		return table.Export(query.GetStartKey(), rangesPerPage)
+		return table.Export(query.GetStartKey(), min(cmp.Or(int(query.GetMaxCount()), rangesPerPage), rangesPerPage))
 	}
 	if route := table.Find(query.StartKey); route != nil {
 		routes = append(routes, route)
@@ -165,6 +166,9 @@ func newRangeStatus(route *wire.Route, summary *placement.Range, replicationFact
 	status := &zephyrv1.RangeStatus{
 		Id: d.RangeId, Cell: d.Cell, StartKey: d.StartKey, EndKey: d.EndKey, Generation: d.Generation, IsSystem: summary.IsSystem,
 		SizeBytes: summary.SizeBytes, ReadsPerSecond: summary.Reads, WritesPerSecond: summary.Writes, State: health.String(),
+	}
+	if status.RestoringCell = d.RestoringCell; d.RestoringCell != 0 && status.State == "healthy" {
+		status.State = "restoring"
 	}
 	addName := func(names *[]string, listed *wire.Member) {
 		name := listed.GetAddress()

@@ -45,6 +45,8 @@ type Term struct {
 	// Host is the store that runs the controller.
 	Host  *wire.Member
 	Range Range
+	// IsAfterBoot means that no controller has answered the host since it started, so the whole cell may have been down.
+	IsAfterBoot bool
 	// JoinAddresses are those of the host. They lead to the root when all remembered addresses are outdated.
 	JoinAddresses []string
 	// Bootstrap is the record that founded the cell, or the first cell for the root controller.

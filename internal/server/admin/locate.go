@@ -18,6 +18,13 @@ func (s *service) LocateKey(
 	ctx context.Context, request *connect.Request[zephyrv1.LocateKeyRequest],
 ) (*connect.Response[zephyrv1.LocateKeyResponse], error) {
 	key := request.Msg.Key
+	if len(key) == 0 {
+		identity, err := s.checkRelease(ctx, clusterversion.Decode(request.Msg.ReleaseVersion))
+		if err != nil {
+			return nil, err
+		}
+		return connect.NewResponse(&zephyrv1.LocateKeyResponse{ClusterId: identity.ClusterID}), nil
+	}
 	if string(key) < keys.UserStart || string(key) >= keys.UserEnd {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("key is %q, expected a user key in storage encoding", key))
 	}

@@ -11,8 +11,13 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
+
+// rangesPerCellPage bounds a page of a thousand cells at 64,000 ranges.
+const rangesPerCellPage = 64
 
 func (s *service) ListRanges(
 	ctx context.Context, request *connect.Request[zephyrv1.ListRangesRequest],
@@ -25,6 +30,12 @@ func (s *service) ListRanges(
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		response = s.lookUpRange(ctx, key)
+	case len(query.StartKey) > 0:
+		page := &wire.ListRanges{StartKey: storage.GetMaxKey(query.StartKey, []byte(keys.UserStart))}
+		if s.requireClusterVersion(clusterversion.V5, "start_key") == nil {
+			page.MaxCount = rangesPerCellPage
+		}
+		response = s.listRanges(ctx, s.discoverCells(ctx, nil).Cells, page)
 	case query.IncludeSystem:
 		response = s.listRanges(ctx, s.discoverCells(ctx, nil).Cells, &wire.ListRanges{})
 	default:
@@ -33,7 +44,7 @@ func (s *service) ListRanges(
 	if len(response.IncompleteCells) > 0 && !request.Msg.AllowPartial {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(response.IncompleteCells[0].Error))
 	}
-	if query := request.Msg; query.AllowPartial && query.Bucket == "" {
+	if query := request.Msg; query.AllowPartial && query.Bucket == "" && len(query.StartKey) == 0 {
 		response.UnreportedSpans = findGaps(response.Ranges)
 		start, end := keys.GetSystemSpan(0)
 		if query.IncludeSystem && !slices.ContainsFunc(response.Ranges, func(r *zephyrv1.RangeStatus) bool { return bytes.Equal(r.StartKey, start) }) {
@@ -85,6 +96,12 @@ func (s *service) listRanges(ctx context.Context, cells []uint32, query *wire.Li
 	for _, list := range mapConcurrently(cells, func(cell uint32) *zephyrv1.ListRangesResponse { return s.listCellRanges(ctx, cell, query) }) {
 		response.Ranges = append(response.Ranges, list.Ranges...)
 		response.IncompleteCells = append(response.IncompleteCells, list.IncompleteCells...)
+		if len(list.NextKey) > 0 && (response.NextKey == nil || bytes.Compare(list.NextKey, response.NextKey) < 0) {
+			response.NextKey = list.NextKey
+		}
+	}
+	if response.NextKey != nil {
+		response.Ranges = slices.DeleteFunc(response.Ranges, func(r *zephyrv1.RangeStatus) bool { return bytes.Compare(r.StartKey, response.NextKey) >= 0 })
 	}
 	// A range that has just moved can be in the lists of two cells.
 	slices.SortFunc(response.Ranges, func(a, b *zephyrv1.RangeStatus) int {
@@ -107,7 +124,8 @@ func (s *service) listCellRanges(ctx context.Context, cell uint32, query *wire.L
 		if failure != nil {
 			page, list.IncompleteCells = failure.survey.ListRanges(query), []*zephyrv1.IncompleteCell{{Cell: cell, Error: failure.status.Error}}
 		}
-		if list.Ranges = append(list.Ranges, page.GetRanges()...); len(page.GetNextKey()) == 0 {
+		if list.Ranges = append(list.Ranges, page.GetRanges()...); len(page.GetNextKey()) == 0 || query.MaxCount > 0 {
+			list.NextKey = page.GetNextKey()
 			return list
 		}
 		query = &wire.ListRanges{StartKey: page.NextKey}

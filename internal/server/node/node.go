@@ -41,7 +41,9 @@ type service interface {
 
 // environment is what a node provides to its service.
 type environment struct {
-	process     *Process
+	process *Process
+	// credentials is nil without TLS.
+	credentials *certs.Credentials
 	config      *Config
 	description *wire.Node
 	logger      *slog.Logger
@@ -70,9 +72,8 @@ func (e *environment) getEventLoops() []event.Loop {
 // node is a running store, witness, cache or proxy.
 type node struct {
 	environment
-	// credentials is nil without TLS, and faults without fault injection.
-	credentials *certs.Credentials
-	faults      *transport.Faults
+	// faults is nil without fault injection.
+	faults *transport.Faults
 
 	budgets      budgets
 	listener     *transport.Listener

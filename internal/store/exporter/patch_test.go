@@ -147,7 +147,7 @@ func (f *replicaFixture) runJob(mode backup.Mode, leaderIndex, keepCount, maxPar
 	f.files.readBytes, f.files.writtenBytes, f.now = 0, 0, f.now.Add(time.Nanosecond)
 	job, err := backup.NewJob(f.t.Context(), &f.files, nil, mode, f.now)
 	require.NoError(f.t, err)
-	require.NoError(f.t, job.Resume(f.t.Context()))
+	require.NoError(f.t, job.Resume(f.t.Context(), false))
 	job.LimitVerification(keepCount)
 	for _, request := range job.PlanOnline(boundaries) {
 		for leader := f.replicas[leaderIndex]; request != nil && maxPartCount > 0; maxPartCount-- {
@@ -157,7 +157,8 @@ func (f *replicaFixture) runJob(mode backup.Mode, leaderIndex, keepCount, maxPar
 			require.Nil(f.t, conn.reply.GetError())
 			request, err = job.AddPart(request, conn.reply.GetExportPartResponse())
 			require.NoError(f.t, err)
-			require.NoError(f.t, backup.WriteProgress(f.t.Context(), &f.files, job.TakeProgress()))
+			_, err := backup.WriteProgress(f.t.Context(), &f.files, job.TakeProgress())
+			require.NoError(f.t, err)
 		}
 	}
 	return job
@@ -370,6 +371,6 @@ func TestResumedBackupRefusesAnotherCluster(t *testing.T) {
 	f.runJob(backup.Incremental, 0, 0, 1)
 	job, err := backup.NewJob(t.Context(), &f.files, nil, backup.Incremental, f.now)
 	require.NoError(t, err)
-	require.NoError(t, job.Resume(t.Context()))
+	require.NoError(t, job.Resume(t.Context(), false))
 	require.ErrorContains(t, job.SetClusterID(f.clusterID+1), "use another URL")
 }

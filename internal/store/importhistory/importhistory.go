@@ -159,6 +159,7 @@ func mergeMarkers(a, b *wire.RestoreMarker) *wire.RestoreMarker {
 	}
 	merged := b.CloneVT()
 	merged.IsComplete, merged.HasNoDeletes = a.IsComplete || b.IsComplete, a.HasNoDeletes && b.HasNoDeletes
+	merged.IsAbandoned = a.IsAbandoned || b.IsAbandoned
 	return merged
 }
 

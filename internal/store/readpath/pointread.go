@@ -52,5 +52,5 @@ func (r *Reader) ReadFromMemory(reads []PointRead, buffer *PointBuffer) {
 
 // servesKey reports whether a replica with the applied descriptor d may return key.
 func servesKey(d *wire.Descriptor, key []byte) bool {
-	return d.FrozenFor == nil && !routing.IsSystem(d) && routing.ContainsKey(d, key)
+	return d.FrozenFor == nil && d.RestoringCell == 0 && !routing.IsSystem(d) && routing.ContainsKey(d, key)
 }

@@ -5,6 +5,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 const (
@@ -66,6 +67,8 @@ func (r *Reader) TryStart(item *Read) bool {
 		}
 		item.Response.Position = uint64(applied)
 		r.fail(item, ErrLagging)
+	case d.RestoringCell != 0:
+		r.fail(item, routing.ErrRestoring)
 	case slices.ContainsFunc(GetKeys(request), func(key []byte) bool { return !servesKey(d, key) }):
 		r.fail(item, ErrMismatch)
 	default:

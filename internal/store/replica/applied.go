@@ -12,7 +12,7 @@ func (r *Replica) GetState() *wire.RangeState { return r.state }
 func (r *Replica) GetDescriptor() *wire.Descriptor { return r.state.Range }
 
 // GetSummary returns the fields of the descriptor that requests are checked against, without a CPU
-// cache miss: RangeId, WitnessEpoch, StartKey, EndKey, FrozenFor, Witnesses and StateMachineVersion.
+// cache miss: RangeId, WitnessEpoch, StartKey, EndKey, FrozenFor, RestoringCell, Witnesses and StateMachineVersion.
 // The caller must not retain them.
 func (r *Replica) GetSummary() *wire.Descriptor { return &r.index.summary }
 

@@ -13,7 +13,7 @@ import (
 
 // descriptorIndex repeats parts of the applied descriptor. The next change overwrites it.
 type descriptorIndex struct {
-	// summary has only RangeId, WitnessEpoch, StartKey, EndKey, FrozenFor, Witnesses and StateMachineVersion.
+	// summary has only RangeId, WitnessEpoch, StartKey, EndKey, FrozenFor, RestoringCell, Witnesses and StateMachineVersion.
 	summary        wire.Descriptor
 	addresses      []memberAddress
 	hasAbsentVoter bool
@@ -29,7 +29,7 @@ func (x *descriptorIndex) update(d *wire.Descriptor) {
 	bounds := append(append(x.keyStorage[:0], d.StartKey...), d.EndKey...)
 	x.summary = wire.Descriptor{
 		RangeId: d.RangeId, WitnessEpoch: d.WitnessEpoch, StartKey: bounds[:len(d.StartKey)], EndKey: bounds[len(d.StartKey):],
-		FrozenFor: d.FrozenFor, Witnesses: d.Witnesses, StateMachineVersion: d.StateMachineVersion,
+		FrozenFor: d.FrozenFor, RestoringCell: d.RestoringCell, Witnesses: d.Witnesses, StateMachineVersion: d.StateMachineVersion,
 	}
 	x.addresses, x.hasAbsentVoter = x.addressStorage[:0], slices.ContainsFunc(d.Replicas, (*wire.Replica).GetIsAbsent)
 	x.isSettled = routing.IsSettled(d)

@@ -14,6 +14,14 @@ func (l *Leader) ImportFiles(call rpc.IncomingCall, load *wire.Import) Actions {
 	return l.ProposeAdminCommand(call, &wire.Command{Change: change, Import: load})
 }
 
+// OpenRange lets a range that replaces keys of a lost cell serve. It requires CanPropose.
+func (l *Leader) OpenRange(call rpc.IncomingCall) Actions {
+	next := l.newDescriptor()
+	next.RestoringCell = 0
+	l.proposeChange(call, &wire.Change{Range: next})
+	return l.replica.getActions()
+}
+
 // HandleImportRefused precedes HandleAdminEntryApplied for files that were not installed.
 func (r *Replica) HandleImportRefused() {
 	if r.leader != nil && r.leader.adminEntry != nil {

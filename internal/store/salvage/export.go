@@ -23,13 +23,13 @@ func (s *Salvage) ListRanges(context.Context) (ranges []*zephyrv1.RangeStatus, _
 }
 
 // ExportPart executes request from the selection listed. It returns backup.UnavailableError if that is nil,
-// or older than the request's previous part.
+// older than the request's previous part, or still loading the keys of a lost cell.
 func (s *Salvage) ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error) {
 	files, err := s.config.OpenRepository(request.Location)
 	if err != nil {
 		return nil, err
 	}
-	if listed == nil || s.selections[listed.Id].isOlderThan(request.Previous) {
+	if listed == nil || s.selections[listed.Id].state.Range.RestoringCell != 0 || s.selections[listed.Id].isOlderThan(request.Previous) {
 		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
 	selected := s.selections[listed.Id]

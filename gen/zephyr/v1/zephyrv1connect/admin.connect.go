@@ -52,6 +52,9 @@ const (
 	AdminServiceExportPartProcedure = "/zephyr.v1.AdminService/ExportPart"
 	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
 	AdminServiceRecoverProcedure = "/zephyr.v1.AdminService/Recover"
+	// AdminServiceReplaceCellProcedure is the fully-qualified name of the AdminService's ReplaceCell
+	// RPC.
+	AdminServiceReplaceCellProcedure = "/zephyr.v1.AdminService/ReplaceCell"
 	// AdminServiceLocateKeyProcedure is the fully-qualified name of the AdminService's LocateKey RPC.
 	AdminServiceLocateKeyProcedure = "/zephyr.v1.AdminService/LocateKey"
 	// AdminServiceGetUpgradeStatusProcedure is the fully-qualified name of the AdminService's
@@ -92,6 +95,9 @@ type AdminServiceClient interface {
 	ExportPart(context.Context, *connect.Request[v1.ExportPartRequest]) (*connect.Response[v1.ExportPartResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
+	// ReplaceCell gives the keys of a cell that Remove has declared lost to new, empty ranges, which serve nothing until
+	// "zephyr restore --cell" opens them. It is final and idempotent, and fails with UNAVAILABLE until all ranges exist.
+	ReplaceCell(context.Context, *connect.Request[v1.ReplaceCellRequest]) (*connect.Response[v1.ReplaceCellResponse], error)
 	// LocateKey names the store to which an importer sends the records from a key on.
 	LocateKey(context.Context, *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error)
 	// GetUpgradeStatus connects to every node to learn its release.
@@ -171,6 +177,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Recover")),
 			connect.WithClientOptions(opts...),
 		),
+		replaceCell: connect.NewClient[v1.ReplaceCellRequest, v1.ReplaceCellResponse](
+			httpClient,
+			baseURL+AdminServiceReplaceCellProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ReplaceCell")),
+			connect.WithClientOptions(opts...),
+		),
 		locateKey: connect.NewClient[v1.LocateKeyRequest, v1.LocateKeyResponse](
 			httpClient,
 			baseURL+AdminServiceLocateKeyProcedure,
@@ -227,6 +239,7 @@ type adminServiceClient struct {
 	verify           *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
 	exportPart       *connect.Client[v1.ExportPartRequest, v1.ExportPartResponse]
 	recover          *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
+	replaceCell      *connect.Client[v1.ReplaceCellRequest, v1.ReplaceCellResponse]
 	locateKey        *connect.Client[v1.LocateKeyRequest, v1.LocateKeyResponse]
 	getUpgradeStatus *connect.Client[v1.GetUpgradeStatusRequest, v1.GetUpgradeStatusResponse]
 	finalizeUpgrade  *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
@@ -279,6 +292,11 @@ func (c *adminServiceClient) ExportPart(ctx context.Context, req *connect.Reques
 // Recover calls zephyr.v1.AdminService.Recover.
 func (c *adminServiceClient) Recover(ctx context.Context, req *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error) {
 	return c.recover.CallUnary(ctx, req)
+}
+
+// ReplaceCell calls zephyr.v1.AdminService.ReplaceCell.
+func (c *adminServiceClient) ReplaceCell(ctx context.Context, req *connect.Request[v1.ReplaceCellRequest]) (*connect.Response[v1.ReplaceCellResponse], error) {
+	return c.replaceCell.CallUnary(ctx, req)
 }
 
 // LocateKey calls zephyr.v1.AdminService.LocateKey.
@@ -335,6 +353,9 @@ type AdminServiceHandler interface {
 	ExportPart(context.Context, *connect.Request[v1.ExportPartRequest]) (*connect.Response[v1.ExportPartResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
+	// ReplaceCell gives the keys of a cell that Remove has declared lost to new, empty ranges, which serve nothing until
+	// "zephyr restore --cell" opens them. It is final and idempotent, and fails with UNAVAILABLE until all ranges exist.
+	ReplaceCell(context.Context, *connect.Request[v1.ReplaceCellRequest]) (*connect.Response[v1.ReplaceCellResponse], error)
 	// LocateKey names the store to which an importer sends the records from a key on.
 	LocateKey(context.Context, *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error)
 	// GetUpgradeStatus connects to every node to learn its release.
@@ -410,6 +431,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Recover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceReplaceCellHandler := connect.NewUnaryHandler(
+		AdminServiceReplaceCellProcedure,
+		svc.ReplaceCell,
+		connect.WithSchema(adminServiceMethods.ByName("ReplaceCell")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceLocateKeyHandler := connect.NewUnaryHandler(
 		AdminServiceLocateKeyProcedure,
 		svc.LocateKey,
@@ -472,6 +499,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceExportPartHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverProcedure:
 			adminServiceRecoverHandler.ServeHTTP(w, r)
+		case AdminServiceReplaceCellProcedure:
+			adminServiceReplaceCellHandler.ServeHTTP(w, r)
 		case AdminServiceLocateKeyProcedure:
 			adminServiceLocateKeyHandler.ServeHTTP(w, r)
 		case AdminServiceGetUpgradeStatusProcedure:
@@ -529,6 +558,10 @@ func (UnimplementedAdminServiceHandler) ExportPart(context.Context, *connect.Req
 
 func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Recover is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ReplaceCell(context.Context, *connect.Request[v1.ReplaceCellRequest]) (*connect.Response[v1.ReplaceCellResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.ReplaceCell is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) LocateKey(context.Context, *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error) {

@@ -227,6 +227,7 @@ type Control struct {
 	//	*Control_Maintenance
 	//	*Control_ListRangeSpans
 	//	*Control_ChangeLimit
+	//	*Control_ReplaceCell
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -508,6 +509,15 @@ func (x *Control) GetChangeLimit() *v1.ChangeLimitRequest {
 	return nil
 }
 
+func (x *Control) GetReplaceCell() *ReplaceCell {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ReplaceCell); ok {
+			return x.ReplaceCell
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -622,6 +632,10 @@ type Control_ChangeLimit struct {
 	ChangeLimit *v1.ChangeLimitRequest `protobuf:"bytes,140,opt,name=change_limit,json=changeLimit,proto3,oneof"`
 }
 
+type Control_ReplaceCell struct {
+	ReplaceCell *ReplaceCell `protobuf:"bytes,180,opt,name=replace_cell,json=replaceCell,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -672,6 +686,133 @@ func (*Control_ListRangeSpans) isControl_Body() {}
 
 func (*Control_ChangeLimit) isControl_Body() {}
 
+func (*Control_ReplaceCell) isControl_Body() {}
+
+// ReplaceCell makes the root give the keys of a lost cell to target_cell. A cell's controller changes nothing, and
+// answers once it has no objection. Both are idempotent.
+type ReplaceCell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Only for the root.
+	TargetCell     uint32 `protobuf:"varint,2,opt,name=target_cell,json=targetCell,proto3" json:"target_cell,omitempty"`
+	RestoreVersion uint64 `protobuf:"varint,3,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReplaceCell) Reset() {
+	*x = ReplaceCell{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceCell) ProtoMessage() {}
+
+func (x *ReplaceCell) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceCell.ProtoReflect.Descriptor instead.
+func (*ReplaceCell) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplaceCell) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *ReplaceCell) GetTargetCell() uint32 {
+	if x != nil {
+		return x.TargetCell
+	}
+	return 0
+}
+
+func (x *ReplaceCell) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
+}
+
+type ReplaceCellResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the MembershipRecord.
+	RestoreVersion uint64   `protobuf:"varint,1,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	LostCells      []uint32 `protobuf:"varint,2,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
+	// The cell's directory has the replacement, and the cell has created its share of the new ranges.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceCellResponse) Reset() {
+	*x = ReplaceCellResponse{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceCellResponse) ProtoMessage() {}
+
+func (x *ReplaceCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceCellResponse.ProtoReflect.Descriptor instead.
+func (*ReplaceCellResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplaceCellResponse) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
+}
+
+func (x *ReplaceCellResponse) GetLostCells() []uint32 {
+	if x != nil {
+		return x.LostCells
+	}
+	return nil
+}
+
+func (x *ReplaceCellResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // FinalizeUpgrade makes the root controller raise the cluster version. It is idempotent.
 type FinalizeUpgrade struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -684,7 +825,7 @@ type FinalizeUpgrade struct {
 
 func (x *FinalizeUpgrade) Reset() {
 	*x = FinalizeUpgrade{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +837,7 @@ func (x *FinalizeUpgrade) String() string {
 func (*FinalizeUpgrade) ProtoMessage() {}
 
 func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +850,7 @@ func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FinalizeUpgrade) GetVersion() uint32 {
@@ -736,7 +877,7 @@ type AnnounceRoot struct {
 
 func (x *AnnounceRoot) Reset() {
 	*x = AnnounceRoot{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +889,7 @@ func (x *AnnounceRoot) String() string {
 func (*AnnounceRoot) ProtoMessage() {}
 
 func (x *AnnounceRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +902,7 @@ func (x *AnnounceRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRoot.ProtoReflect.Descriptor instead.
 func (*AnnounceRoot) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AnnounceRoot) GetAddresses() []string {
@@ -792,6 +933,7 @@ type ControlResponse struct {
 	//	*ControlResponse_Settings
 	//	*ControlResponse_Maintenance
 	//	*ControlResponse_ListRangeSpans
+	//	*ControlResponse_ReplaceCell
 	Body          isControlResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -799,7 +941,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +953,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +966,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ControlResponse) GetBody() isControlResponse_Body {
@@ -987,6 +1129,15 @@ func (x *ControlResponse) GetListRangeSpans() *RangeSpanList {
 	return nil
 }
 
+func (x *ControlResponse) GetReplaceCell() *ReplaceCellResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_ReplaceCell); ok {
+			return x.ReplaceCell
+		}
+	}
+	return nil
+}
+
 type isControlResponse_Body interface {
 	isControlResponse_Body()
 }
@@ -1060,6 +1211,10 @@ type ControlResponse_ListRangeSpans struct {
 	ListRangeSpans *RangeSpanList `protobuf:"bytes,120,opt,name=list_range_spans,json=listRangeSpans,proto3,oneof"`
 }
 
+type ControlResponse_ReplaceCell struct {
+	ReplaceCell *ReplaceCellResponse `protobuf:"bytes,180,opt,name=replace_cell,json=replaceCell,proto3,oneof"`
+}
+
 func (*ControlResponse_Heartbeat) isControlResponse_Body() {}
 
 func (*ControlResponse_GetStatus) isControlResponse_Body() {}
@@ -1094,6 +1249,8 @@ func (*ControlResponse_Maintenance) isControlResponse_Body() {}
 
 func (*ControlResponse_ListRangeSpans) isControlResponse_Body() {}
 
+func (*ControlResponse_ReplaceCell) isControlResponse_Body() {}
+
 // Node is what an operator configures about a node.
 type Node struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1114,7 +1271,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1283,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1296,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Node) GetRole() NodeRole {
@@ -1219,7 +1376,7 @@ type PortBinding struct {
 
 func (x *PortBinding) Reset() {
 	*x = PortBinding{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1388,7 @@ func (x *PortBinding) String() string {
 func (*PortBinding) ProtoMessage() {}
 
 func (x *PortBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1401,7 @@ func (x *PortBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortBinding.ProtoReflect.Descriptor instead.
 func (*PortBinding) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PortBinding) GetPortId() []byte {
@@ -1299,7 +1456,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1468,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1481,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Identity) GetFormatVersion() uint32 {
@@ -1476,7 +1633,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1645,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1658,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1604,7 +1761,7 @@ type RosterChange struct {
 
 func (x *RosterChange) Reset() {
 	*x = RosterChange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1773,7 @@ func (x *RosterChange) String() string {
 func (*RosterChange) ProtoMessage() {}
 
 func (x *RosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1786,7 @@ func (x *RosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
 func (*RosterChange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 type HeartbeatResponse struct {
@@ -1691,7 +1848,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1860,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1873,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1925,7 +2082,7 @@ type ListRecoveries struct {
 
 func (x *ListRecoveries) Reset() {
 	*x = ListRecoveries{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2094,7 @@ func (x *ListRecoveries) String() string {
 func (*ListRecoveries) ProtoMessage() {}
 
 func (x *ListRecoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2107,7 @@ func (x *ListRecoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecoveries.ProtoReflect.Descriptor instead.
 func (*ListRecoveries) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRecoveries) GetStoreId() uint32 {
@@ -1971,7 +2128,7 @@ type RecoveryList struct {
 
 func (x *RecoveryList) Reset() {
 	*x = RecoveryList{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2140,7 @@ func (x *RecoveryList) String() string {
 func (*RecoveryList) ProtoMessage() {}
 
 func (x *RecoveryList) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2153,7 @@ func (x *RecoveryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryList.ProtoReflect.Descriptor instead.
 func (*RecoveryList) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryList) GetSpans() []*Span {
@@ -2020,7 +2177,7 @@ type RegistrationList struct {
 
 func (x *RegistrationList) Reset() {
 	*x = RegistrationList{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2189,7 @@ func (x *RegistrationList) String() string {
 func (*RegistrationList) ProtoMessage() {}
 
 func (x *RegistrationList) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2202,7 @@ func (x *RegistrationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationList.ProtoReflect.Descriptor instead.
 func (*RegistrationList) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegistrationList) GetLastIssuedId() uint64 {
@@ -2134,7 +2291,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2303,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2316,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreReport) GetIsFirst() bool {
@@ -2394,7 +2551,7 @@ type HealthReport struct {
 
 func (x *HealthReport) Reset() {
 	*x = HealthReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2563,7 @@ func (x *HealthReport) String() string {
 func (*HealthReport) ProtoMessage() {}
 
 func (x *HealthReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2576,7 @@ func (x *HealthReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
 func (*HealthReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HealthReport) GetLinks() []*LinkHealth {
@@ -2453,7 +2610,7 @@ type LinkHealth struct {
 
 func (x *LinkHealth) Reset() {
 	*x = LinkHealth{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2622,7 @@ func (x *LinkHealth) String() string {
 func (*LinkHealth) ProtoMessage() {}
 
 func (x *LinkHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2635,7 @@ func (x *LinkHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHealth.ProtoReflect.Descriptor instead.
 func (*LinkHealth) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LinkHealth) GetStoreId() uint32 {
@@ -2514,7 +2671,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2683,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2696,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -2606,7 +2763,7 @@ type ChangeBacklog struct {
 
 func (x *ChangeBacklog) Reset() {
 	*x = ChangeBacklog{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2775,7 @@ func (x *ChangeBacklog) String() string {
 func (*ChangeBacklog) ProtoMessage() {}
 
 func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2788,7 @@ func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBacklog.ProtoReflect.Descriptor instead.
 func (*ChangeBacklog) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeBacklog) GetSizeBytes() uint64 {
@@ -2667,7 +2824,7 @@ type ListRangeSpans struct {
 
 func (x *ListRangeSpans) Reset() {
 	*x = ListRangeSpans{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2836,7 @@ func (x *ListRangeSpans) String() string {
 func (*ListRangeSpans) ProtoMessage() {}
 
 func (x *ListRangeSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2849,7 @@ func (x *ListRangeSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangeSpans.ProtoReflect.Descriptor instead.
 func (*ListRangeSpans) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRangeSpans) GetSpan() *v1.KeySpan {
@@ -2721,7 +2878,7 @@ type RangeSpanList struct {
 
 func (x *RangeSpanList) Reset() {
 	*x = RangeSpanList{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2890,7 @@ func (x *RangeSpanList) String() string {
 func (*RangeSpanList) ProtoMessage() {}
 
 func (x *RangeSpanList) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2903,7 @@ func (x *RangeSpanList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSpanList.ProtoReflect.Descriptor instead.
 func (*RangeSpanList) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RangeSpanList) GetRanges() []*RangeSpan {
@@ -2774,7 +2931,7 @@ type RangeSpan struct {
 
 func (x *RangeSpan) Reset() {
 	*x = RangeSpan{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2943,7 @@ func (x *RangeSpan) String() string {
 func (*RangeSpan) ProtoMessage() {}
 
 func (x *RangeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2956,7 @@ func (x *RangeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSpan.ProtoReflect.Descriptor instead.
 func (*RangeSpan) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RangeSpan) GetStartKey() []byte {
@@ -2846,7 +3003,7 @@ type CacheReport struct {
 
 func (x *CacheReport) Reset() {
 	*x = CacheReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3015,7 @@ func (x *CacheReport) String() string {
 func (*CacheReport) ProtoMessage() {}
 
 func (x *CacheReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3028,7 @@ func (x *CacheReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheReport.ProtoReflect.Descriptor instead.
 func (*CacheReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CacheReport) GetIsServing() bool {
@@ -2971,7 +3128,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3140,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3153,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListCells) GetKey() []byte {
@@ -3026,7 +3183,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3195,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3208,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListCellsResponse) GetCells() []uint32 {
@@ -3080,14 +3237,16 @@ type ListRanges struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// Return only the range that contains start_key.
-	IsLookup      bool `protobuf:"varint,2,opt,name=is_lookup,json=isLookup,proto3" json:"is_lookup,omitempty"`
+	IsLookup bool `protobuf:"varint,2,opt,name=is_lookup,json=isLookup,proto3" json:"is_lookup,omitempty"`
+	// Unless it is 0, the page has at most this many routes. It needs cluster version 5.
+	MaxCount      uint32 `protobuf:"varint,180,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3258,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3271,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRanges) GetStartKey() []byte {
@@ -3129,6 +3288,13 @@ func (x *ListRanges) GetIsLookup() bool {
 	return false
 }
 
+func (x *ListRanges) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
 type ListRangesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ranges []*v1.RangeStatus      `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -3142,7 +3308,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3320,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3333,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRangesResponse) GetRanges() []*v1.RangeStatus {
@@ -3202,7 +3368,7 @@ type RetireNode struct {
 
 func (x *RetireNode) Reset() {
 	*x = RetireNode{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3380,7 @@ func (x *RetireNode) String() string {
 func (*RetireNode) ProtoMessage() {}
 
 func (x *RetireNode) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3393,7 @@ func (x *RetireNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNode.ProtoReflect.Descriptor instead.
 func (*RetireNode) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetireNode) GetNodeId() uint32 {
@@ -3247,7 +3413,7 @@ type DeclareCellLost struct {
 
 func (x *DeclareCellLost) Reset() {
 	*x = DeclareCellLost{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3425,7 @@ func (x *DeclareCellLost) String() string {
 func (*DeclareCellLost) ProtoMessage() {}
 
 func (x *DeclareCellLost) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3438,7 @@ func (x *DeclareCellLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCellLost.ProtoReflect.Descriptor instead.
 func (*DeclareCellLost) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeclareCellLost) GetCell() uint32 {
@@ -3298,7 +3464,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3476,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3489,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -3364,7 +3530,7 @@ type LookupSpans struct {
 
 func (x *LookupSpans) Reset() {
 	*x = LookupSpans{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3542,7 @@ func (x *LookupSpans) String() string {
 func (*LookupSpans) ProtoMessage() {}
 
 func (x *LookupSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3555,7 @@ func (x *LookupSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupSpans.ProtoReflect.Descriptor instead.
 func (*LookupSpans) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LookupSpans) GetKeys() [][]byte {
@@ -3426,7 +3592,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3604,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3617,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -3544,7 +3710,7 @@ type DirectoryUpload struct {
 
 func (x *DirectoryUpload) Reset() {
 	*x = DirectoryUpload{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3722,7 @@ func (x *DirectoryUpload) String() string {
 func (*DirectoryUpload) ProtoMessage() {}
 
 func (x *DirectoryUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3735,7 @@ func (x *DirectoryUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryUpload.ProtoReflect.Descriptor instead.
 func (*DirectoryUpload) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DirectoryUpload) GetEpoch() uint32 {
@@ -3616,7 +3782,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3794,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3807,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -3758,7 +3924,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3936,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3949,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -3870,7 +4036,7 @@ type OfferRange struct {
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +4048,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +4061,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -3985,7 +4151,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4163,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4176,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -4156,7 +4322,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4334,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4347,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -4233,7 +4399,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4245,7 +4411,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4258,7 +4424,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -4313,7 +4479,7 @@ type MaintenanceRecord struct {
 
 func (x *MaintenanceRecord) Reset() {
 	*x = MaintenanceRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4491,7 @@ func (x *MaintenanceRecord) String() string {
 func (*MaintenanceRecord) ProtoMessage() {}
 
 func (x *MaintenanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4504,7 @@ func (x *MaintenanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceRecord.ProtoReflect.Descriptor instead.
 func (*MaintenanceRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MaintenanceRecord) GetWindows() []*MaintenanceWindow {
@@ -4361,7 +4527,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4539,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4552,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MaintenanceWindow) GetRequest() *v1.MaintenanceRequest {
@@ -4421,7 +4587,7 @@ type NodeRun struct {
 
 func (x *NodeRun) Reset() {
 	*x = NodeRun{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4599,7 @@ func (x *NodeRun) String() string {
 func (*NodeRun) ProtoMessage() {}
 
 func (x *NodeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4612,7 @@ func (x *NodeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRun.ProtoReflect.Descriptor instead.
 func (*NodeRun) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeRun) GetAddress() string {
@@ -4479,7 +4645,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4491,7 +4657,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4504,7 +4670,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -4553,7 +4719,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4565,7 +4731,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4578,7 +4744,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -4641,7 +4807,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4819,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4832,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -4731,7 +4897,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +4909,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +4922,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{44}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -4784,7 +4950,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/limits.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xaf\r\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/limits.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xf2\r\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12B\n" +
 	"\rsystem_epochs\x18\xd3\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x129\n" +
@@ -4819,13 +4985,25 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0echange_setting\x18\\ \x01(\v2\x1f.zephyr.v1.ChangeSettingRequestH\x00R\rchangeSetting\x12B\n" +
 	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1d.zephyr.v1.MaintenanceRequestH\x00R\vmaintenance\x12J\n" +
 	"\x10list_range_spans\x18x \x01(\v2\x1e.zephyr.wire.v1.ListRangeSpansH\x00R\x0elistRangeSpans\x12C\n" +
-	"\fchange_limit\x18\x8c\x01 \x01(\v2\x1d.zephyr.v1.ChangeLimitRequestH\x00R\vchangeLimitB\x06\n" +
-	"\x04body\"P\n" +
+	"\fchange_limit\x18\x8c\x01 \x01(\v2\x1d.zephyr.v1.ChangeLimitRequestH\x00R\vchangeLimit\x12A\n" +
+	"\freplace_cell\x18\xb4\x01 \x01(\v2\x1b.zephyr.wire.v1.ReplaceCellH\x00R\vreplaceCellB\x06\n" +
+	"\x04body\"k\n" +
+	"\vReplaceCell\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
+	"\vtarget_cell\x18\x02 \x01(\rR\n" +
+	"targetCell\x12'\n" +
+	"\x0frestore_version\x18\x03 \x01(\x04R\x0erestoreVersion\"~\n" +
+	"\x13ReplaceCellResponse\x12'\n" +
+	"\x0frestore_version\x18\x01 \x01(\x04R\x0erestoreVersion\x12\x1d\n" +
+	"\n" +
+	"lost_cells\x18\x02 \x03(\rR\tlostCells\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\"P\n" +
 	"\x0fFinalizeUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rchecked_cells\x18\x02 \x03(\rR\fcheckedCells\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xd4\b\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x9f\t\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -4849,7 +5027,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\x10 \x01(\v2\x1c.zephyr.wire.v1.RecoveryListH\x00R\x0elistRecoveries\x126\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsH\x00R\bsettings\x12C\n" +
 	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1e.zephyr.v1.MaintenanceResponseH\x00R\vmaintenance\x12I\n" +
-	"\x10list_range_spans\x18x \x01(\v2\x1d.zephyr.wire.v1.RangeSpanListH\x00R\x0elistRangeSpansB\x06\n" +
+	"\x10list_range_spans\x18x \x01(\v2\x1d.zephyr.wire.v1.RangeSpanListH\x00R\x0elistRangeSpans\x12I\n" +
+	"\freplace_cell\x18\xb4\x01 \x01(\v2#.zephyr.wire.v1.ReplaceCellResponseH\x00R\vreplaceCellB\x06\n" +
 	"\x04body\"\xb6\x02\n" +
 	"\x04Node\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -5037,11 +5216,12 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11ListCellsResponse\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\rR\x05cells\x12\x1e\n" +
 	"\vcell_of_key\x18\x02 \x01(\rR\tcellOfKey\x12.\n" +
-	"\arecords\x18\x03 \x03(\v2\x14.zephyr.wire.v1.CellR\arecords\"F\n" +
+	"\arecords\x18\x03 \x03(\v2\x14.zephyr.wire.v1.CellR\arecords\"d\n" +
 	"\n" +
 	"ListRanges\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x1b\n" +
-	"\tis_lookup\x18\x02 \x01(\bR\bisLookup\"~\n" +
+	"\tis_lookup\x18\x02 \x01(\bR\bisLookup\x12\x1c\n" +
+	"\tmax_count\x18\xb4\x01 \x01(\rR\bmaxCount\"~\n" +
 	"\x12ListRangesResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.zephyr.v1.RangeStatusR\x06ranges\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1d\n" +
@@ -5225,215 +5405,219 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                   // 0: zephyr.wire.v1.NodeRole
 	(HealthStatus)(0),               // 1: zephyr.wire.v1.HealthStatus
 	(StoreFault)(0),                 // 2: zephyr.wire.v1.StoreFault
 	(*Control)(nil),                 // 3: zephyr.wire.v1.Control
-	(*FinalizeUpgrade)(nil),         // 4: zephyr.wire.v1.FinalizeUpgrade
-	(*AnnounceRoot)(nil),            // 5: zephyr.wire.v1.AnnounceRoot
-	(*ControlResponse)(nil),         // 6: zephyr.wire.v1.ControlResponse
-	(*Node)(nil),                    // 7: zephyr.wire.v1.Node
-	(*PortBinding)(nil),             // 8: zephyr.wire.v1.PortBinding
-	(*Identity)(nil),                // 9: zephyr.wire.v1.Identity
-	(*Heartbeat)(nil),               // 10: zephyr.wire.v1.Heartbeat
-	(*RosterChange)(nil),            // 11: zephyr.wire.v1.RosterChange
-	(*HeartbeatResponse)(nil),       // 12: zephyr.wire.v1.HeartbeatResponse
-	(*ListRecoveries)(nil),          // 13: zephyr.wire.v1.ListRecoveries
-	(*RecoveryList)(nil),            // 14: zephyr.wire.v1.RecoveryList
-	(*RegistrationList)(nil),        // 15: zephyr.wire.v1.RegistrationList
-	(*StoreReport)(nil),             // 16: zephyr.wire.v1.StoreReport
-	(*HealthReport)(nil),            // 17: zephyr.wire.v1.HealthReport
-	(*LinkHealth)(nil),              // 18: zephyr.wire.v1.LinkHealth
-	(*RangeLoad)(nil),               // 19: zephyr.wire.v1.RangeLoad
-	(*ChangeBacklog)(nil),           // 20: zephyr.wire.v1.ChangeBacklog
-	(*ListRangeSpans)(nil),          // 21: zephyr.wire.v1.ListRangeSpans
-	(*RangeSpanList)(nil),           // 22: zephyr.wire.v1.RangeSpanList
-	(*RangeSpan)(nil),               // 23: zephyr.wire.v1.RangeSpan
-	(*CacheReport)(nil),             // 24: zephyr.wire.v1.CacheReport
-	(*ListCells)(nil),               // 25: zephyr.wire.v1.ListCells
-	(*ListCellsResponse)(nil),       // 26: zephyr.wire.v1.ListCellsResponse
-	(*ListRanges)(nil),              // 27: zephyr.wire.v1.ListRanges
-	(*ListRangesResponse)(nil),      // 28: zephyr.wire.v1.ListRangesResponse
-	(*RetireNode)(nil),              // 29: zephyr.wire.v1.RetireNode
-	(*DeclareCellLost)(nil),         // 30: zephyr.wire.v1.DeclareCellLost
-	(*LookupRange)(nil),             // 31: zephyr.wire.v1.LookupRange
-	(*LookupSpans)(nil),             // 32: zephyr.wire.v1.LookupSpans
-	(*CellReport)(nil),              // 33: zephyr.wire.v1.CellReport
-	(*DirectoryUpload)(nil),         // 34: zephyr.wire.v1.DirectoryUpload
-	(*CellReportResponse)(nil),      // 35: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),               // 36: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),              // 37: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),        // 38: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),           // 39: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),          // 40: zephyr.wire.v1.RecoveryRecord
-	(*MaintenanceRecord)(nil),       // 41: zephyr.wire.v1.MaintenanceRecord
-	(*MaintenanceWindow)(nil),       // 42: zephyr.wire.v1.MaintenanceWindow
-	(*NodeRun)(nil),                 // 43: zephyr.wire.v1.NodeRun
-	(*DrainOrder)(nil),              // 44: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),      // 45: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),            // 46: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),         // 47: zephyr.wire.v1.DirectoryRecord
-	(*SystemEpochs)(nil),            // 48: zephyr.wire.v1.SystemEpochs
-	(*v1.GetStatusRequest)(nil),     // 49: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),         // 50: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),         // 51: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),        // 52: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),       // 53: zephyr.v1.RecoverRequest
-	(*Span)(nil),                    // 54: zephyr.wire.v1.Span
-	(*GetSettings)(nil),             // 55: zephyr.wire.v1.GetSettings
-	(*v1.ChangeSettingRequest)(nil), // 56: zephyr.v1.ChangeSettingRequest
-	(*v1.MaintenanceRequest)(nil),   // 57: zephyr.v1.MaintenanceRequest
-	(*v1.ChangeLimitRequest)(nil),   // 58: zephyr.v1.ChangeLimitRequest
-	(*v1.GetStatusResponse)(nil),    // 59: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),        // 60: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),        // 61: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),       // 62: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),      // 63: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),             // 64: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                   // 65: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),           // 66: zephyr.wire.v1.RoutingUpdate
-	(*Settings)(nil),                // 67: zephyr.wire.v1.Settings
-	(*v1.MaintenanceResponse)(nil),  // 68: zephyr.v1.MaintenanceResponse
-	(*v1.Release)(nil),              // 69: zephyr.v1.Release
-	(*Bootstrap)(nil),               // 70: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil),    // 71: zephyr.wire.v1.StoreDurablePosition
-	(*EpochFence)(nil),              // 72: zephyr.wire.v1.EpochFence
-	(*Roster)(nil),                  // 73: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 74: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 75: zephyr.wire.v1.PositionHolders
-	(*LimitUsage)(nil),              // 76: zephyr.wire.v1.LimitUsage
-	(*v1.KeySpan)(nil),              // 77: zephyr.v1.KeySpan
-	(*v1.NamedLoad)(nil),            // 78: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 79: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 80: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),              // 81: zephyr.wire.v1.Descriptor
-	(CellState)(0),                  // 82: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 83: zephyr.wire.v1.Recover
+	(*ReplaceCell)(nil),             // 4: zephyr.wire.v1.ReplaceCell
+	(*ReplaceCellResponse)(nil),     // 5: zephyr.wire.v1.ReplaceCellResponse
+	(*FinalizeUpgrade)(nil),         // 6: zephyr.wire.v1.FinalizeUpgrade
+	(*AnnounceRoot)(nil),            // 7: zephyr.wire.v1.AnnounceRoot
+	(*ControlResponse)(nil),         // 8: zephyr.wire.v1.ControlResponse
+	(*Node)(nil),                    // 9: zephyr.wire.v1.Node
+	(*PortBinding)(nil),             // 10: zephyr.wire.v1.PortBinding
+	(*Identity)(nil),                // 11: zephyr.wire.v1.Identity
+	(*Heartbeat)(nil),               // 12: zephyr.wire.v1.Heartbeat
+	(*RosterChange)(nil),            // 13: zephyr.wire.v1.RosterChange
+	(*HeartbeatResponse)(nil),       // 14: zephyr.wire.v1.HeartbeatResponse
+	(*ListRecoveries)(nil),          // 15: zephyr.wire.v1.ListRecoveries
+	(*RecoveryList)(nil),            // 16: zephyr.wire.v1.RecoveryList
+	(*RegistrationList)(nil),        // 17: zephyr.wire.v1.RegistrationList
+	(*StoreReport)(nil),             // 18: zephyr.wire.v1.StoreReport
+	(*HealthReport)(nil),            // 19: zephyr.wire.v1.HealthReport
+	(*LinkHealth)(nil),              // 20: zephyr.wire.v1.LinkHealth
+	(*RangeLoad)(nil),               // 21: zephyr.wire.v1.RangeLoad
+	(*ChangeBacklog)(nil),           // 22: zephyr.wire.v1.ChangeBacklog
+	(*ListRangeSpans)(nil),          // 23: zephyr.wire.v1.ListRangeSpans
+	(*RangeSpanList)(nil),           // 24: zephyr.wire.v1.RangeSpanList
+	(*RangeSpan)(nil),               // 25: zephyr.wire.v1.RangeSpan
+	(*CacheReport)(nil),             // 26: zephyr.wire.v1.CacheReport
+	(*ListCells)(nil),               // 27: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),       // 28: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),              // 29: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),      // 30: zephyr.wire.v1.ListRangesResponse
+	(*RetireNode)(nil),              // 31: zephyr.wire.v1.RetireNode
+	(*DeclareCellLost)(nil),         // 32: zephyr.wire.v1.DeclareCellLost
+	(*LookupRange)(nil),             // 33: zephyr.wire.v1.LookupRange
+	(*LookupSpans)(nil),             // 34: zephyr.wire.v1.LookupSpans
+	(*CellReport)(nil),              // 35: zephyr.wire.v1.CellReport
+	(*DirectoryUpload)(nil),         // 36: zephyr.wire.v1.DirectoryUpload
+	(*CellReportResponse)(nil),      // 37: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),               // 38: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),              // 39: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),        // 40: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),           // 41: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),          // 42: zephyr.wire.v1.RecoveryRecord
+	(*MaintenanceRecord)(nil),       // 43: zephyr.wire.v1.MaintenanceRecord
+	(*MaintenanceWindow)(nil),       // 44: zephyr.wire.v1.MaintenanceWindow
+	(*NodeRun)(nil),                 // 45: zephyr.wire.v1.NodeRun
+	(*DrainOrder)(nil),              // 46: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),      // 47: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),            // 48: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),         // 49: zephyr.wire.v1.DirectoryRecord
+	(*SystemEpochs)(nil),            // 50: zephyr.wire.v1.SystemEpochs
+	(*v1.GetStatusRequest)(nil),     // 51: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),         // 52: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),         // 53: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),        // 54: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),       // 55: zephyr.v1.RecoverRequest
+	(*Span)(nil),                    // 56: zephyr.wire.v1.Span
+	(*GetSettings)(nil),             // 57: zephyr.wire.v1.GetSettings
+	(*v1.ChangeSettingRequest)(nil), // 58: zephyr.v1.ChangeSettingRequest
+	(*v1.MaintenanceRequest)(nil),   // 59: zephyr.v1.MaintenanceRequest
+	(*v1.ChangeLimitRequest)(nil),   // 60: zephyr.v1.ChangeLimitRequest
+	(*v1.GetStatusResponse)(nil),    // 61: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 62: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 63: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 64: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 65: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 66: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 67: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 68: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 69: zephyr.wire.v1.Settings
+	(*v1.MaintenanceResponse)(nil),  // 70: zephyr.v1.MaintenanceResponse
+	(*v1.Release)(nil),              // 71: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 72: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 73: zephyr.wire.v1.StoreDurablePosition
+	(*EpochFence)(nil),              // 74: zephyr.wire.v1.EpochFence
+	(*Roster)(nil),                  // 75: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 76: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 77: zephyr.wire.v1.PositionHolders
+	(*LimitUsage)(nil),              // 78: zephyr.wire.v1.LimitUsage
+	(*v1.KeySpan)(nil),              // 79: zephyr.v1.KeySpan
+	(*v1.NamedLoad)(nil),            // 80: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 81: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 82: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),              // 83: zephyr.wire.v1.Descriptor
+	(CellState)(0),                  // 84: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 85: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
-	48,  // 0: zephyr.wire.v1.Control.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	10,  // 1: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	49,  // 2: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	25,  // 3: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
-	27,  // 4: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	50,  // 5: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	51,  // 6: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	52,  // 7: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	53,  // 8: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	33,  // 9: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	37,  // 10: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
-	31,  // 11: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	29,  // 12: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	32,  // 13: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
-	5,   // 14: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
-	13,  // 15: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
-	30,  // 16: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
-	54,  // 17: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
-	54,  // 18: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
-	4,   // 19: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
-	55,  // 20: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
-	56,  // 21: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
-	57,  // 22: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
-	21,  // 23: zephyr.wire.v1.Control.list_range_spans:type_name -> zephyr.wire.v1.ListRangeSpans
-	58,  // 24: zephyr.wire.v1.Control.change_limit:type_name -> zephyr.v1.ChangeLimitRequest
-	12,  // 25: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	59,  // 26: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	26,  // 27: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	28,  // 28: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	60,  // 29: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	61,  // 30: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	62,  // 31: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	63,  // 32: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	35,  // 33: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	64,  // 34: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	65,  // 35: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	11,  // 36: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	66,  // 37: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	14,  // 38: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	67,  // 39: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
-	68,  // 40: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
-	22,  // 41: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
-	0,   // 42: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	69,  // 43: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
-	8,   // 44: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	0,   // 45: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	70,  // 46: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	71,  // 47: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	39,  // 48: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	67,  // 49: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
-	48,  // 50: zephyr.wire.v1.Identity.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	72,  // 51: zephyr.wire.v1.Identity.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
-	7,   // 52: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	16,  // 53: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	24,  // 54: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	17,  // 55: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
-	73,  // 56: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	36,  // 57: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	15,  // 58: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	7,   // 59: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	39,  // 60: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	74,  // 61: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	75,  // 62: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	48,  // 63: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	67,  // 64: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	76,  // 65: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	54,  // 66: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	65,  // 67: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	19,  // 68: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	17,  // 69: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	18,  // 70: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,   // 71: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,   // 72: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	20,  // 73: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
-	77,  // 74: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
-	23,  // 75: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
-	78,  // 76: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	78,  // 77: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	78,  // 78: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
-	76,  // 79: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	79,  // 80: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	80,  // 81: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	81,  // 82: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	79,  // 83: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	36,  // 84: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	54,  // 85: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	76,  // 86: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	34,  // 87: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
-	66,  // 88: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
-	66,  // 89: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	36,  // 90: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	36,  // 91: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	81,  // 92: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	36,  // 93: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	67,  // 94: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	76,  // 95: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	19,  // 96: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	36,  // 97: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	36,  // 98: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	46,  // 99: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	45,  // 100: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	44,  // 101: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	82,  // 102: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	39,  // 103: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	46,  // 104: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	54,  // 105: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	81,  // 106: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	83,  // 107: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	63,  // 108: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	81,  // 109: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	42,  // 110: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	57,  // 111: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	43,  // 112: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	74,  // 113: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	8,   // 114: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	7,   // 115: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	50,  // 0: zephyr.wire.v1.Control.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	12,  // 1: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
+	51,  // 2: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	27,  // 3: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	29,  // 4: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	52,  // 5: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	53,  // 6: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	54,  // 7: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	55,  // 8: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	35,  // 9: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	39,  // 10: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	33,  // 11: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	31,  // 12: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
+	34,  // 13: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
+	7,   // 14: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
+	15,  // 15: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
+	32,  // 16: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
+	56,  // 17: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
+	56,  // 18: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
+	6,   // 19: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
+	57,  // 20: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
+	58,  // 21: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
+	59,  // 22: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
+	23,  // 23: zephyr.wire.v1.Control.list_range_spans:type_name -> zephyr.wire.v1.ListRangeSpans
+	60,  // 24: zephyr.wire.v1.Control.change_limit:type_name -> zephyr.v1.ChangeLimitRequest
+	4,   // 25: zephyr.wire.v1.Control.replace_cell:type_name -> zephyr.wire.v1.ReplaceCell
+	14,  // 26: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	61,  // 27: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	28,  // 28: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	30,  // 29: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	62,  // 30: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	63,  // 31: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	64,  // 32: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	65,  // 33: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	37,  // 34: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	66,  // 35: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	67,  // 36: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	13,  // 37: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	68,  // 38: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	16,  // 39: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	69,  // 40: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	70,  // 41: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
+	24,  // 42: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
+	5,   // 43: zephyr.wire.v1.ControlResponse.replace_cell:type_name -> zephyr.wire.v1.ReplaceCellResponse
+	0,   // 44: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	71,  // 45: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	10,  // 46: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	0,   // 47: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	72,  // 48: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	73,  // 49: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	41,  // 50: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	69,  // 51: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	50,  // 52: zephyr.wire.v1.Identity.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	74,  // 53: zephyr.wire.v1.Identity.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
+	9,   // 54: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	18,  // 55: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	26,  // 56: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	19,  // 57: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
+	75,  // 58: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	38,  // 59: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	17,  // 60: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	9,   // 61: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	41,  // 62: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	76,  // 63: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	77,  // 64: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	50,  // 65: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	69,  // 66: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	78,  // 67: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	56,  // 68: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	67,  // 69: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	21,  // 70: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	19,  // 71: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	20,  // 72: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 73: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 74: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	22,  // 75: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	79,  // 76: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	25,  // 77: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	80,  // 78: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	80,  // 79: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	80,  // 80: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
+	78,  // 81: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	81,  // 82: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	82,  // 83: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	83,  // 84: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	81,  // 85: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	38,  // 86: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	56,  // 87: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	78,  // 88: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	36,  // 89: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
+	68,  // 90: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
+	68,  // 91: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	38,  // 92: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	38,  // 93: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	83,  // 94: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	38,  // 95: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	69,  // 96: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	78,  // 97: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	21,  // 98: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	38,  // 99: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	38,  // 100: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	48,  // 101: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	47,  // 102: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	46,  // 103: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	84,  // 104: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	41,  // 105: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	48,  // 106: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	56,  // 107: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	83,  // 108: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	85,  // 109: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	65,  // 110: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	83,  // 111: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	44,  // 112: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	59,  // 113: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	45,  // 114: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	76,  // 115: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	10,  // 116: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	9,   // 117: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -5472,8 +5656,9 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_Maintenance)(nil),
 		(*Control_ListRangeSpans)(nil),
 		(*Control_ChangeLimit)(nil),
+		(*Control_ReplaceCell)(nil),
 	}
-	file_zephyr_wire_v1_control_proto_msgTypes[3].OneofWrappers = []any{
+	file_zephyr_wire_v1_control_proto_msgTypes[5].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
 		(*ControlResponse_GetStatus)(nil),
 		(*ControlResponse_ListCells)(nil),
@@ -5491,15 +5676,16 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_Settings)(nil),
 		(*ControlResponse_Maintenance)(nil),
 		(*ControlResponse_ListRangeSpans)(nil),
+		(*ControlResponse_ReplaceCell)(nil),
 	}
-	file_zephyr_wire_v1_control_proto_msgTypes[22].OneofWrappers = []any{}
+	file_zephyr_wire_v1_control_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,6 +139,37 @@ func (m *Control) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Control_ReplaceCell); isSet {
+		if err := choice.ReplaceCell.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ReplaceCell) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ReplaceCellResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -260,6 +291,11 @@ func (m *ControlResponse) CheckKnownFields() error {
 	}
 	if choice, isSet := m.Body.(*ControlResponse_ListRangeSpans); isSet {
 		if err := choice.ListRangeSpans.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*ControlResponse_ReplaceCell); isSet {
+		if err := choice.ReplaceCell.CheckKnownFields(); err != nil {
 			return err
 		}
 	}

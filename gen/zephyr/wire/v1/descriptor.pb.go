@@ -294,8 +294,11 @@ type Descriptor struct {
 	// The version of the range's entries and records. 0 means 4, here and in every other field with a version
 	// of package clusterversion.
 	StateMachineVersion uint32 `protobuf:"varint,30,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Unless it is 0, the range replaces keys of this lost cell, and is closed: it serves no read, write or backup, and
+	// merges with no other range, until an Import with opens_range.
+	RestoringCell uint32 `protobuf:"varint,180,opt,name=restoring_cell,json=restoringCell,proto3" json:"restoring_cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -443,6 +446,13 @@ func (x *Descriptor) GetSkipPositions() []uint64 {
 func (x *Descriptor) GetStateMachineVersion() uint32 {
 	if x != nil {
 		return x.StateMachineVersion
+	}
+	return 0
+}
+
+func (x *Descriptor) GetRestoringCell() uint32 {
+	if x != nil {
+		return x.RestoringCell
 	}
 	return 0
 }
@@ -697,8 +707,10 @@ type Cell struct {
 	// Native addresses of the caches in service.
 	CacheAddresses []string  `protobuf:"bytes,4,rep,name=cache_addresses,json=cacheAddresses,proto3" json:"cache_addresses,omitempty"`
 	State          CellState `protobuf:"varint,5,opt,name=state,proto3,enum=zephyr.wire.v1.CellState" json:"state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by the root, together with CELL_STATE_REMOVED, for a lost cell whose keys another cell has taken over.
+	Replacement   *CellReplacement `protobuf:"bytes,180,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -766,6 +778,84 @@ func (x *Cell) GetState() CellState {
 	return CellState_CELL_STATE_UNSPECIFIED
 }
 
+func (x *Cell) GetReplacement() *CellReplacement {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
+type CellReplacement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cell that creates empty ranges for the keys, and the epoch of its system range at that time.
+	TargetCell  uint32 `protobuf:"varint,1,opt,name=target_cell,json=targetCell,proto3" json:"target_cell,omitempty"`
+	TargetEpoch uint32 `protobuf:"varint,2,opt,name=target_epoch,json=targetEpoch,proto3" json:"target_epoch,omitempty"`
+	// The generation of the reassigned spans. No other span or range has it.
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The highest MembershipRecord.restore_version of the remaining cells.
+	RestoreVersion uint64 `protobuf:"varint,4,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CellReplacement) Reset() {
+	*x = CellReplacement{}
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellReplacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellReplacement) ProtoMessage() {}
+
+func (x *CellReplacement) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellReplacement.ProtoReflect.Descriptor instead.
+func (*CellReplacement) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CellReplacement) GetTargetCell() uint32 {
+	if x != nil {
+		return x.TargetCell
+	}
+	return 0
+}
+
+func (x *CellReplacement) GetTargetEpoch() uint32 {
+	if x != nil {
+		return x.TargetEpoch
+	}
+	return 0
+}
+
+func (x *CellReplacement) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CellReplacement) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
+}
+
 // RoutingUpdate is a delta. Applying updates in any order, or twice, gives the same tables.
 type RoutingUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -785,7 +875,7 @@ type RoutingUpdate struct {
 
 func (x *RoutingUpdate) Reset() {
 	*x = RoutingUpdate{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +887,7 @@ func (x *RoutingUpdate) String() string {
 func (*RoutingUpdate) ProtoMessage() {}
 
 func (x *RoutingUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +900,7 @@ func (x *RoutingUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingUpdate.ProtoReflect.Descriptor instead.
 func (*RoutingUpdate) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoutingUpdate) GetRoutes() []*Route {
@@ -876,7 +966,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +978,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +991,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Roster) GetCell() uint32 {
@@ -956,7 +1046,7 @@ type UnfencedWitnesses struct {
 
 func (x *UnfencedWitnesses) Reset() {
 	*x = UnfencedWitnesses{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1058,7 @@ func (x *UnfencedWitnesses) String() string {
 func (*UnfencedWitnesses) ProtoMessage() {}
 
 func (x *UnfencedWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1071,7 @@ func (x *UnfencedWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedWitnesses.ProtoReflect.Descriptor instead.
 func (*UnfencedWitnesses) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnfencedWitnesses) GetIds() []uint32 {
@@ -1003,7 +1093,7 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05store\x18\x02 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12/\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x1b.zephyr.wire.v1.ReplicaRoleR\x04role\x12\x1b\n" +
-	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xd2\x05\n" +
+	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xfa\x05\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1b\n" +
@@ -1026,7 +1116,8 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x12recovery_witnesses\x18\x14 \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\x12*\n" +
 	"\x11pending_child_ids\x18\x15 \x03(\x06R\x0fpendingChildIds\x12%\n" +
 	"\x0eskip_positions\x18\x16 \x03(\x06R\rskipPositions\x122\n" +
-	"\x15state_machine_version\x18\x1e \x01(\rR\x13stateMachineVersion\"E\n" +
+	"\x15state_machine_version\x18\x1e \x01(\rR\x13stateMachineVersion\x12&\n" +
+	"\x0erestoring_cell\x18\xb4\x01 \x01(\rR\rrestoringCell\"E\n" +
 	"\x03Tag\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\"Z\n" +
@@ -1043,13 +1134,22 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xbd\x01\n" +
+	"generation\"\x81\x02\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
 	"\x14controller_addresses\x18\x03 \x03(\tR\x13controllerAddresses\x12'\n" +
 	"\x0fcache_addresses\x18\x04 \x03(\tR\x0ecacheAddresses\x12/\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\x05state\"\xa4\x02\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\x05state\x12B\n" +
+	"\vreplacement\x18\xb4\x01 \x01(\v2\x1f.zephyr.wire.v1.CellReplacementR\vreplacement\"\x9e\x01\n" +
+	"\x0fCellReplacement\x12\x1f\n" +
+	"\vtarget_cell\x18\x01 \x01(\rR\n" +
+	"targetCell\x12!\n" +
+	"\ftarget_epoch\x18\x02 \x01(\rR\vtargetEpoch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12'\n" +
+	"\x0frestore_version\x18\x04 \x01(\x04R\x0erestoreVersion\"\xa4\x02\n" +
 	"\rRoutingUpdate\x12-\n" +
 	"\x06routes\x18\x01 \x03(\v2\x15.zephyr.wire.v1.RouteR\x06routes\x12*\n" +
 	"\x05spans\x18\x02 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12*\n" +
@@ -1094,7 +1194,7 @@ func file_zephyr_wire_v1_descriptor_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_descriptor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_zephyr_wire_v1_descriptor_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_zephyr_wire_v1_descriptor_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_zephyr_wire_v1_descriptor_proto_goTypes = []any{
 	(ReplicaRole)(0),          // 0: zephyr.wire.v1.ReplicaRole
 	(CellState)(0),            // 1: zephyr.wire.v1.CellState
@@ -1106,10 +1206,11 @@ var file_zephyr_wire_v1_descriptor_proto_goTypes = []any{
 	(*Route)(nil),             // 7: zephyr.wire.v1.Route
 	(*Span)(nil),              // 8: zephyr.wire.v1.Span
 	(*Cell)(nil),              // 9: zephyr.wire.v1.Cell
-	(*RoutingUpdate)(nil),     // 10: zephyr.wire.v1.RoutingUpdate
-	(*Roster)(nil),            // 11: zephyr.wire.v1.Roster
-	(*UnfencedWitnesses)(nil), // 12: zephyr.wire.v1.UnfencedWitnesses
-	(*Settings)(nil),          // 13: zephyr.wire.v1.Settings
+	(*CellReplacement)(nil),   // 10: zephyr.wire.v1.CellReplacement
+	(*RoutingUpdate)(nil),     // 11: zephyr.wire.v1.RoutingUpdate
+	(*Roster)(nil),            // 12: zephyr.wire.v1.Roster
+	(*UnfencedWitnesses)(nil), // 13: zephyr.wire.v1.UnfencedWitnesses
+	(*Settings)(nil),          // 14: zephyr.wire.v1.Settings
 }
 var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Replica.store:type_name -> zephyr.wire.v1.Member
@@ -1121,17 +1222,18 @@ var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	2,  // 6: zephyr.wire.v1.Descriptor.recovery_witnesses:type_name -> zephyr.wire.v1.Member
 	4,  // 7: zephyr.wire.v1.Route.range:type_name -> zephyr.wire.v1.Descriptor
 	1,  // 8: zephyr.wire.v1.Cell.state:type_name -> zephyr.wire.v1.CellState
-	7,  // 9: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
-	8,  // 10: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
-	9,  // 11: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
-	8,  // 12: zephyr.wire.v1.RoutingUpdate.remote_span:type_name -> zephyr.wire.v1.Span
-	13, // 13: zephyr.wire.v1.RoutingUpdate.settings:type_name -> zephyr.wire.v1.Settings
-	12, // 14: zephyr.wire.v1.Roster.unfenced:type_name -> zephyr.wire.v1.UnfencedWitnesses
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 9: zephyr.wire.v1.Cell.replacement:type_name -> zephyr.wire.v1.CellReplacement
+	7,  // 10: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
+	8,  // 11: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
+	9,  // 12: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
+	8,  // 13: zephyr.wire.v1.RoutingUpdate.remote_span:type_name -> zephyr.wire.v1.Span
+	14, // 14: zephyr.wire.v1.RoutingUpdate.settings:type_name -> zephyr.wire.v1.Settings
+	13, // 15: zephyr.wire.v1.Roster.unfenced:type_name -> zephyr.wire.v1.UnfencedWitnesses
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_descriptor_proto_init() }
@@ -1146,7 +1248,7 @@ func file_zephyr_wire_v1_descriptor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_descriptor_proto_rawDesc), len(file_zephyr_wire_v1_descriptor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

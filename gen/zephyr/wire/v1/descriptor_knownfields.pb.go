@@ -146,6 +146,22 @@ func (m *Cell) CheckKnownFields() error {
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.Cell.state", int32(value))
 	}
+	if err := m.GetReplacement().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *CellReplacement) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

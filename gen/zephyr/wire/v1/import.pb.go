@@ -7,6 +7,7 @@
 package wire
 
 import (
+	v1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -353,8 +354,10 @@ type Import struct {
 	MarkedSpan *LoadedSpan `protobuf:"bytes,11,opt,name=marked_span,json=markedSpan,proto3" json:"marked_span,omitempty"`
 	// Opens marked_span even if the range may have dropped the record of earlier runs.
 	IgnoresTruncation bool `protobuf:"varint,12,opt,name=ignores_truncation,json=ignoresTruncation,proto3" json:"ignores_truncation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Clears Descriptor.restoring_cell, and ends the generation. The entry has nothing else.
+	OpensRange    bool `protobuf:"varint,13,opt,name=opens_range,json=opensRange,proto3" json:"opens_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
@@ -471,6 +474,13 @@ func (x *Import) GetIgnoresTruncation() bool {
 	return false
 }
 
+func (x *Import) GetOpensRange() bool {
+	if x != nil {
+		return x.OpensRange
+	}
+	return false
+}
+
 // ImportRun identifies one execution of an import or a restore.
 type ImportRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -483,8 +493,10 @@ type ImportRun struct {
 	// Unset in a run of disk format 3. A full history with only such runs drops single spans, as that format
 	// does, so that a replica that replays their entries after an upgrade gets the same state.
 	DropsWholeInputs bool `protobuf:"varint,4,opt,name=drops_whole_inputs,json=dropsWholeInputs,proto3" json:"drops_whole_inputs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The run changes only ranges with this Descriptor.restoring_cell.
+	RestoringCell uint32 `protobuf:"varint,5,opt,name=restoring_cell,json=restoringCell,proto3" json:"restoring_cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportRun) Reset() {
@@ -543,6 +555,13 @@ func (x *ImportRun) GetDropsWholeInputs() bool {
 		return x.DropsWholeInputs
 	}
 	return false
+}
+
+func (x *ImportRun) GetRestoringCell() uint32 {
+	if x != nil {
+		return x.RestoringCell
+	}
+	return 0
 }
 
 // ImportHistory is what a range remembers of imports and restores. None is modified once shared.
@@ -716,7 +735,9 @@ type RestoreMarker struct {
 	// Set once all is loaded.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// Set by the restore, and cleared when a client deletes a key of the range, which does not raise its last version.
-	HasNoDeletes  bool `protobuf:"varint,5,opt,name=has_no_deletes,json=hasNoDeletes,proto3" json:"has_no_deletes,omitempty"`
+	HasNoDeletes bool `protobuf:"varint,5,opt,name=has_no_deletes,json=hasNoDeletes,proto3" json:"has_no_deletes,omitempty"`
+	// Set, with is_complete, if an operator has ended the restore before all was loaded.
+	IsAbandoned   bool `protobuf:"varint,6,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +803,13 @@ func (x *RestoreMarker) GetIsComplete() bool {
 func (x *RestoreMarker) GetHasNoDeletes() bool {
 	if x != nil {
 		return x.HasNoDeletes
+	}
+	return false
+}
+
+func (x *RestoreMarker) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
 	}
 	return false
 }
@@ -858,11 +886,144 @@ func (x *ImportedFiles) GetFirstKey() []byte {
 	return nil
 }
 
+// LoadParts makes a store read parts of a backup, and import their records into the ranges that it leads. It needs
+// cluster version 5, and is answered with a LoadPartsResponse within seconds.
+type LoadParts struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location *v1.BackupLocation     `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	Parts    []*v1.BackupPart       `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// If it is absent, the store only verifies the files.
+	Run *ImportRun `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	// The stored key from which to continue.
+	ResumeKey     []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadParts) Reset() {
+	*x = LoadParts{}
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadParts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadParts) ProtoMessage() {}
+
+func (x *LoadParts) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadParts.ProtoReflect.Descriptor instead.
+func (*LoadParts) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LoadParts) GetLocation() *v1.BackupLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *LoadParts) GetParts() []*v1.BackupPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *LoadParts) GetRun() *ImportRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *LoadParts) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+type LoadPartsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty once all is loaded. Otherwise the next request goes to the leader for this user key.
+	NextKey       []byte `protobuf:"bytes,1,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	ResumeKey     []byte `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	RecordCount   uint64 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadPartsResponse) Reset() {
+	*x = LoadPartsResponse{}
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadPartsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadPartsResponse) ProtoMessage() {}
+
+func (x *LoadPartsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadPartsResponse.ProtoReflect.Descriptor instead.
+func (*LoadPartsResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LoadPartsResponse) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *LoadPartsResponse) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *LoadPartsResponse) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 var File_zephyr_wire_v1_import_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\n" +
-	"\x1bzephyr/wire/v1/import.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"B\n" +
+	"\x1bzephyr/wire/v1/import.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\"B\n" +
 	"\rPrepareImport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vread_bounds\x18\x02 \x03(\fR\n" +
@@ -884,7 +1045,7 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12\x19\n" +
-	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\xf9\x03\n" +
+	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\x9a\x04\n" +
 	"\x06Import\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -902,12 +1063,15 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	" \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\x12;\n" +
 	"\vmarked_span\x18\v \x01(\v2\x1a.zephyr.wire.v1.LoadedSpanR\n" +
 	"markedSpan\x12-\n" +
-	"\x12ignores_truncation\x18\f \x01(\bR\x11ignoresTruncation\"\x86\x01\n" +
+	"\x12ignores_truncation\x18\f \x01(\bR\x11ignoresTruncation\x12\x1f\n" +
+	"\vopens_range\x18\r \x01(\bR\n" +
+	"opensRange\"\xad\x01\n" +
 	"\tImportRun\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
-	"\x12drops_whole_inputs\x18\x04 \x01(\bR\x10dropsWholeInputs\"\xeb\x01\n" +
+	"\x12drops_whole_inputs\x18\x04 \x01(\bR\x10dropsWholeInputs\x12%\n" +
+	"\x0erestoring_cell\x18\x05 \x01(\rR\rrestoringCell\"\xeb\x01\n" +
 	"\rImportHistory\x120\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LoadedSpanR\x05spans\x12!\n" +
 	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\x127\n" +
@@ -920,20 +1084,32 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12,\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x18.zephyr.wire.v1.SpanKindR\x04kind\x12#\n" +
-	"\rbucket_filter\x18\x05 \x01(\fR\fbucketFilter\"\xb0\x01\n" +
+	"\rbucket_filter\x18\x05 \x01(\fR\fbucketFilter\"\xd3\x01\n" +
 	"\rRestoreMarker\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12$\n" +
-	"\x0ehas_no_deletes\x18\x05 \x01(\bR\fhasNoDeletes\"\x87\x01\n" +
+	"\x0ehas_no_deletes\x18\x05 \x01(\bR\fhasNoDeletes\x12!\n" +
+	"\fis_abandoned\x18\x06 \x01(\bR\visAbandoned\"\x87\x01\n" +
 	"\rImportedFiles\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\rR\bstoreIds\x12\x1f\n" +
 	"\vmin_version\x18\x03 \x01(\x04R\n" +
 	"minVersion\x12\x1b\n" +
-	"\tfirst_key\x18\x04 \x01(\fR\bfirstKey*g\n" +
+	"\tfirst_key\x18\x04 \x01(\fR\bfirstKey\"\xbb\x01\n" +
+	"\tLoadParts\x125\n" +
+	"\blocation\x18\x01 \x01(\v2\x19.zephyr.v1.BackupLocationR\blocation\x12+\n" +
+	"\x05parts\x18\x02 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12+\n" +
+	"\x03run\x18\x03 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x04 \x01(\fR\tresumeKey\"p\n" +
+	"\x11LoadPartsResponse\x12\x19\n" +
+	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\x12!\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount*g\n" +
 	"\bSpanKind\x12\x19\n" +
 	"\x15SPAN_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSPAN_KIND_OPEN\x10\x01\x12\x15\n" +
@@ -953,24 +1129,28 @@ func file_zephyr_wire_v1_import_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_import_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_import_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_zephyr_wire_v1_import_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_zephyr_wire_v1_import_proto_goTypes = []any{
-	(SpanKind)(0),         // 0: zephyr.wire.v1.SpanKind
-	(*PrepareImport)(nil), // 1: zephyr.wire.v1.PrepareImport
-	(*ImportTarget)(nil),  // 2: zephyr.wire.v1.ImportTarget
-	(*UploadChunk)(nil),   // 3: zephyr.wire.v1.UploadChunk
-	(*Import)(nil),        // 4: zephyr.wire.v1.Import
-	(*ImportRun)(nil),     // 5: zephyr.wire.v1.ImportRun
-	(*ImportHistory)(nil), // 6: zephyr.wire.v1.ImportHistory
-	(*LoadedSpan)(nil),    // 7: zephyr.wire.v1.LoadedSpan
-	(*RestoreMarker)(nil), // 8: zephyr.wire.v1.RestoreMarker
-	(*ImportedFiles)(nil), // 9: zephyr.wire.v1.ImportedFiles
-	(*Descriptor)(nil),    // 10: zephyr.wire.v1.Descriptor
-	(*Member)(nil),        // 11: zephyr.wire.v1.Member
+	(SpanKind)(0),             // 0: zephyr.wire.v1.SpanKind
+	(*PrepareImport)(nil),     // 1: zephyr.wire.v1.PrepareImport
+	(*ImportTarget)(nil),      // 2: zephyr.wire.v1.ImportTarget
+	(*UploadChunk)(nil),       // 3: zephyr.wire.v1.UploadChunk
+	(*Import)(nil),            // 4: zephyr.wire.v1.Import
+	(*ImportRun)(nil),         // 5: zephyr.wire.v1.ImportRun
+	(*ImportHistory)(nil),     // 6: zephyr.wire.v1.ImportHistory
+	(*LoadedSpan)(nil),        // 7: zephyr.wire.v1.LoadedSpan
+	(*RestoreMarker)(nil),     // 8: zephyr.wire.v1.RestoreMarker
+	(*ImportedFiles)(nil),     // 9: zephyr.wire.v1.ImportedFiles
+	(*LoadParts)(nil),         // 10: zephyr.wire.v1.LoadParts
+	(*LoadPartsResponse)(nil), // 11: zephyr.wire.v1.LoadPartsResponse
+	(*Descriptor)(nil),        // 12: zephyr.wire.v1.Descriptor
+	(*Member)(nil),            // 13: zephyr.wire.v1.Member
+	(*v1.BackupLocation)(nil), // 14: zephyr.v1.BackupLocation
+	(*v1.BackupPart)(nil),     // 15: zephyr.v1.BackupPart
 }
 var file_zephyr_wire_v1_import_proto_depIdxs = []int32{
-	10, // 0: zephyr.wire.v1.ImportTarget.range:type_name -> zephyr.wire.v1.Descriptor
-	11, // 1: zephyr.wire.v1.ImportTarget.stores:type_name -> zephyr.wire.v1.Member
+	12, // 0: zephyr.wire.v1.ImportTarget.range:type_name -> zephyr.wire.v1.Descriptor
+	13, // 1: zephyr.wire.v1.ImportTarget.stores:type_name -> zephyr.wire.v1.Member
 	6,  // 2: zephyr.wire.v1.ImportTarget.import_history:type_name -> zephyr.wire.v1.ImportHistory
 	9,  // 3: zephyr.wire.v1.Import.files:type_name -> zephyr.wire.v1.ImportedFiles
 	5,  // 4: zephyr.wire.v1.Import.run:type_name -> zephyr.wire.v1.ImportRun
@@ -980,11 +1160,14 @@ var file_zephyr_wire_v1_import_proto_depIdxs = []int32{
 	8,  // 8: zephyr.wire.v1.ImportHistory.restore:type_name -> zephyr.wire.v1.RestoreMarker
 	5,  // 9: zephyr.wire.v1.LoadedSpan.run:type_name -> zephyr.wire.v1.ImportRun
 	0,  // 10: zephyr.wire.v1.LoadedSpan.kind:type_name -> zephyr.wire.v1.SpanKind
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 11: zephyr.wire.v1.LoadParts.location:type_name -> zephyr.v1.BackupLocation
+	15, // 12: zephyr.wire.v1.LoadParts.parts:type_name -> zephyr.v1.BackupPart
+	5,  // 13: zephyr.wire.v1.LoadParts.run:type_name -> zephyr.wire.v1.ImportRun
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_import_proto_init() }
@@ -999,7 +1182,7 @@ func file_zephyr_wire_v1_import_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_import_proto_rawDesc), len(file_zephyr_wire_v1_import_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

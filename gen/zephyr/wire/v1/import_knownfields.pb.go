@@ -161,3 +161,40 @@ func (m *ImportedFiles) CheckKnownFields() error {
 	}
 	return nil
 }
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *LoadParts) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetLocation().CheckKnownFields(); err != nil {
+		return err
+	}
+	for _, element := range m.Parts {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if err := m.GetRun().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *LoadPartsResponse) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -66,6 +66,7 @@ type Message struct {
 	//	*Message_ExportPartResponse
 	//	*Message_ProbeResponse
 	//	*Message_ImportTarget
+	//	*Message_LoadPartsResponse
 	//	*Message_RecoveryStatus
 	//	*Message_EvidenceRequest
 	//	*Message_EvidenceResponse
@@ -446,6 +447,15 @@ func (x *Message) GetImportTarget() *ImportTarget {
 	return nil
 }
 
+func (x *Message) GetLoadPartsResponse() *LoadPartsResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LoadPartsResponse); ok {
+			return x.LoadPartsResponse
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRecoveryStatus() *RecoveryStatus {
 	if x != nil {
 		if x, ok := x.Body.(*Message_RecoveryStatus); ok {
@@ -778,6 +788,10 @@ type Message_ImportTarget struct {
 	ImportTarget *ImportTarget `protobuf:"bytes,63,opt,name=import_target,json=importTarget,proto3,oneof"`
 }
 
+type Message_LoadPartsResponse struct {
+	LoadPartsResponse *LoadPartsResponse `protobuf:"bytes,118,opt,name=load_parts_response,json=loadPartsResponse,proto3,oneof"`
+}
+
 type Message_RecoveryStatus struct {
 	RecoveryStatus *RecoveryStatus `protobuf:"bytes,34,opt,name=recovery_status,json=recoveryStatus,proto3,oneof"`
 }
@@ -906,6 +920,8 @@ func (*Message_ProbeResponse) isMessage_Body() {}
 
 func (*Message_ImportTarget) isMessage_Body() {}
 
+func (*Message_LoadPartsResponse) isMessage_Body() {}
+
 func (*Message_RecoveryStatus) isMessage_Body() {}
 
 func (*Message_EvidenceRequest) isMessage_Body() {}
@@ -1024,7 +1040,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xa1\x1c\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xf6\x1c\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -1064,7 +1080,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\x0fverify_response\x18\x1d \x01(\v2\x19.zephyr.v1.VerifyResponseH\x00R\x0everifyResponse\x12Q\n" +
 	"\x14export_part_response\x182 \x01(\v2\x1d.zephyr.v1.ExportPartResponseH\x00R\x12exportPartResponse\x12F\n" +
 	"\x0eprobe_response\x18\x1e \x01(\v2\x1d.zephyr.wire.v1.ProbeResponseH\x00R\rprobeResponse\x12C\n" +
-	"\rimport_target\x18? \x01(\v2\x1c.zephyr.wire.v1.ImportTargetH\x00R\fimportTarget\x12I\n" +
+	"\rimport_target\x18? \x01(\v2\x1c.zephyr.wire.v1.ImportTargetH\x00R\fimportTarget\x12S\n" +
+	"\x13load_parts_response\x18v \x01(\v2!.zephyr.wire.v1.LoadPartsResponseH\x00R\x11loadPartsResponse\x12I\n" +
 	"\x0frecovery_status\x18\" \x01(\v2\x1e.zephyr.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatus\x12L\n" +
 	"\x10evidence_request\x18# \x01(\v2\x1f.zephyr.wire.v1.EvidenceRequestH\x00R\x0fevidenceRequest\x12O\n" +
 	"\x11evidence_response\x18$ \x01(\v2 .zephyr.wire.v1.EvidenceResponseH\x00R\x10evidenceResponse\x12O\n" +
@@ -1146,22 +1163,23 @@ var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*v1.ExportPartResponse)(nil),      // 30: zephyr.v1.ExportPartResponse
 	(*ProbeResponse)(nil),              // 31: zephyr.wire.v1.ProbeResponse
 	(*ImportTarget)(nil),               // 32: zephyr.wire.v1.ImportTarget
-	(*RecoveryStatus)(nil),             // 33: zephyr.wire.v1.RecoveryStatus
-	(*EvidenceRequest)(nil),            // 34: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),           // 35: zephyr.wire.v1.EvidenceResponse
-	(*StoreDescription)(nil),           // 36: zephyr.wire.v1.StoreDescription
-	(*v1.ListGarbageRequest)(nil),      // 37: zephyr.v1.ListGarbageRequest
-	(*v1.AckGarbageRequest)(nil),       // 38: zephyr.v1.AckGarbageRequest
-	(*v1.UpdateRequest)(nil),           // 39: zephyr.v1.UpdateRequest
-	(*v1.GetVersionRequest)(nil),       // 40: zephyr.v1.GetVersionRequest
-	(*v1.DeleteVersionRequest)(nil),    // 41: zephyr.v1.DeleteVersionRequest
-	(*v1.ListVersionsRequest)(nil),     // 42: zephyr.v1.ListVersionsRequest
-	(*v1.ListChangesRequest)(nil),      // 43: zephyr.v1.ListChangesRequest
-	(*v1.AckChangesRequest)(nil),       // 44: zephyr.v1.AckChangesRequest
-	(*v1.ListSpansRequest)(nil),        // 45: zephyr.v1.ListSpansRequest
-	(*v1.WriteAttachmentsRequest)(nil), // 46: zephyr.v1.WriteAttachmentsRequest
-	(*v1.ListAttachmentsRequest)(nil),  // 47: zephyr.v1.ListAttachmentsRequest
-	(*v1.ScanRequest)(nil),             // 48: zephyr.v1.ScanRequest
+	(*LoadPartsResponse)(nil),          // 33: zephyr.wire.v1.LoadPartsResponse
+	(*RecoveryStatus)(nil),             // 34: zephyr.wire.v1.RecoveryStatus
+	(*EvidenceRequest)(nil),            // 35: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),           // 36: zephyr.wire.v1.EvidenceResponse
+	(*StoreDescription)(nil),           // 37: zephyr.wire.v1.StoreDescription
+	(*v1.ListGarbageRequest)(nil),      // 38: zephyr.v1.ListGarbageRequest
+	(*v1.AckGarbageRequest)(nil),       // 39: zephyr.v1.AckGarbageRequest
+	(*v1.UpdateRequest)(nil),           // 40: zephyr.v1.UpdateRequest
+	(*v1.GetVersionRequest)(nil),       // 41: zephyr.v1.GetVersionRequest
+	(*v1.DeleteVersionRequest)(nil),    // 42: zephyr.v1.DeleteVersionRequest
+	(*v1.ListVersionsRequest)(nil),     // 43: zephyr.v1.ListVersionsRequest
+	(*v1.ListChangesRequest)(nil),      // 44: zephyr.v1.ListChangesRequest
+	(*v1.AckChangesRequest)(nil),       // 45: zephyr.v1.AckChangesRequest
+	(*v1.ListSpansRequest)(nil),        // 46: zephyr.v1.ListSpansRequest
+	(*v1.WriteAttachmentsRequest)(nil), // 47: zephyr.v1.WriteAttachmentsRequest
+	(*v1.ListAttachmentsRequest)(nil),  // 48: zephyr.v1.ListAttachmentsRequest
+	(*v1.ScanRequest)(nil),             // 49: zephyr.v1.ScanRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	3,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -1196,27 +1214,28 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	30, // 29: zephyr.wire.v1.Message.export_part_response:type_name -> zephyr.v1.ExportPartResponse
 	31, // 30: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
 	32, // 31: zephyr.wire.v1.Message.import_target:type_name -> zephyr.wire.v1.ImportTarget
-	33, // 32: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
-	34, // 33: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
-	35, // 34: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
-	36, // 35: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
-	37, // 36: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
-	38, // 37: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
-	39, // 38: zephyr.wire.v1.Message.update:type_name -> zephyr.v1.UpdateRequest
-	40, // 39: zephyr.wire.v1.Message.get_version:type_name -> zephyr.v1.GetVersionRequest
-	41, // 40: zephyr.wire.v1.Message.delete_version:type_name -> zephyr.v1.DeleteVersionRequest
-	42, // 41: zephyr.wire.v1.Message.list_versions:type_name -> zephyr.v1.ListVersionsRequest
-	43, // 42: zephyr.wire.v1.Message.list_changes:type_name -> zephyr.v1.ListChangesRequest
-	44, // 43: zephyr.wire.v1.Message.ack_changes:type_name -> zephyr.v1.AckChangesRequest
-	45, // 44: zephyr.wire.v1.Message.list_spans:type_name -> zephyr.v1.ListSpansRequest
-	46, // 45: zephyr.wire.v1.Message.write_attachments:type_name -> zephyr.v1.WriteAttachmentsRequest
-	47, // 46: zephyr.wire.v1.Message.list_attachments:type_name -> zephyr.v1.ListAttachmentsRequest
-	48, // 47: zephyr.wire.v1.Message.scan:type_name -> zephyr.v1.ScanRequest
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	33, // 32: zephyr.wire.v1.Message.load_parts_response:type_name -> zephyr.wire.v1.LoadPartsResponse
+	34, // 33: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
+	35, // 34: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
+	36, // 35: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
+	37, // 36: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
+	38, // 37: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
+	39, // 38: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
+	40, // 39: zephyr.wire.v1.Message.update:type_name -> zephyr.v1.UpdateRequest
+	41, // 40: zephyr.wire.v1.Message.get_version:type_name -> zephyr.v1.GetVersionRequest
+	42, // 41: zephyr.wire.v1.Message.delete_version:type_name -> zephyr.v1.DeleteVersionRequest
+	43, // 42: zephyr.wire.v1.Message.list_versions:type_name -> zephyr.v1.ListVersionsRequest
+	44, // 43: zephyr.wire.v1.Message.list_changes:type_name -> zephyr.v1.ListChangesRequest
+	45, // 44: zephyr.wire.v1.Message.ack_changes:type_name -> zephyr.v1.AckChangesRequest
+	46, // 45: zephyr.wire.v1.Message.list_spans:type_name -> zephyr.v1.ListSpansRequest
+	47, // 46: zephyr.wire.v1.Message.write_attachments:type_name -> zephyr.v1.WriteAttachmentsRequest
+	48, // 47: zephyr.wire.v1.Message.list_attachments:type_name -> zephyr.v1.ListAttachmentsRequest
+	49, // 48: zephyr.wire.v1.Message.scan:type_name -> zephyr.v1.ScanRequest
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -1268,6 +1287,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_ExportPartResponse)(nil),
 		(*Message_ProbeResponse)(nil),
 		(*Message_ImportTarget)(nil),
+		(*Message_LoadPartsResponse)(nil),
 		(*Message_RecoveryStatus)(nil),
 		(*Message_EvidenceRequest)(nil),
 		(*Message_EvidenceResponse)(nil),

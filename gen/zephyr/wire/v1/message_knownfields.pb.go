@@ -176,6 +176,11 @@ func (m *Message) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Message_LoadPartsResponse); isSet {
+		if err := choice.LoadPartsResponse.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	if choice, isSet := m.Body.(*Message_RecoveryStatus); isSet {
 		if err := choice.RecoveryStatus.CheckKnownFields(); err != nil {
 			return err

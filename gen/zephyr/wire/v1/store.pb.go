@@ -724,6 +724,7 @@ type StoreRequest struct {
 	//	*StoreRequest_EpochFence
 	//	*StoreRequest_AssignIdentity
 	//	*StoreRequest_CreateSystemRange
+	//	*StoreRequest_LoadParts
 	Operation     isStoreRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -998,6 +999,15 @@ func (x *StoreRequest) GetCreateSystemRange() *CreateSystemRange {
 	return nil
 }
 
+func (x *StoreRequest) GetLoadParts() *LoadParts {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_LoadParts); ok {
+			return x.LoadParts
+		}
+	}
+	return nil
+}
+
 type isStoreRequest_Operation interface {
 	isStoreRequest_Operation()
 }
@@ -1102,6 +1112,10 @@ type StoreRequest_CreateSystemRange struct {
 	CreateSystemRange *CreateSystemRange `protobuf:"bytes,73,opt,name=create_system_range,json=createSystemRange,proto3,oneof"`
 }
 
+type StoreRequest_LoadParts struct {
+	LoadParts *LoadParts `protobuf:"bytes,180,opt,name=load_parts,json=loadParts,proto3,oneof"`
+}
+
 func (*StoreRequest_Reconfigure) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Split) isStoreRequest_Operation() {}
@@ -1151,6 +1165,8 @@ func (*StoreRequest_EpochFence) isStoreRequest_Operation() {}
 func (*StoreRequest_AssignIdentity) isStoreRequest_Operation() {}
 
 func (*StoreRequest_CreateSystemRange) isStoreRequest_Operation() {}
+
+func (*StoreRequest_LoadParts) isStoreRequest_Operation() {}
 
 // Reconfigure moves a range to a placement: it adds learners, sends snapshots, enters and leaves
 // a joint configuration and transfers leadership, as far as each is needed. If the leader itself
@@ -1541,8 +1557,10 @@ type Recover struct {
 	RightNeighbour *Descriptor `protobuf:"bytes,8,opt,name=right_neighbour,json=rightNeighbour,proto3" json:"right_neighbour,omitempty"`
 	// The version to which a restore has raised all ranges. The receiver may have missed it.
 	RestoreVersion uint64 `protobuf:"varint,9,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the receiver needs no replica, and creates an empty range with this ID, bounds, version and restoring_cell.
+	EmptyRange    *Descriptor `protobuf:"bytes,180,opt,name=empty_range,json=emptyRange,proto3" json:"empty_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recover) Reset() {
@@ -1636,6 +1654,13 @@ func (x *Recover) GetRestoreVersion() uint64 {
 		return x.RestoreVersion
 	}
 	return 0
+}
+
+func (x *Recover) GetEmptyRange() *Descriptor {
+	if x != nil {
+		return x.EmptyRange
+	}
+	return nil
 }
 
 // InspectReplica goes to any store and is answered with a RangeState.
@@ -2093,7 +2118,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x0eis_unprotected\x18\x15 \x01(\bR\risUnprotected\";\n" +
 	"\tRaftEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xf8\f\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xb5\r\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +
@@ -2123,7 +2148,9 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\vepoch_fence\x18G \x01(\v2\x1a.zephyr.wire.v1.EpochFenceH\x00R\n" +
 	"epochFence\x12I\n" +
 	"\x0fassign_identity\x18H \x01(\v2\x1e.zephyr.wire.v1.AssignIdentityH\x00R\x0eassignIdentity\x12S\n" +
-	"\x13create_system_range\x18I \x01(\v2!.zephyr.wire.v1.CreateSystemRangeH\x00R\x11createSystemRangeB\v\n" +
+	"\x13create_system_range\x18I \x01(\v2!.zephyr.wire.v1.CreateSystemRangeH\x00R\x11createSystemRange\x12;\n" +
+	"\n" +
+	"load_parts\x18\xb4\x01 \x01(\v2\x19.zephyr.wire.v1.LoadPartsH\x00R\tloadPartsB\v\n" +
 	"\toperation\"\xcf\x01\n" +
 	"\vReconfigure\x12\x1e\n" +
 	"\n" +
@@ -2148,7 +2175,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bevidence\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bevidence\"G\n" +
 	"\rRemoveReplica\x126\n" +
 	"\bevidence\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bevidence\"\b\n" +
-	"\x06Verify\"\x97\x03\n" +
+	"\x06Verify\"\xd5\x03\n" +
 	"\aRecover\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x124\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\x12\x1c\n" +
@@ -2159,7 +2186,9 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x15earlier_attempt_count\x18\x06 \x01(\rR\x13earlierAttemptCount\x12\x12\n" +
 	"\x04cell\x18\a \x01(\rR\x04cell\x12C\n" +
 	"\x0fright_neighbour\x18\b \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0erightNeighbour\x12'\n" +
-	"\x0frestore_version\x18\t \x01(\x04R\x0erestoreVersion\"7\n" +
+	"\x0frestore_version\x18\t \x01(\x04R\x0erestoreVersion\x12<\n" +
+	"\vempty_range\x18\xb4\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\n" +
+	"emptyRange\"7\n" +
 	"\x0eInspectReplica\x12%\n" +
 	"\x0emin_generation\x18\x01 \x01(\x04R\rminGeneration\")\n" +
 	"\vGetChecksum\x12\x1a\n" +
@@ -2246,7 +2275,8 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(*EpochFence)(nil),           // 34: zephyr.wire.v1.EpochFence
 	(*AssignIdentity)(nil),       // 35: zephyr.wire.v1.AssignIdentity
 	(*CreateSystemRange)(nil),    // 36: zephyr.wire.v1.CreateSystemRange
-	(*RangeState)(nil),           // 37: zephyr.wire.v1.RangeState
+	(*LoadParts)(nil),            // 37: zephyr.wire.v1.LoadParts
+	(*RangeState)(nil),           // 38: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	21, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
@@ -2284,23 +2314,25 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	34, // 32: zephyr.wire.v1.StoreRequest.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
 	35, // 33: zephyr.wire.v1.StoreRequest.assign_identity:type_name -> zephyr.wire.v1.AssignIdentity
 	36, // 34: zephyr.wire.v1.StoreRequest.create_system_range:type_name -> zephyr.wire.v1.CreateSystemRange
-	21, // 35: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	21, // 36: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 37: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	24, // 38: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	24, // 39: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	24, // 40: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	21, // 41: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	21, // 42: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 43: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
-	37, // 44: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	20, // 45: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	21, // 46: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	37, // 35: zephyr.wire.v1.StoreRequest.load_parts:type_name -> zephyr.wire.v1.LoadParts
+	21, // 36: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	21, // 37: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	24, // 38: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	24, // 39: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	24, // 40: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	24, // 41: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	21, // 42: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	21, // 43: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	24, // 44: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
+	24, // 45: zephyr.wire.v1.Recover.empty_range:type_name -> zephyr.wire.v1.Descriptor
+	38, // 46: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	20, // 47: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	21, // 48: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -2341,6 +2373,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 		(*StoreRequest_EpochFence)(nil),
 		(*StoreRequest_AssignIdentity)(nil),
 		(*StoreRequest_CreateSystemRange)(nil),
+		(*StoreRequest_LoadParts)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -242,6 +242,11 @@ func (m *StoreRequest) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Operation.(*StoreRequest_LoadParts); isSet {
+		if err := choice.LoadParts.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -379,6 +384,9 @@ func (m *Recover) CheckKnownFields() error {
 		}
 	}
 	if err := m.GetRightNeighbour().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetEmptyRange().CheckKnownFields(); err != nil {
 		return err
 	}
 	return nil

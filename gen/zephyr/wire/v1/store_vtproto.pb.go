@@ -436,6 +436,15 @@ func (m *StoreRequest_CreateSystemRange) CloneVT() isStoreRequest_Operation {
 	return r
 }
 
+func (m *StoreRequest_LoadParts) CloneVT() isStoreRequest_Operation {
+	if m == nil {
+		return (*StoreRequest_LoadParts)(nil)
+	}
+	r := new(StoreRequest_LoadParts)
+	r.LoadParts = m.LoadParts.CloneVT()
+	return r
+}
+
 func (m *Reconfigure) CloneVT() *Reconfigure {
 	if m == nil {
 		return (*Reconfigure)(nil)
@@ -592,6 +601,7 @@ func (m *Recover) CloneVT() *Recover {
 	r.Cell = m.Cell
 	r.RightNeighbour = m.RightNeighbour.CloneVT()
 	r.RestoreVersion = m.RestoreVersion
+	r.EmptyRange = m.EmptyRange.CloneVT()
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -1678,6 +1688,31 @@ func (this *StoreRequest_CreateSystemRange) EqualVT(thatIface isStoreRequest_Ope
 	return true
 }
 
+func (this *StoreRequest_LoadParts) EqualVT(thatIface isStoreRequest_Operation) bool {
+	that, ok := thatIface.(*StoreRequest_LoadParts)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.LoadParts, that.LoadParts; p != q {
+		if p == nil {
+			p = &LoadParts{}
+		}
+		if q == nil {
+			q = &LoadParts{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Reconfigure) EqualVT(that *Reconfigure) bool {
 	if this == that {
 		return true
@@ -1919,6 +1954,9 @@ func (this *Recover) EqualVT(that *Recover) bool {
 		return false
 	}
 	if this.RestoreVersion != that.RestoreVersion {
+		return false
+	}
+	if !this.EmptyRange.EqualVT(that.EmptyRange) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3266,6 +3304,27 @@ func (m *StoreRequest_CreateSystemRange) MarshalToSizedBufferVT(dAtA []byte) (in
 	}
 	return len(dAtA) - i, nil
 }
+func (m *StoreRequest_LoadParts) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoreRequest_LoadParts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.LoadParts != nil {
+		size, err := m.LoadParts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Reconfigure) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3629,6 +3688,18 @@ func (m *Recover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EmptyRange != nil {
+		size, err := m.EmptyRange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.RestoreVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreVersion))
@@ -4654,6 +4725,18 @@ func (m *StoreRequest_CreateSystemRange) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *StoreRequest_LoadParts) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LoadParts != nil {
+		l = m.LoadParts.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Reconfigure) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4812,6 +4895,10 @@ func (m *Recover) SizeVT() (n int) {
 	}
 	if m.RestoreVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreVersion))
+	}
+	if m.EmptyRange != nil {
+		l = m.EmptyRange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7515,6 +7602,47 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &StoreRequest_CreateSystemRange{CreateSystemRange: v}
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadParts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_LoadParts); ok {
+				if err := oneof.LoadParts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LoadParts{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_LoadParts{LoadParts: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8483,6 +8611,42 @@ func (m *Recover) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyRange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EmptyRange == nil {
+				m.EmptyRange = &Descriptor{}
+			}
+			if err := m.EmptyRange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11814,6 +11978,47 @@ func (m *StoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &StoreRequest_CreateSystemRange{CreateSystemRange: v}
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadParts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_LoadParts); ok {
+				if err := oneof.LoadParts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LoadParts{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_LoadParts{LoadParts: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12781,6 +12986,42 @@ func (m *Recover) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyRange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EmptyRange == nil {
+				m.EmptyRange = &Descriptor{}
+			}
+			if err := m.EmptyRange.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

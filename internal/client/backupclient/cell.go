@@ -1,0 +1,232 @@
+package backupclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/bulkjob"
+	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
+)
+
+// CellResult describes the restore of a lost cell.
+type CellResult struct {
+	// Number is that of the backup, or 0.
+	Number uint32 `json:"number"`
+	// Spans are the keys that this run has opened.
+	Spans []string `json:"spans"`
+}
+
+// RestoreCell gives the keys of lostCell new ranges in the other cells, and opens each once it has loaded its keys
+// from a backup. If files is nil, it opens them as they are. A range is closed until then, so no client's write is at stake.
+func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint32, options RestoreOptions) (result CellResult, err error) {
+	var manifest *zephyrv1.BackupManifest
+	if files != nil {
+		if manifest, err = backup.FindRootManifest(ctx, files, options.Number); err != nil {
+			return result, err
+		}
+		result.Number = manifest.Number
+		if err := checkOwnBackup(ctx, manifest, options); err != nil {
+			return result, err
+		}
+	}
+	fmt.Fprintf(options.Progress, "replacing the ranges of cell %d, once its leases have run out\n", lostCell)
+	err = adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
+		_, err := options.Admin.ReplaceCell(ctx, connect.NewRequest(&zephyrv1.ReplaceCellRequest{Cell: lostCell}))
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	cells, err := options.Loader.ListCells(ctx, options.Admin)
+	if err != nil {
+		return result, err
+	}
+	loader := newStreamLoader(options, files, manifest, cells)
+	// A listing can miss a range that is splitting or migrating, so only one without gaps ends the loop.
+	for {
+		spans, err := listClosedSpans(ctx, lostCell, options)
+		if err != nil || len(spans) == 0 {
+			return result, err
+		}
+		if files == nil {
+			err = bulkjob.ForEach(ctx, spans, loader.getConcurrency(), func(ctx context.Context, span storage.Span) error {
+				return options.Loader.OpenRanges(ctx, span.Start, span.End, lostCell, nil)
+			})
+		} else {
+			err = loader.restoreClosedSpans(ctx, spans, lostCell)
+		}
+		if err != nil {
+			return result, err
+		}
+		for _, span := range spans {
+			if formatted := backup.FormatBounds(encodeBounds(span)); !slices.Contains(result.Spans, formatted) {
+				result.Spans = append(result.Spans, formatted)
+			}
+		}
+	}
+}
+
+// checkOwnBackup refuses the backup of another cluster. It asks for no user key, which may be in the lost cell.
+func checkOwnBackup(ctx context.Context, manifest *zephyrv1.BackupManifest, options RestoreOptions) error {
+	return adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
+		response, err := options.Admin.LocateKey(ctx, connect.NewRequest(importer.NewLocateKeyRequest(nil)))
+		if err == nil && response.Msg.ClusterId != manifest.ClusterId {
+			err = fmt.Errorf("backup %d is of cluster %016x, and this is cluster %016x", manifest.Number, manifest.ClusterId, response.Msg.ClusterId)
+		}
+		return err
+	})
+}
+
+// listClosedSpans returns the bounds of the ranges that replace keys of lostCell, and are not open yet. It fails unless
+// it can account for every key, except while another cell is lost too.
+func listClosedSpans(ctx context.Context, lostCell uint32, options RestoreOptions) (spans []storage.Span, err error) {
+	err = adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
+		spans = nil
+		coveredEnd, hasGap := userStart, false
+		isComplete, err := visitRanges(ctx, options.Admin, options.Loader.Timeout, userSpan, func(listed *zephyrv1.RangeStatus) {
+			hasGap, coveredEnd = hasGap || bytes.Compare(listed.StartKey, coveredEnd) > 0, storage.GetMaxKey(coveredEnd, listed.EndKey)
+			if listed.RestoringCell == lostCell {
+				spans = append(spans, storage.Span{Start: listed.StartKey, End: listed.EndKey})
+			}
+		})
+		if err == nil && isComplete && (hasGap || bytes.Compare(coveredEnd, userEnd) < 0) {
+			return connect.NewError(connect.CodeUnavailable, errors.New("no cell reports a range for some keys"))
+		} else if err != nil || isComplete {
+			return err
+		}
+		// This call needs the answer of each cell that is not lost.
+		_, err = options.Admin.ReplaceCell(ctx, connect.NewRequest(&zephyrv1.ReplaceCellRequest{Cell: lostCell}))
+		return err
+	})
+	return spans, err
+}
+
+func (l *streamLoader) restoreClosedSpans(ctx context.Context, spans []storage.Span, lostCell uint32) error {
+	var totalBytes uint64
+	for _, span := range spans {
+		summary, err := summarizeSpan(ctx, l.files, l.manifest, encodeBounds(span))
+		if err != nil {
+			return err
+		}
+		summary.OlderSpans = nil // Every backup since the loss has them.
+		if err := summary.checkRestorability(l.AllowsGaps); err != nil {
+			return err
+		}
+		totalBytes += summary.TotalBytes
+	}
+	fmt.Fprintf(l.Progress, "restoring %d ranges from backup %d\n", len(spans), l.manifest.Number)
+	visitAll := func(ctx context.Context, visit func(stream) error) (err error) {
+		for index := 0; index < len(spans) && err == nil; index++ {
+			err = l.visitStreams(ctx, spans[index], l.getStreamBytes(totalBytes), visit)
+		}
+		return err
+	}
+	err := bulkjob.ForEach(ctx, spans, len(l.cells), func(ctx context.Context, span storage.Span) error {
+		cells := l.cells
+		err := l.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
+			if target.Range.RestoringCell != lostCell || len(target.ImportHistory.GetSpans()) > 0 {
+				cells = []uint32{0} // A migration would copy the records of an earlier run.
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return l.scatterStreams(ctx, span, l.getStreamBytes(totalBytes), cells)
+	})
+	if err != nil {
+		return err
+	}
+	var recordCount atomic.Int64
+	return bulkjob.ReportProgress(l.Progress, func() string { return fmt.Sprintf("loaded %d records", recordCount.Load()) }, func() error {
+		return l.runStreams(ctx, visitAll, func(ctx context.Context, s stream) error {
+			return l.restoreClosedStream(ctx, s, lostCell, &recordCount)
+		})
+	})
+}
+
+// restoreClosedStream loads and opens the ranges of s. A closed range merges with no other, so none reaches beyond s.
+func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCell uint32, recordCount *atomic.Int64) error {
+	inputID := computeInputID(l.manifest)
+	var closed []*wire.ImportTarget
+	readClosedRanges := func() error {
+		closed = nil
+		return l.Loader.VisitRanges(ctx, s.span.Start, s.span.End, func(target *wire.ImportTarget) error {
+			if d := target.Range; d.RestoringCell != lostCell {
+				return nil
+			} else if bytes.Compare(d.StartKey, s.span.Start) < 0 || bytes.Compare(d.EndKey, s.span.End) > 0 {
+				return fmt.Errorf("range %d has not been split at %s; repeat the command", d.RangeId, keys.Format(s.span.End))
+			}
+			closed = append(closed, target)
+			for _, loaded := range target.ImportHistory.GetSpans() {
+				if !bytes.Equal(loaded.Run.InputId, inputID) { // The range would keep objects that the newer backup lacks.
+					return fmt.Errorf("range %d has records of another backup; repeat the command with --number %s", target.Range.RangeId, getBackupNumber(loaded.Run.InputId))
+				}
+			}
+			return nil
+		})
+	}
+	if err := readClosedRanges(); err != nil {
+		return err
+	}
+	for _, target := range closed {
+		run := clusterState{target}.newRun(inputID)
+		run.RestoringCell = lostCell
+		span, update := storage.Span{Start: target.Range.StartKey, End: target.Range.EndKey}, &wire.Import{Run: run, FencesEarlierRuns: true}
+		var parts []*zephyrv1.BackupPart
+		for _, part := range s.parts {
+			if backup.GetBounds(part).Overlaps(encodeBounds(span)) {
+				// The range is above this already, unless only the lost cell has known of an earlier restore.
+				parts, update.MaxVersion = append(parts, backup.NarrowPart(part, encodeBounds(span))), max(update.MaxVersion, part.LastVersion+versionGap/2)
+			}
+		}
+		err := l.Loader.UpdateRanges(ctx, span.Start, span.End, update)
+		if err == nil { // A run for another backup may have loaded records before the fence.
+			err = readClosedRanges()
+		}
+		if err == nil {
+			err = l.loadStream(ctx, stream{span, parts}, run, recordCount)
+		}
+		if err == nil {
+			err = l.Loader.OpenRanges(ctx, span.Start, span.End, lostCell, run)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AbandonRestore ends an unfinished restore of a whole cluster, so that its ranges take every write. It returns their number.
+func AbandonRestore(ctx context.Context, loader *importer.Loader) (rangeCount int, err error) {
+	err = loader.VisitRanges(ctx, userStart, userEnd, func(target *wire.ImportTarget) error {
+		marker := target.ImportHistory.GetRestore().CloneVT()
+		if marker == nil || marker.IsComplete {
+			return nil
+		}
+		if failure := clusterversion.Require(clusterversion.GetRangeVersion(target.Range), clusterversion.V5, "zephyr restore --abandon"); failure != nil {
+			return errors.New(failure.Message)
+		}
+		marker.IsComplete, marker.IsAbandoned = true, true
+		rangeCount++
+		return loader.UpdateRanges(ctx, target.Range.StartKey, target.Range.EndKey, &wire.Import{
+			Run: clusterState{target}.newRun(marker.InputId), FencesEarlierRuns: true, MaxVersion: marker.Version + 1, Restore: marker, MarkedSpan: newUserSpan(importhistory.Loaded),
+		})
+	})
+	return rangeCount, err
+}

@@ -1,0 +1,167 @@
+package backupclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+const (
+	// A range takes one stream, so a cell needs several to be busy. A stream is small enough not to
+	// split, and large enough to be worth a range.
+	streamsPerCell                 = 8
+	minStreamBytes, maxStreamBytes = 8 << 20, 4 << 30
+	// maxLocalStreams bounds the memory where the command reads the files itself, because each stream holds a part.
+	maxLocalStreams = 32
+	// maxPartsPerRequest keeps a wire.LoadParts within a frame, and its verification within its timeout.
+	maxPartsPerRequest = 16
+	// maxScatteredRanges are created together.
+	maxScatteredRanges = 8192
+)
+
+// stream is what a restore loads into one range.
+type stream struct {
+	// span has user keys.
+	span  storage.Span
+	parts []*zephyrv1.BackupPart
+}
+
+// streamLoader divides a backup into streams, and has the stores load them. It holds only the running ones.
+type streamLoader struct {
+	RestoreOptions
+	files    repository.Repository
+	manifest *zephyrv1.BackupManifest
+	cells    []uint32
+
+	// localSlots has an element for each stream whose files the command is reading.
+	localSlots chan struct{}
+	notice     sync.Once
+	// rangeCount selects the cell of the next range.
+	rangeCount atomic.Int64
+}
+
+func newStreamLoader(options RestoreOptions, files repository.Repository, manifest *zephyrv1.BackupManifest, cells []uint32) *streamLoader {
+	return &streamLoader{RestoreOptions: options, files: files, manifest: manifest, cells: cells, localSlots: make(chan struct{}, maxLocalStreams)}
+}
+
+func encodeBounds(span storage.Span) storage.Span {
+	return storage.Span{Start: backup.EncodeBound(span.Start), End: backup.EncodeBound(span.End)}
+}
+
+func (l *streamLoader) getConcurrency() int { return streamsPerCell * max(1, len(l.cells)) }
+
+// getStreamBytes returns the size of the streams of a restore that reads totalBytes.
+func (l *streamLoader) getStreamBytes(totalBytes uint64) uint64 {
+	return min(max(totalBytes/uint64(l.getConcurrency()), minStreamBytes), maxStreamBytes)
+}
+
+// visitStreams tiles span with streams of at least streamBytes, except for the last. Each starts where a range can.
+func (l *streamLoader) visitStreams(ctx context.Context, span storage.Span, streamBytes uint64, visit func(stream) error) error {
+	next, byteCount, bounds := stream{span: span}, uint64(0), encodeBounds(span)
+	err := backup.VisitManifest(ctx, l.files, l.manifest, bounds, func(part *zephyrv1.BackupPart) error {
+		if key, position := backup.DecodeBound(part.StartBound); byteCount >= streamBytes && position == nil && keys.ValidateBoundary(key) == nil {
+			if err := visit(stream{storage.Span{Start: next.span.Start, End: key}, next.parts}); err != nil {
+				return err
+			}
+			next, byteCount = stream{span: storage.Span{Start: key, End: span.End}}, 0
+		}
+		next.parts, byteCount = append(next.parts, backup.NarrowPart(part, bounds)), byteCount+countBytes(part, 0)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return visit(next)
+}
+
+// runStreams calls work for each stream that visitAll yields, several for each cell at a time, until a call fails.
+func (l *streamLoader) runStreams(ctx context.Context, visitAll func(context.Context, func(stream) error) error, work func(context.Context, stream) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(l.getConcurrency())
+	err := visitAll(ctx, func(s stream) error {
+		group.Go(func() error { return work(ctx, s) })
+		return context.Cause(ctx)
+	})
+	if workErr := group.Wait(); workErr != nil {
+		return workErr
+	}
+	return err
+}
+
+// scatterStreams gives each stream of span a range, in cells by turns. Cell 0 leaves the range where it is.
+func (l *streamLoader) scatterStreams(ctx context.Context, span storage.Span, streamBytes uint64, cells []uint32) error {
+	var boundaries [][]byte
+	scatterUntil := func(end []byte) error {
+		defer func() { boundaries = nil }()
+		if len(boundaries) == 0 {
+			return nil
+		}
+		first := int(l.rangeCount.Add(int64(len(boundaries)))-int64(len(boundaries))) % len(cells)
+		_, err := adminclient.Scatter(ctx, l.Loader.WithSplitRetries(l.Admin), append(boundaries, end), slices.Concat(cells[first:], cells[:first]))
+		return err
+	}
+	err := l.visitStreams(ctx, span, streamBytes, func(s stream) (err error) {
+		if len(boundaries) == maxScatteredRanges {
+			err = scatterUntil(s.span.Start)
+		}
+		if string(s.span.Start) == keys.UserStart {
+			l.rangeCount.Add(1) // It is no valid split key, so that range stays.
+		} else {
+			boundaries = append(boundaries, s.span.Start)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return scatterUntil(span.End)
+}
+
+// loadStream only verifies the files of s if run is nil.
+func (l *streamLoader) loadStream(ctx context.Context, s stream, run *wire.ImportRun, recordCount *atomic.Int64) error {
+	for parts := range slices.Chunk(s.parts, maxPartsPerRequest) {
+		err := importer.ErrNotDelegated
+		if l.Location != nil && l.Loader != nil && !l.IsVerificationOnly {
+			firstKey, _ := backup.DecodeBound(parts[0].StartBound)
+			if err = l.Loader.Delegate(ctx, firstKey, &wire.LoadParts{Location: l.Location, Parts: parts, Run: run}, recordCount); errors.Is(err, importer.ErrNotDelegated) {
+				l.notice.Do(func() { fmt.Fprintf(l.Progress, "reading files in this command, because %v\n", err) })
+			}
+		}
+		if errors.Is(err, importer.ErrNotDelegated) {
+			err = l.loadLocally(ctx, parts, run, recordCount)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *streamLoader) loadLocally(ctx context.Context, parts []*zephyrv1.BackupPart, run *wire.ImportRun, recordCount *atomic.Int64) (err error) {
+	l.localSlots <- struct{}{}
+	defer func() { <-l.localSlots }()
+	if run == nil {
+		for index := 0; index < len(parts) && err == nil; index++ {
+			err = backup.VerifyPart(ctx, l.files, parts[index])
+		}
+		return err
+	}
+	source := func(start []byte, visit func(key, value []byte) error) error {
+		return backup.VisitParts(ctx, l.files, parts, start, visit)
+	}
+	return l.Loader.Load(ctx, importer.Stream{Source: source, Run: run, KeepsVersions: true, LoadedCount: recordCount})
+}

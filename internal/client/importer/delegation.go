@@ -1,0 +1,45 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+)
+
+// ErrNotDelegated means that a store cannot load some parts, whereas the caller may be able to.
+var ErrNotDelegated = errors.New("the store cannot load the files")
+
+// Delegate has the leaders execute request, starting with that of the user key firstKey. It adds their records to loadedCount.
+func (l *Loader) Delegate(ctx context.Context, firstKey []byte, request *wire.LoadParts, loadedCount *atomic.Int64) error {
+	var resumeKey []byte
+	return l.retry(ctx, &resumeKey, func() error {
+		for len(firstKey) > 0 {
+			target, err := l.prepareImport(ctx, &wire.PrepareImport{Key: firstKey}, nil)
+			if err != nil {
+				return err
+			}
+			if version := clusterversion.GetRangeVersion(target.Range); version < clusterversion.V5 {
+				return fmt.Errorf("%w: range %d has version %d", ErrNotDelegated, target.Range.RangeId, version)
+			}
+			leader, next := target.Stores[0], &wire.LoadParts{Location: request.Location, Parts: request.Parts, Run: request.Run, ResumeKey: resumeKey}
+			reply, err := convertReply(leader, l.StartCall(leader, &wire.StoreRequest{Operation: &wire.StoreRequest_LoadParts{LoadParts: next}})())
+			switch getCode(err) {
+			case wire.Code_CODE_UNSPECIFIED:
+			case wire.Code_CODE_REPOSITORY_FAILED, wire.Code_CODE_DEADLINE_EXCEEDED:
+				return fmt.Errorf("%w: %s", ErrNotDelegated, err.Error())
+			case wire.Code_CODE_RESOURCE_EXHAUSTED:
+				return fmt.Errorf("%w: %w", err, errRangeMoving) // The store is loading other parts, which is no outage.
+			default:
+				return err
+			}
+			response := reply.GetLoadPartsResponse()
+			loadedCount.Add(int64(response.GetRecordCount()))
+			firstKey, resumeKey = response.GetNextKey(), response.GetResumeKey()
+		}
+		return nil
+	})
+}

@@ -1,0 +1,223 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// The keys of a lost cell get new, empty ranges in four steps. See journal/lost-cells.md.
+//
+//  1. Each remaining cell confirms that it has no range with those keys, and that the lost cell's leases have run out.
+//  2. The root removes the cell for good, and gives its spans to a target cell, in a generation above all of its ranges.
+//  3. The target creates a closed range for each span, as a recovery without a survivor. Its versions follow its generation.
+//  4. "zephyr restore" loads and opens the ranges.
+//
+// If the lost cell boots again, its controller asks the other cells first, and then answers no node. So its stores
+// form no quorum, its witnesses get no lease, and its disks stay as they are.
+
+const (
+	// replacementGenerationGap allows for 256 recoveries of which the directory knows nothing.
+	replacementGenerationGap = 256 * routing.RecoveryGenerationGap
+	// replacedCellVersionGap exceeds the changes of a cell's record that have not reached the root.
+	replacedCellVersionGap = 1 << 32
+	// bootCheckTimeout is what a silent cell adds to the boot of another one.
+	bootCheckTimeout = time.Second
+	// attemptIDBits are the low bits of a new range's ID, which count the attempts to create it.
+	attemptIDBits = 8
+)
+
+func (c *rootController) handleReplaceCell(r request, order *wire.ReplaceCell) {
+	lost, target := c.directory.GetCell(order.GetCell()), c.directory.GetCell(order.GetTargetCell())
+	switch {
+	case c.getClusterVersion() < clusterversion.V5 || c.isRebuilding():
+		r.fail(wire.Code_CODE_UNAVAILABLE, "the root range is being upgraded or rebuilt")
+		return
+	case lost == nil || lost.Replacement == nil && (target == nil || target == lost || target.State == wire.CellState_CELL_STATE_REMOVED):
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell %d cannot replace cell %d", order.GetTargetCell(), order.GetCell())
+		return
+	}
+	var spans []*wire.Span
+	var maxGeneration uint64 // A range of the lost cell may have absorbed one that has come from any cell.
+	c.directory.Ascend(nil, func(span *wire.Span) bool {
+		if maxGeneration = max(maxGeneration, span.Generation); span.Cell == lost.Id {
+			spans = append(spans, span.CloneVT())
+		}
+		return true
+	})
+	if lost.Replacement == nil {
+		c.logger.Warn("replacing a lost cell", "cell", lost.Id, "target_cell", target.Id, "span_count", len(spans))
+		lost = &wire.Cell{Id: lost.Id, Version: lost.Version + replacedCellVersionGap, State: wire.CellState_CELL_STATE_REMOVED, Replacement: &wire.CellReplacement{
+			TargetCell: target.Id, TargetEpoch: getCellEpoch(target), Generation: maxGeneration + replacementGenerationGap, RestoreVersion: order.RestoreVersion,
+		}}
+		c.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{lost}})
+	}
+	for chunk := range slices.Chunk(spans, routing.SpansPerUpdate) {
+		for _, span := range chunk {
+			span.Cell, span.Generation = lost.Replacement.TargetCell, lost.Replacement.Generation
+		}
+		c.updateDirectory(&wire.RoutingUpdate{Spans: chunk})
+	}
+	c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
+}
+
+// replacementSet is a cell's part in replacements, which may include its own.
+type replacementSet struct {
+	cell *cellController
+	// pendingAnswerCount is the number of cells that have yet to say whether this one is replaced.
+	pendingAnswerCount int
+	// haveLeasesEnded has an entry for each lost cell for which this term waits or has waited.
+	haveLeasesEnded map[uint32]bool
+}
+
+func newReplacementSet(c *cellController) *replacementSet {
+	s := &replacementSet{cell: c, haveLeasesEnded: map[uint32]bool{}}
+	if !c.term.IsAfterBoot || c.getClusterVersion() < clusterversion.V5 {
+		return s
+	}
+	for _, other := range c.directory.listCells() {
+		if other.Id == c.term.Cell || c.migrations.isCellLost(other.Id) {
+			continue
+		}
+		s.pendingAnswerCount++
+		query := &wire.Control{Cell: other.Id, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{BriefForCell: new(c.term.Cell)}}}
+		c.uplink.caller.Call(query, bootCheckTimeout, func(reply *wire.Message) {
+			s.pendingAnswerCount--
+			for _, record := range reply.GetControlResponse().GetListCells().GetRecords() {
+				if record.Id == c.term.Cell && record.Replacement != nil {
+					c.uplink.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{record.CloneVT()}})
+				}
+			}
+		})
+	}
+	return s
+}
+
+// checkOwnCell returns a failure while the cell is or may be replaced.
+func (s *replacementSet) checkOwnCell() *wire.Message {
+	switch cell := s.cell.term.Cell; {
+	case s.cell.directory.GetCell(cell).GetReplacement() != nil:
+		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, `cell %d was declared lost, and "zephyr restore" has given its keys to other cells; stop its nodes`, cell)
+	case s.pendingAnswerCount > 0:
+		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the controller of cell %d is starting", cell)
+	}
+	return nil
+}
+
+func (s *replacementSet) handleCheck(r request, lostCell uint32) {
+	c := s.cell
+	replacement := c.directory.GetCell(lostCell).GetReplacement()
+	if replacement == nil {
+		if failure := s.findObjection(lostCell); failure != nil {
+			r.send(failure)
+			return
+		}
+	}
+	response := &wire.ReplaceCellResponse{RestoreVersion: c.members.record.RestoreVersion, LostCells: slices.Clone(c.members.record.LostCells)}
+	if replacement != nil && !c.directory.hasSpans(lostCell) {
+		response.IsComplete = replacement.TargetCell != c.term.Cell || len(s.listMissingSpans(replacement)) == 0 &&
+			!slices.ContainsFunc(c.recoveries.attempts, func(a *recoveryAttempt) bool { return a.Request.EmptyRange != nil && !a.isFinished() })
+	}
+	c.storage.runAfterCommits(func() { r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ReplaceCell{ReplaceCell: response}}) })
+}
+
+// findObjection returns why lostCell must not be replaced now, or nil.
+func (s *replacementSet) findObjection(lostCell uint32) (failure *wire.Message) {
+	c := s.cell
+	if !c.migrations.isCellLost(lostCell) {
+		return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
+			`cell %d does not know cell %d as lost; if no store of that cell ever runs again, run "zephyr remove --cell %[2]d"`, c.term.Cell, lostCell)
+	}
+	if _, isWaiting := s.haveLeasesEnded[lostCell]; !isWaiting {
+		s.haveLeasesEnded[lostCell] = false
+		c.revoker.runAfterLeases(func() { s.haveLeasesEnded[lostCell] = true })
+	}
+	if !s.haveLeasesEnded[lostCell] || !c.uplink.isDirectoryCurrent || len(c.uplink.unconfirmedSpans) > 0 {
+		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cell %d waits for the leases of cell %d to run out, and for the root range", c.term.Cell, lostCell)
+	}
+	c.ranges.routes.Ascend([]byte(keys.UserStart), func(route *wire.Route) bool {
+		d := route.Range
+		if c.ranges.find(d.RangeId) != nil && slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool { return span.Cell == lostCell }) {
+			failure = rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
+				`range %d was migrating to cell %d, and has a replica in cell %d; run "zephyr recover %[1]d" first`, d.RangeId, lostCell, c.term.Cell)
+		}
+		return failure == nil
+	})
+	return failure
+}
+
+// listMissingSpans returns the spans of replacement for which no attempt has begun.
+func (s *replacementSet) listMissingSpans(replacement *wire.CellReplacement) (spans []*wire.Span) {
+	c := s.cell
+	c.directory.Ascend(nil, func(span *wire.Span) bool {
+		isAttempted := func(a *recoveryAttempt) bool {
+			return a.getGeneration() > span.Generation && isSpanOverlapping(span, a.Range)
+		}
+		if span.Generation == replacement.Generation && !c.ranges.routes.Covers(span) && !slices.ContainsFunc(c.recoveries.attempts, isAttempted) {
+			spans = append(spans, span.CloneVT())
+		}
+		return true
+	})
+	return spans
+}
+
+func (s *replacementSet) tick() {
+	c := s.cell
+	if c.scheduler.assessment == nil {
+		return
+	}
+	for _, lost := range c.directory.Cells() {
+		replacement := lost.Replacement
+		// A rebuild has lost the attempts, so a span without a route may have a range whose stores are down.
+		if replacement.GetTargetCell() != c.term.Cell || replacement.TargetEpoch != c.getEpoch() ||
+			!slices.ContainsFunc(c.coverage.missing, func(span *wire.Span) bool { return span.Generation == replacement.Generation }) {
+			continue
+		}
+		c.restores.raiseRestoreVersion(replacement.RestoreVersion)
+		for _, span := range s.listMissingSpans(replacement) {
+			// Serial number 0 of the lost cell is no store, so no split allocates these IDs.
+			rangeID := uint64(routing.NewNodeID(lost.Id, 0))<<32 | uint64(len(c.recoveries.attempts)+1)<<attemptIDBits
+			s.startAttempt(&wire.Descriptor{
+				RangeId: rangeID, StartKey: span.StartKey, EndKey: span.EndKey, RestoringCell: lost.Id, StateMachineVersion: c.getClusterVersion().Encode(),
+			}, span.Generation, 0)
+		}
+	}
+	for _, a := range slices.Clone(c.recoveries.attempts) {
+		if a.Request.EmptyRange != nil && !a.isFinished() && !a.canSurvivorFinish() && a.Request.EarlierAttemptCount+2 < 1<<attemptIDBits {
+			s.startAttempt(a.Range, a.getGeneration(), a.Request.EarlierAttemptCount+1)
+		}
+	}
+}
+
+// startAttempt does nothing while the cell lacks the stores for a range. d is the same in all attempts for its keys.
+func (s *replacementSet) startAttempt(d *wire.Descriptor, baseGeneration uint64, earlierAttemptCount uint32) {
+	c := s.cell
+	// A leftover of a migration would block the creation. On the other stores, the new range makes it obsolete.
+	candidates := slices.DeleteFunc(slices.Clone(c.members.nodes), func(n *node) bool {
+		for _, held := range n.replicas {
+			if held.descriptor != nil && routing.IsOverlapping(held.descriptor, d) {
+				return true
+			}
+		}
+		return !n.isStore() || !n.isWorking() || n.IsDraining
+	})
+	if len(candidates) == 0 {
+		return
+	}
+	creator := candidates[len(c.recoveries.attempts)%len(candidates)]
+	request := &wire.Recover{
+		Cell: c.term.Cell, BaseGeneration: baseGeneration, EarlierAttemptCount: earlierAttemptCount, RestoreVersion: c.members.record.RestoreVersion, EmptyRange: d.CloneVT(),
+	}
+	request.EmptyRange.RangeId += uint64(earlierAttemptCount) + 1
+	if request.Stores, request.Witnesses = pickRecoveryMembers(c, creator.getMember()); request.Stores != nil {
+		description := fmt.Sprintf("an empty range replaces the keys of cell %d from %s", d.RestoringCell, keys.Format(d.StartKey))
+		c.recoveries.start(&wire.RecoveryRecord{Range: d, Request: request, Response: &zephyrv1.RecoverResponse{Description: description}})
+	}
+}

@@ -1,0 +1,140 @@
+package scenarios
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/method"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// lostCell has rightKey in cell 2, whose stores are stopped. Its caches have the key's last object, and keep running like its witnesses.
+type lostCell struct {
+	*scenario
+	cache      *node
+	lostObject *zephyrv1.Object
+}
+
+func newLostCell(t *testing.T) *lostCell {
+	l := &lostCell{scenario: newScenario(t, simulation.Options{CellCount: 2, StoreCount: 4})}
+	l.splitRange(splitKey)
+	placement := &wire.Reconfigure{Cell: 2}
+	for index := range 3 {
+		placement.Stores = append(placement.Stores, l.GetNodes(2, simulation.RoleStore)[index].GetMember())
+		placement.Witnesses = append(placement.Witnesses, l.GetNodes(2, simulation.RoleWitness)[index].GetMember())
+	}
+	placement.LeaderStoreId = placement.Stores[0].Id
+	l.requireSuccess(l.startReconfiguration(l.getRoute(rightKey), placement, waitTimeout))
+	l.RunFor(5 * time.Second)
+	l.cache = l.GetNodes(2, simulation.RoleCache)[0]
+	l.putObject(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})
+	l.pollUntil("the cache has the object", func() (isHit bool) {
+		l.lostObject, isHit = l.getObject(l.cache, rightKey)
+		return isHit
+	})
+	for _, store := range l.GetNodes(2, simulation.RoleStore) {
+		store.Kill()
+	}
+	t.Cleanup(func() {
+		for _, role := range []wire.NodeRole{simulation.RoleStore, simulation.RoleWitness, simulation.RoleCache} {
+			for _, lost := range l.GetNodes(2, role) {
+				lost.Destroy()
+			}
+		}
+	})
+	return l
+}
+
+func (l *lostCell) callReplaceCell(controllerCell uint32) *wire.Message {
+	return l.callController(&wire.Control{Cell: controllerCell, Body: &wire.Control_ReplaceCell{ReplaceCell: &wire.ReplaceCell{Cell: 2, TargetCell: 1}}})
+}
+
+// orderReplacement returns once the root has reassigned the keys.
+func (l *lostCell) orderReplacement() {
+	require.Equal(l.t, wire.Code_CODE_FAILED_PRECONDITION, l.callReplaceCell(1).GetError().GetCode())
+	require.Nil(l.t, l.callController(&wire.Control{Cell: 1, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: 2}}}).GetError())
+	l.pollUntil("cell 1 has no objection", func() bool { return l.callReplaceCell(1).GetError() == nil })
+	require.Nil(l.t, l.callReplaceCell(0).GetError())
+}
+
+// finishReplacement opens the new range, and returns the version of the first write to rightKey.
+func (l *lostCell) finishReplacement() uint64 {
+	l.pollUntil("the range exists", func() bool { return l.callReplaceCell(1).GetControlResponse().GetReplaceCell().GetIsComplete() })
+	l.RunFor(settleDelay)
+	for _, request := range []*wire.Message{newGetOfRightKey(), method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})} {
+		require.Contains(l.t, l.waitForReply(l.startCall(l.writerCache, request, callTimeout)).GetError().GetMessage(), "zephyr restore")
+	}
+	opener := l.NewImporter(throughLog)
+	opener.Start(func(ctx context.Context) error {
+		return opener.Loader.OpenRanges(ctx, encodeKey(splitKey), []byte(keys.UserEnd), 2, nil)
+	})
+	l.waitForImport(opener)
+	l.putObject(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey, IfAbsent: true})
+	object, _ := l.getObject(l.readerCache, rightKey)
+	require.Greater(l.t, object.Version, l.lostObject.Version+1<<40)
+	return object.Version
+}
+
+func newGetOfRightKey() *wire.Message {
+	return method.Get.Wrap(&zephyrv1.GetRequest{Bucket: simulation.Bucket, Key: rightKey})
+}
+
+func TestReplacedCellServesNothingWhenItReturns(t *testing.T) {
+	for _, isRootSilent := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRootSilent=", isRootSilent), func(t *testing.T) {
+			l := newLostCell(t)
+			l.orderReplacement()
+			version := l.finishReplacement()
+			if isRootSilent {
+				l.holdMessages(func(packet *simloop.Packet) bool {
+					return packet.Message.GetControl().GetCellReport().GetCell().GetId() == 2
+				})
+			}
+			l.StartAll()
+			var calls []*pendingCall
+			for range 500 {
+				calls = append(calls, l.startCall(l.cache, newGetOfRightKey(), 50*time.Millisecond))
+				l.RunFor(20 * time.Millisecond)
+			}
+			for _, call := range calls {
+				if reply := l.waitForReply(call); reply.GetError() == nil {
+					require.Equal(t, version, keys.GetVersion(reply.GetGetReply().GetValue()))
+				}
+			}
+			put := method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})
+			if l.waitForReply(l.startCall(l.cache, put, callTimeout)).GetError() == nil {
+				object, _ := l.getObject(l.readerCache, rightKey)
+				require.Greater(t, object.Version, version, "the replaced cell has acknowledged a write")
+			}
+		})
+	}
+}
+
+func TestReplacementOutlastsTheStoreThatWasToCreateTheRange(t *testing.T) {
+	l := newLostCell(t)
+	var creator *node
+	l.holdMessages(func(packet *simloop.Packet) bool {
+		request := packet.Message.GetStoreRequest().GetRecover()
+		if request.GetEmptyRange() != nil && creator == nil {
+			creator = l.FindNode(request.Stores[0].Id)
+		}
+		return request.GetEmptyRange() != nil && request.EarlierAttemptCount == 0
+	})
+	l.orderReplacement()
+	l.waitUntil("the controller has chosen a store", func() bool { return creator != nil })
+	creator.Kill()
+	l.RunFor(settleDelay)
+	l.pollUntil("the store is removed", func() bool {
+		return l.callController(&wire.Control{Cell: 1, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: creator.GetID()}}}).GetError() == nil
+	})
+	creator.Destroy()
+	l.finishReplacement()
+}
