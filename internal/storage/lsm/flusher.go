@@ -19,6 +19,9 @@ const (
 	// records expire by span after any write, so this also flushes the last point deletions of a store
 	// that has become idle, which lets merges free their space.
 	spanFlushDelay = 30 * time.Second
+	// A flush aims to end when the next memtable is targetFillShare full. It runs without a pause once it is
+	// maxLagShare of its table behind that schedule.
+	targetFillShare, maxLagShare = 2.0 / 3, 0.5
 )
 
 // flusher turns frozen memtables into runs.
@@ -27,22 +30,28 @@ type flusher struct {
 	wake   signal
 	// urgentCount counts the callers that others wait for.
 	urgentCount atomic.Int32
-	// mutex is held during flushes, and guards pacer.
+	// mutex is held during flushes, and guards the fields below.
 	mutex sync.Mutex
 	pacer *pacer
+	// writtenShare is the part of its memtable that the running flush has passed.
+	writtenShare float64
 }
 
 func (f *flusher) initialize(e *Engine) {
 	f.engine, f.wake, f.pacer = e, newSignal(), e.newPacer(f.getBacklog)
 }
 
-// getBacklog reaches 1 when the next memtable is three quarters full.
 func (f *flusher) getBacklog() float64 {
 	tables := f.engine.versions.current.Load().memTables
 	if len(tables) > 2 || f.urgentCount.Load() > 0 {
 		return 1
 	}
-	return float64(tables[0].GetSize()) / float64(tables[0].GetCapacity()) * 4 / 3
+	return computeFlushBacklog(float64(tables[0].GetSize())/float64(tables[0].GetCapacity()), f.writtenShare)
+}
+
+// computeFlushBacklog reaches 1 by the time that the next memtable is full, whatever writtenShare is.
+func computeFlushBacklog(fillShare, writtenShare float64) float64 {
+	return max((fillShare/targetFillShare-writtenShare)/maxLagShare, 0)
 }
 
 func (f *flusher) run() {
@@ -87,7 +96,7 @@ func (f *flusher) flushFrozen() {
 func (f *flusher) flushTable(t *memTable) error {
 	e, view := f.engine, t.GetView()
 	output := e.newFileSeries(table.WriterOptions{HasFilter: true, IsHot: true}, e.merger.fileBytes.Load(), &e.counters.flushedBytes)
-	err := f.writeRecords(view, output)
+	err := f.writeRecords(view, t.GetSize(), output)
 	if err == nil {
 		err = e.treeWriter.commitChange(treeChange{deletedSpans: view.GetDeletedSpans(), deltaFiles: output.files, flushed: t})
 	}
@@ -100,13 +109,16 @@ func (f *flusher) flushTable(t *memTable) error {
 	return nil
 }
 
-func (f *flusher) writeRecords(view memtable.View, output *fileSeries) error {
-	records := memtable.Iterator{View: view}
+func (f *flusher) writeRecords(view memtable.View, tableBytes int, output *fileSeries) error {
+	records, sharePerByte := memtable.Iterator{View: view}, 1/float64(tableBytes)
+	f.writtenShare = 0
 	for records.Seek(storage.AllKeys.Start); records.Key != nil; records.Next() {
 		if err := output.addRecord(records.Key, records.Value); err != nil {
 			return err
 		}
-		if err := f.pacer.reportWork(len(records.Key) + len(records.Value)); err != nil {
+		byteCount := len(records.Key) + len(records.Value)
+		f.writtenShare += float64(memtable.GetWriteSize(byteCount)) * sharePerByte
+		if err := f.pacer.reportWork(byteCount); err != nil {
 			return err
 		}
 	}

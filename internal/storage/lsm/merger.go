@@ -26,8 +26,9 @@ type merger struct {
 	wake, auxiliaryWake signal
 	// fileBytes is the current size of new files, and excessBytes the debt above its limit in the last plan.
 	fileBytes, excessBytes atomic.Int64
-	// backlog has the bits of the result of scheduler.getBacklog before the running step.
-	backlog atomic.Uint64
+	// debtBacklog has the bits of a float64. It and maxRunCount are from the start of the last step.
+	debtBacklog atomic.Uint64
+	maxRunCount atomic.Int32
 	// isWorking is false while the goroutine of run has nothing to do, or cannot do it.
 	isWorking atomic.Bool
 	// runningCount counts the running steps of background merges, and waiterCount the calls of Compact.
@@ -46,16 +47,23 @@ func (m *merger) initialize(e *Engine) {
 	m.scheduler = scheduler{limits: e.limits, getSize: e.getExtentSize}
 	m.sampler.engine = e
 	m.fileBytes.Store(e.limits.minFileBytes)
+	m.maxRunCount.Store(int32(e.limits.minRunCount))
 }
 
 func (m *merger) getBacklog() float64 {
 	if m.waiterCount.Load() > 0 {
 		return 1
 	}
-	return math.Float64frombits(m.backlog.Load())
+	return m.measureBacklog()
 }
 
-func (m *merger) isBehind() bool { return math.Float64frombits(m.backlog.Load()) >= 1 }
+// measureBacklog follows the flushes during a step, which may take seconds.
+func (m *merger) measureBacklog() float64 {
+	runBacklog := computeRunBacklog(len(m.engine.treeWriter.getTree().getDelta()), int(m.maxRunCount.Load()))
+	return max(runBacklog, math.Float64frombits(m.debtBacklog.Load()))
+}
+
+func (m *merger) isBehind() bool { return m.measureBacklog() >= 1 }
 
 // getCommitDelay returns how long a commit of byteCount must wait for the merges.
 func (m *merger) getCommitDelay(byteCount int) time.Duration {
@@ -188,7 +196,12 @@ func (m *merger) startJob(isIdle bool) *scheduledJob {
 	v := m.engine.versions.pin()
 	defer m.engine.versions.unpin(v)
 	job := m.scheduler.chooseJob(v.tree, env)
-	m.backlog.Store(math.Float64bits(m.scheduler.getBacklog(v.tree)))
+	backlog := m.scheduler.getDebtBacklog()
+	if isIdle {
+		backlog = max(backlog, relaxedBacklog)
+	}
+	m.debtBacklog.Store(math.Float64bits(backlog))
+	m.maxRunCount.Store(int32(m.scheduler.getRunCount()))
 	m.fileBytes.Store(m.scheduler.fileBytes)
 	m.excessBytes.Store(max(m.scheduler.plan.debtBytes-m.scheduler.plan.allowedBytes, 0))
 	if job != nil {

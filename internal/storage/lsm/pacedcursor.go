@@ -1,13 +1,13 @@
 package lsm
 
-// pacedCursor is the iterator of a scan that has time, and so runs like a merge without a backlog.
+// pacedCursor is the iterator of a scan that has time.
 type pacedCursor struct {
 	*cursor
 	pacer *pacer
 }
 
 func (e *Engine) newPacedCursor(c *cursor) pacedCursor {
-	return pacedCursor{c, e.newPacer(func() float64 { return 0 })}
+	return pacedCursor{c, e.newPacer(func() float64 { return relaxedBacklog })}
 }
 
 func (c pacedCursor) Next() (key, value []byte) {

@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	// minDutyCycle is the share of its time that background work runs without any backlog.
-	minDutyCycle = 0.2
+	// minDutyCycle is the share of its time that background work runs without any backlog. It is below what the flushes
+	// or the merges of a busy store need, so each runs all the time and at an even rate.
+	minDutyCycle = 0.05
+	// relaxedBacklog gives a fifth of the time to work that has no deadline, and no steady load behind it.
+	relaxedBacklog = 0.16
 	// workPeriod is the work between two sleeps. A sleep costs about 100 µs of CPU.
 	workPeriod = 4 * time.Millisecond
 	// bytesPerPause is the output of about 200 µs of work.

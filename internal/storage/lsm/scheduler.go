@@ -76,10 +76,15 @@ func (s *scheduler) getRunCount() int { return s.limits.getRunCount(s.plan.debtB
 // reset forgets all jobs.
 func (s *scheduler) reset() { s.runMerges, s.baseMerges, s.plan.regions = nil, nil, nil }
 
-// getBacklog returns how far the merges are behind, where 1 is as far as they should ever be.
-func (s *scheduler) getBacklog(t tree) float64 {
-	excessRunCount := len(t.getDelta()) - s.getRunCount() - 1
-	return max(float64(excessRunCount)/float64(s.getRunCount()/2), float64(s.plan.debtBytes)/float64(s.plan.allowedBytes+1)-1, 0)
+// getDebtBacklog returns how far the merges into the base are behind, where 1 is as far as they should ever be.
+func (s *scheduler) getDebtBacklog() float64 {
+	return max(float64(s.plan.debtBytes)/float64(s.plan.allowedBytes+1)-1, 0)
+}
+
+// computeRunBacklog is the same for the merges within the delta. It rises slowly at first, because each flush adds a whole run.
+func computeRunBacklog(runCount, maxRunCount int) float64 {
+	excess := float64(max(runCount-maxRunCount, 0)) / float64(maxRunCount/2+1)
+	return excess * excess
 }
 
 // updateBaseMerges adds a job if one is due and all others are running.

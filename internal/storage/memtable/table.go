@@ -40,10 +40,13 @@ var hashSeed = maphash.MakeSeed()
 func GetBatchSize(b storage.Batch) int {
 	size := len(b.DeletedSpans) * minWriteBytes
 	for index := range b.Writes {
-		size += max(len(b.Writes[index].Key)+len(b.Writes[index].Value)+writeOverheadBytes, minWriteBytes)
+		size += GetWriteSize(len(b.Writes[index].Key) + len(b.Writes[index].Value))
 	}
 	return size
 }
+
+// GetWriteSize returns the capacity that a write takes up whose key and value have byteCount together.
+func GetWriteSize(byteCount int) int { return max(byteCount+writeOverheadBytes, minWriteBytes) }
 
 // deletedSpan hides its keys in older tables, and their versions below offset in its own.
 type deletedSpan struct {
