@@ -103,7 +103,10 @@ func TestDeletedBucketMergesAndFreesDiskSpace(t *testing.T) {
 
 // runConcurrently calls execute for each index below count.
 func runConcurrently(t *testing.T, count int, execute func(ctx context.Context, index int) error) {
-	const workerCount = 256
+	runOnWorkers(t, count, 256, execute)
+}
+
+func runOnWorkers(t *testing.T, count, workerCount int, execute func(ctx context.Context, index int) error) {
 	workers, ctx := errgroup.WithContext(newContext(t))
 	for workerID := range workerCount {
 		workers.Go(func() (err error) {
