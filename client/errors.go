@@ -45,6 +45,8 @@ const (
 	ReasonMismatch Reason = "mismatch"
 	// ReasonVersionExists means that the key already has a version with the write's SourceVersion.
 	ReasonVersionExists Reason = "version_exists"
+	// ReasonHasVersions means that a Put or Delete lacks Versioning, and the key has a version history.
+	ReasonHasVersions Reason = "has_versions"
 	// ReasonAttachmentAbsent means that a condition needs an attachment, which does not exist.
 	ReasonAttachmentAbsent Reason = "attachment_absent"
 	// ReasonAttachmentExists means that an attachment with IfAbsent exists.

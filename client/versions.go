@@ -32,7 +32,8 @@ const (
 )
 
 // Versioning says what a Put or Delete does with the earlier versions of its key, as a bucket's state does in S3.
-// With the zero value, a write replaces or removes the current object for good, and ignores the key's history.
+// With the zero value, a write replaces or removes the current object for good, and fails with ReasonHasVersions if the
+// key has a version history.
 type Versioning int32
 
 const (

@@ -30,6 +30,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Tables for calls, writes and keyspaces](operations-and-keyspaces.md)
 - [Update, revisions and the stored object](update-and-revisions.md)
 - [Version history](version-history.md)
+- [Writes without versioning to a key with versions](unversioned-writes.md)
 - [Attachments](attachments.md)
 - [Batch as calls of their own](batch.md)
 - [The replica as a state machine](replica-state-machine.md)

@@ -66,8 +66,8 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	routing.AssignVoters(d, request.Stores)
 	recovered := &wire.RangeState{
 		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition),
-		ImportHistory: r.GetState().ImportHistory,
-		LastVersion:   getRecoveredVersion(r.GetState(), d.Generation, request),
+		ImportHistory: r.GetState().ImportHistory, VersionedBounds: r.GetState().VersionedBounds,
+		LastVersion: getRecoveredVersion(r.GetState(), d.Generation, request),
 	}
 	r.stop()
 	s.workers.MustRun("recover a range", func() error {

@@ -128,7 +128,8 @@ func TestBucketRestoresWithItsVersions(t *testing.T) {
 	require.NoError(t, err)
 	putVersion("deleted", "key", "first", client.VersioningEnabled)
 	putVersion("deleted", "key", "second", client.VersioningEnabled)
-	source.runClientCommand("delete", "deleted/key").requireSuccess(t)
+	source.runClientCommand("delete", "deleted/key").requireFailure(t, 4, "has_versions: ")
+	source.runClientCommand("delete", "deleted/key", "--versioning", "enabled").requireSuccess(t)
 	source.runClientCommand("backup", "--to", url).requireSuccess(t)
 	expected := listBucketVersions(t, dialed, "clips")
 	runRestore := func(cluster *testCluster, arguments ...string) commandResult {
@@ -153,7 +154,7 @@ func TestBucketRestoresWithItsVersions(t *testing.T) {
 
 	runRestore(source, "deleted", "--as", "marked").requireSuccess(t)
 	versions := listBucketVersions(t, dialed, "marked")
-	require.Len(t, versions, 2)
+	require.Len(t, versions, 3)
 	require.True(t, versions[0].Object.IsDeleteMarker, "the key has no object, as in the backup")
 
 	// Another cluster gets the bucket from a command that is killed after its first version.

@@ -72,6 +72,7 @@ func TestImportedVersionsSurviveBackupAndRestore(t *testing.T) {
 	target.runClientCommand("restore", "--from", url).requireSuccess(t)
 	restored := target.dialClient()
 	require.Equal(t, expected, listVersionNames(t, restored, client.ListVersionsRequest{}))
+	target.runClientCommand("put", "clips/a").requireFailure(t, 4, "has_versions: ")
 	null, err := restored.GetVersion(newContext(t), client.GetVersionRequest{Bucket: "clips", Key: "a", NullVersion: true})
 	require.NoError(t, err)
 	require.Equal(t, expected[2:], listVersionNames(t, restored, client.ListVersionsRequest{StartAfter: "a", StartAfterVersion: &null.Object.Version}))

@@ -32,6 +32,9 @@ var mutants = []struct {
 	{"backups lack histories", []promise{promiseHistory}, mutation.Mutation{
 		Location: "internal/base/keys", Original: `End: UserEnd + "i", IsBackedUp: true`, Replacement: `End: UserEnd + "i"`,
 	}},
+	{"backups lack attachments", []promise{promiseHistory}, mutation.Mutation{
+		Location: "internal/base/keys", Original: `End: UserEnd + "u", IsBackedUp: true`, Replacement: `End: UserEnd + "u"`,
+	}},
 	{"entries are served unchecked", []promise{promiseLinearizability}, mutation.Mutation{
 		Location: "internal/cache", Original: "	r.target.quorumLostAt = 0\n",
 		Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",

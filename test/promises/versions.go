@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +30,7 @@ const (
 var versionedSuffixes = []string{"a", "b/x", "b/y", "c"}
 
 // versionLane is a group of clients that make calls on version histories, half of the writes and gets in a Batch. Each
-// round has new keys.
+// round has new keys, and every second one also has attachments, scans and writes without versioning.
 type versionLane struct {
 	*environment
 	mutex  sync.Mutex
@@ -51,6 +50,7 @@ func (l *versionLane) runRounds(ctx context.Context, random *rand.Rand) {
 			keys = append(keys, prefix+suffix)
 		}
 		round := versioncheck.NewRecorder(versionedBucket, keys)
+		round.HasAttachments = number%2 == 1
 		l.mutex.Lock()
 		l.rounds = append(l.rounds, round)
 		l.mutex.Unlock()
@@ -85,19 +85,27 @@ func (l *versionLane) listRecentRounds() []*versioncheck.Recorder {
 func (l *versionLane) checkRound(round *versioncheck.Recorder, pickService func() zephyrv1connect.MetadataServiceClient, backup *interval) {
 	for _, key := range round.Keys {
 		var entries []*zephyrv1.VersionEntry
+		var attachments []*zephyrv1.Attachment
 		start := readClock()
 		if err := waitUntil(progressTimeout, func() (err error) {
 			entries, err = listVersions(pickService, &zephyrv1.ListVersionsRequest{Bucket: round.Bucket, Prefix: key})
+			if err == nil {
+				attachments, err = listAttachments(pickService, &zephyrv1.ListAttachmentsRequest{Bucket: round.Bucket, Key: key})
+			}
 			return err
 		}); err != nil {
 			l.report.addFindings(newFinding(promiseProgress, "list the versions of %s: %v", key, err))
 			return
 		}
-		read := cmp.Or(backup, &interval{start, readClock()})
-		round.RecordHistory(key, entries, versioncheck.Interval{Start: int64(read.start), End: int64(read.end)})
-		if backup != nil {
-			l.report.addCount(groupProbes, "restored versions", len(entries))
+		if backup == nil {
+			call := versioncheck.Interval{Start: int64(start), End: int64(readClock())}
+			round.RecordHistory(key, entries, call)
+			round.RecordAttachments(key, attachments, call)
+			continue
 		}
+		round.RecordState(key, entries, attachments, versioncheck.Interval{Start: int64(backup.start), End: int64(backup.end)})
+		l.report.addCount(groupProbes, "restored versions", len(entries))
+		l.report.addCount(groupProbes, "restored attachments", len(attachments))
 	}
 	if err := round.Check(); err != nil {
 		l.report.addFindings(finding{promise: promiseHistory, summary: fmt.Sprintf("%.120q, with the backup %v", err, backup), details: err.Error()})
@@ -152,6 +160,8 @@ func (s versionSession) runCall() {
 	var err error
 	var entries []*zephyrv1.VersionEntry
 	switch choice := s.random.IntN(10); {
+	case s.round.HasAttachments && s.random.IntN(5) < 2:
+		err = s.runAttachmentCallOrScan(key, getInterval)
 	case choice < 5:
 		s.runWrites(shuffleCopy(s.random, s.round.Keys)[:pickElement(s.random, []int{1, 1, 2, 3})])
 	case choice < 8:

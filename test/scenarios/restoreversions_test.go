@@ -34,7 +34,7 @@ func TestWritesOnVersionsWaitForTheEndOfARestore(t *testing.T) {
 			method.Update.Wrap(&zephyrv1.UpdateRequest{Bucket: simulation.Bucket, Key: key, NullVersion: true, Attributes: []byte("new")}),
 			method.DeleteVersion.Wrap(&zephyrv1.DeleteVersionRequest{Bucket: simulation.Bucket, Key: key, NullVersion: true}),
 			method.WriteAttachments.Wrap(&zephyrv1.WriteAttachmentsRequest{Bucket: simulation.Bucket, Key: key, Attachments: attachments}),
-			method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: key, Attachments: attachments}),
+			method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: "attached", Attachments: attachments}),
 		}
 	}
 	restorer := s.NewImporter(throughLog)

@@ -236,7 +236,7 @@ func (c *Client) AttemptWrite(write *Write, done func(failure *wire.Error)) {
 }
 
 func (c *Client) call(request *wire.Message, done func(reply *wire.Message)) {
-	isWrite := request.GetPut() != nil || request.GetDelete() != nil || request.GetUpdate() != nil
+	isWrite := request.GetPut() != nil || request.GetDelete() != nil || request.GetUpdate() != nil || request.GetWriteAttachments() != nil
 	c.send(request, c.Timeout, func(reply *wire.Message) {
 		switch code := reply.GetError().GetCode(); {
 		case reply.GetError() == nil, isWrite && code == wire.Code_CODE_FAILED_PRECONDITION:

@@ -41,6 +41,8 @@ const (
 type Options struct {
 	// HasVersions adds calls on version histories to a random run.
 	HasVersions bool
+	// HasAttachments adds attachments, scans and writes without versioning to those calls.
+	HasAttachments bool
 	// CellCount is 1 by default.
 	CellCount int
 	// The nodes per cell. The defaults are 3 stores, 3 witnesses and 2 caches.

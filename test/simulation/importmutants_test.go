@@ -16,7 +16,7 @@ var importMutants = []mutant{
 	{"blocked-import-applies", scenariosPackage, replace("store/apply", "len(blocked) > 0", "false")},
 	{"blocked-import-of-files-applies", scenariosPackage, replace("store/apply", "isNew = isNew && !importhistory.ListBlocked(load.Run, state.ImportHistory).Overlaps(span)", "")},
 	{"fenced-import-of-files-applies", scenariosPackage, replace("store/apply", "!importhistory.IsFenced(state.ImportHistory, load.Run) && ", "")},
-	{"split-drops-import-history", scenariosPackage, replace("store/apply", "child.ImportHistory = ", "_ = ")},
+	{"split-drops-import-history", scenariosPackage, replace("store/apply", "child.ImportHistory, child.VersionedBounds = ", "_, child.VersionedBounds = ")},
 	{"merge-drops-import-history", scenariosPackage, replace("store/apply", "absorbed.ImportHistory", "nil")},
 	{"import-keeps-generation", scenariosPackage, replace("store", "l.IncrementGeneration(c)", "l.ProposeAdminCommand(c, &wire.Command{Import: load})")},
 	{"import-keeps-generation-of-unanswered-call", scenariosPackage, replace("client/importer", "s.fencedRangeID = 0", "")},

@@ -50,6 +50,13 @@ func RunSeedWithVersions(seed uint64, log LogOptions) (Result, error) {
 	return runSeedWith(seed, options, log)
 }
 
+// RunSeedWithAttachments is RunSeedWithVersions with attachments, scans and writes without versioning.
+func RunSeedWithAttachments(seed uint64, log LogOptions) (Result, error) {
+	options := chooseOptions(rand.New(rand.NewPCG(seed, 0)))
+	options.HasVersions, options.HasAttachments = true, true
+	return runSeedWith(seed, options, log)
+}
+
 func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, err error) {
 	if seed%2 == 0 {
 		options.Store.OpenEngine = OpenUncachedEngine

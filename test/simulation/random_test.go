@@ -47,6 +47,10 @@ func TestRandomFaultsWithVersions(t *testing.T) {
 	runSeeds(t, max(1, *seedCount/2), RunSeedWithVersions)
 }
 
+func TestRandomFaultsWithAttachments(t *testing.T) {
+	runSeeds(t, max(1, *seedCount/4), RunSeedWithAttachments)
+}
+
 func runSeeds(t *testing.T, count uint64, runSeed func(uint64, LogOptions) (Result, error)) {
 	log := getLogOptions()
 	if log.Writer != nil {

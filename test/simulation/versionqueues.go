@@ -8,13 +8,15 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/net/method"
+	"github.com/zephyrline/zephyr/test/versioncheck"
 )
 
 // requireNoGarbage reads one page. No change is acknowledged before checkQueues, so all garbage must be withheld.
 func (v *versionWorkload) requireNoGarbage(client *Client, done func(*wire.Error)) {
 	client.call(method.ListGarbage.Wrap(&zephyrv1.ListGarbageRequest{Bucket: v.Bucket}), func(reply *wire.Message) {
-		if items := reply.GetListReply().GetItems(); len(items) > 0 {
-			v.cluster.Failf("the garbage queue lists versions to which unacknowledged changes refer: %q", items)
+		var page zephyrv1.ListGarbageResponse
+		if err := page.UnmarshalVT(reply.GetListReply().GetItems()); err != nil || len(slices.DeleteFunc(page.Entries, versioncheck.IsAttachmentGarbage)) > 0 {
+			v.cluster.Failf("the garbage queue lists versions to which unacknowledged changes refer: %v, with decoding error %v", page.Entries, err)
 		}
 		done(reply.GetError())
 	})

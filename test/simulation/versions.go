@@ -35,6 +35,7 @@ func startVersionWorkload(w *workload) *versionWorkload {
 		return nil
 	}
 	v := &versionWorkload{Recorder: versioncheck.NewRecorder(versionedBucket, w.keys), workload: w, random: w.cluster.Rand()}
+	v.HasAttachments = w.cluster.options.HasAttachments
 	if history := w.cluster.History; history.garbage == nil && history.changes == nil { // Their checks expect no other records.
 		v.queues = versioncheck.NewQueues()
 	}
@@ -61,15 +62,15 @@ func (v *versionWorkload) startCall(client *Client) {
 		return
 	}
 	key, finish := pick(v.random, v.Keys...), func(*wire.Error) { v.scheduleCall(client) }
+	if v.HasAttachments && isChosen(v.random, 40) && v.cluster.hasFinalizedCache() {
+		v.startAttachmentCallOrScan(client, key, finish)
+		return
+	}
 	switch choice := v.random.IntN(20); {
 	case choice == 0 && v.recentWrite != nil:
 		v.attemptWrite(client, v.recentWrite, 1, finish)
 	case choice < 9 && v.cluster.hasFinalizedCache():
-		v.recentWrite = v.StartWrite(v.random, key, v.readClock(), client.Process.WallTime())
-		if v.queues != nil {
-			v.queues.AddWrite(v.recentWrite)
-		}
-		v.attemptWrite(client, v.recentWrite, maxWriteAttempts, finish)
+		v.sendNewWrite(client, v.StartWrite(v.random, key, v.readClock(), client.Process.WallTime()), finish)
 	case choice == 9 && v.queues != nil:
 		v.requireNoGarbage(client, finish)
 	case choice < 13:
@@ -97,10 +98,19 @@ func (v *versionWorkload) sendCall(client *Client, request *wire.Message, record
 	})
 }
 
+func (v *versionWorkload) sendNewWrite(client *Client, write *versioncheck.Write, done func(*wire.Error)) {
+	if v.recentWrite = write; v.queues != nil {
+		v.queues.AddWrite(write)
+	}
+	v.attemptWrite(client, write, maxWriteAttempts, done)
+}
+
 // attemptWrite sends each retry through a random client.
 func (v *versionWorkload) attemptWrite(client *Client, write *versioncheck.Write, attemptCount int, done func(*wire.Error)) {
 	var request *wire.Message
-	switch body := write.Request.Request.(type) {
+	switch body := write.Request.GetRequest().(type) {
+	case nil:
+		request = method.WriteAttachments.Wrap(write.AttachmentRequest)
 	case *zephyrv1.BatchOperation_Put:
 		request = method.Put.Wrap(body.Put)
 	case *zephyrv1.BatchOperation_Delete:
@@ -111,7 +121,11 @@ func (v *versionWorkload) attemptWrite(client *Client, write *versioncheck.Write
 		request = method.DeleteVersion.Wrap(body.DeleteVersion)
 	}
 	v.sendCall(client, request, func(reply *wire.Message, call versioncheck.Interval) {
-		v.FinishWrite(write, convertWriteReply(client, request, reply.GetWriteReply()), call.End)
+		if write.AttachmentRequest != nil {
+			v.FinishAttachmentWrite(write, reply.GetWriteReply().GetVersion(), call.End)
+		} else {
+			v.FinishWrite(write, convertWriteReply(client, request, reply.GetWriteReply()), call.End)
+		}
 	}, func(failure *wire.Error) {
 		switch code := failure.GetCode(); {
 		case code == wire.Code_CODE_FAILED_PRECONDITION || code == wire.Code_CODE_NOT_FOUND:
@@ -135,7 +149,10 @@ func convertWriteReply(client *Client, request *wire.Message, reply *wire.WriteR
 		object := client.decodeObject(keys.AppendValue(nil, reply.Version, reply.ModifiedUnixNanoseconds, keys.AppendBody(nil, put)))
 		return &zephyrv1.BatchResult{Response: &zephyrv1.BatchResult_Put{Put: &zephyrv1.PutResponse{Object: object, Previous: returned}}}
 	case deletion != nil:
-		marker := client.decodeObject(keys.AppendValue(nil, reply.Version, reply.ModifiedUnixNanoseconds, keys.AppendMarkerBody(nil, deletion)))
+		var marker *zephyrv1.Object
+		if reply.Version != 0 {
+			marker = client.decodeObject(keys.AppendValue(nil, reply.Version, reply.ModifiedUnixNanoseconds, keys.AppendMarkerBody(nil, deletion)))
+		}
 		return &zephyrv1.BatchResult{Response: &zephyrv1.BatchResult_Delete{Delete: &zephyrv1.DeleteResponse{DeleteMarker: marker, Previous: returned}}}
 	case request.GetUpdate() != nil:
 		return &zephyrv1.BatchResult{Response: &zephyrv1.BatchResult_Update{Update: &zephyrv1.UpdateResponse{Object: returned}}}
@@ -203,12 +220,18 @@ func (v *versionWorkload) recordBackup(files *backuptest.Repository, start insta
 		return nil
 	}
 	entries, heads := map[string][]*zephyrv1.VersionEntry{}, map[string]keys.HistoryHead{}
+	attachments := map[string][]*zephyrv1.Attachment{}
 	err := files.VisitBackup(0, func(storageKey, value []byte) error {
 		keyspace := keys.FindKeyspace(storageKey)
 		owner, suffix := keyspace.DecodeKey(storageKey)
 		bucket, key := keys.Decode(owner)
 		switch {
 		case string(bucket) != v.Bucket || keyspace == keys.Garbage || keyspace == keys.Changes:
+		case keyspace == keys.Attachments:
+			if attachment := (&zephyrv1.Attachment{Bucket: v.Bucket, Key: string(key), Name: string(suffix[1:])}); suffix[0] == keys.AttachmentNameKind {
+				attachments[attachment.Key] = append(attachments[attachment.Key], attachment)
+				return attachment.UnmarshalVT(value)
+			}
 		case keyspace == keys.Objects || suffix[0] == keys.HistoryVersionKind:
 			object := v.clients[0].decodeObject(value)
 			object.Key, object.Revision = string(key), keys.GetRevision(value)
@@ -231,7 +254,7 @@ func (v *versionWorkload) recordBackup(files *backuptest.Repository, start insta
 		if recordCount != heads[key].Length {
 			err = errors.Join(err, fmt.Errorf("a backup has the head %+v of %q with the versions %v", heads[key], key, entries[key]))
 		}
-		v.RecordHistory(key, entries[key], versioncheck.Interval{Start: start.sequence, End: v.readClock()})
+		v.RecordState(key, entries[key], attachments[key], versioncheck.Interval{Start: start.sequence, End: v.readClock()})
 	}
 	return err
 }
@@ -257,5 +280,5 @@ func (v *versionWorkload) readAndCheck() error {
 			return err
 		}
 	}
-	return errors.Join(v.checkQueues(), v.Check())
+	return errors.Join(v.checkQueues(), v.readAndCheckAttachments(), v.Check())
 }

@@ -44,6 +44,11 @@ const (
 	kindGet           operationKind = "get"
 	kindGetVersion    operationKind = "get_version"
 	kindList          operationKind = "list"
+	// kindRemove is a Delete without versioning, and kindAttach a WriteAttachments.
+	kindRemove          operationKind = "remove"
+	kindAttach          operationKind = "attach"
+	kindListAttachments operationKind = "list_attachments"
+	kindAggregate       operationKind = "aggregate"
 )
 
 type input struct {
@@ -52,16 +57,25 @@ type input struct {
 	// added is the new version, or has only the updateID of an update.
 	added    version
 	ifAbsent bool
+	// lacksVersioning marks a Put or Delete without versioning.
+	lacksVersioning bool
+	attachments     [attachmentCount]attachmentInput
 }
 
 // output is nil for a write of unknown outcome.
 type output struct {
 	isRefused bool
+	// reason is that of failed_precondition.
+	reason string
 	// versions has the returned versions, newest first. That of an add is the object that was current.
 	versions []version
 	isLatest bool
 	// revision is that of the current object if the output has that, and otherwise 0.
 	revision uint64
+	// attachments has those that the input reads.
+	attachments attachmentIDs
+	// objectCount and totalBytes are the result of an aggregate.
+	objectCount, totalBytes uint64
 }
 
 // state is that of one key. It is immutable.
@@ -71,6 +85,7 @@ type state struct {
 	// seenRevision is the last revision that a read has returned, and hasChanged says that the next must be higher.
 	seenRevision uint64
 	hasChanged   bool
+	attachments  attachmentIDs
 }
 
 func (s state) findVersion(named selector) int {
@@ -92,11 +107,33 @@ func (s state) listCurrent() []version {
 	return s.versions[:1]
 }
 
-// execute returns what S3 does.
+// execute applies the attachments of in together with its effect on the versions, or neither.
 func (s state) execute(in input) (state, output) {
+	if reason := s.attachments.findFailure(in); reason != "" {
+		return s, output{isRefused: true, reason: reason}
+	}
+	next, out := s.executeOnVersions(in)
+	if !out.isRefused {
+		next.attachments, out.attachments = s.attachments.execute(in)
+	}
+	return next, out
+}
+
+// executeOnVersions returns what S3 does.
+func (s state) executeOnVersions(in input) (state, output) {
 	index, next := s.findVersion(in.selector), s
 	next.versions = slices.Clone(s.versions)
 	switch in.kind {
+	case kindAttach, kindListAttachments:
+		return s, output{}
+	case kindAggregate:
+		out := output{objectCount: uint64(len(s.versions))}
+		for _, v := range s.versions {
+			if !v.isMarker {
+				out.totalBytes += v.id
+			}
+		}
+		return s, out
 	case kindGet:
 		return s, output{versions: s.listCurrent()}
 	case kindGetVersion:
@@ -116,7 +153,14 @@ func (s state) execute(in input) (state, output) {
 		return next, output{versions: s.listVersion(index)}
 	}
 	if in.ifAbsent && s.listCurrent() != nil {
-		return s, output{isRefused: true}
+		return s, output{isRefused: true, reason: "exists"}
+	}
+	if hasOnlyNullObject := len(s.versions) == 1 && s.versions[0].isNull && !s.versions[0].isMarker; in.lacksVersioning && len(s.versions) > 0 && !hasOnlyNullObject {
+		return s, output{isRefused: true, reason: "has_versions"}
+	}
+	if in.kind == kindRemove {
+		next.versions = nil
+		return next, output{versions: s.listCurrent()}
 	}
 	next.versions = slices.DeleteFunc(next.versions, func(v version) bool { return v.isNull && in.added.isNull })
 	next.versions, next.hasChanged = slices.Insert(next.versions, 0, in.added), true
@@ -131,7 +175,9 @@ var model = porcupine.Model{
 		if actual == nil {
 			return true, next
 		}
-		isValid := actual.isRefused == expected.isRefused && actual.isLatest == expected.isLatest && slices.Equal(actual.versions, expected.versions)
+		isValid := actual.isRefused == expected.isRefused && actual.isLatest == expected.isLatest && slices.Equal(actual.versions, expected.versions) &&
+			actual.reason == expected.reason && actual.attachments == expected.attachments &&
+			actual.objectCount == expected.objectCount && actual.totalBytes == expected.totalBytes
 		if actual.revision != 0 {
 			isValid = isValid && actual.revision >= next.seenRevision && next.hasChanged == (actual.revision > next.seenRevision)
 			next.seenRevision, next.hasChanged = actual.revision, false
@@ -140,6 +186,7 @@ var model = porcupine.Model{
 	},
 	Equal: func(a, b any) bool {
 		left, right := a.(state), b.(state)
-		return left.seenRevision == right.seenRevision && left.hasChanged == right.hasChanged && slices.Equal(left.versions, right.versions)
+		return left.seenRevision == right.seenRevision && left.hasChanged == right.hasChanged && left.attachments == right.attachments &&
+			slices.Equal(left.versions, right.versions)
 	},
 }

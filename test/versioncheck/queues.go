@@ -11,6 +11,7 @@ import (
 // Queues checks the change queue and the garbage queue of keys whose writes all have change_label and
 // enqueue_previous. It is not safe for concurrent use.
 type Queues struct {
+	writes  []*Write
 	byLabel map[string]*Write
 }
 
@@ -19,6 +20,13 @@ func NewQueues() *Queues { return &Queues{byLabel: map[string]*Write{}} }
 
 // AddWrite sets both fields in the request of w, which has not been sent, and gives a new object its own location.
 func (q *Queues) AddWrite(w *Write) {
+	q.writes = append(q.writes, w)
+	for _, a := range w.listAttachments() {
+		a.EnqueuePrevious = a.Action != checkAction
+	}
+	if w.Request == nil {
+		return
+	}
 	label := fmt.Sprint("label-", len(q.byLabel))
 	switch body := w.Request.Request.(type) {
 	case *zephyrv1.BatchOperation_Put:
@@ -60,7 +68,7 @@ func (q *Queues) Check(changes []*zephyrv1.Change, versions []*zephyrv1.VersionE
 	}
 	for _, label := range slices.Sorted(maps.Keys(unmatched)) {
 		w := unmatched[label]
-		if out := w.operation.Output.(*output); out != nil && !out.isRefused && (w.Request.GetDeleteVersion() == nil || len(out.versions) > 0) {
+		if out := w.operation.Output.(*output); out != nil && !out.isRefused && (w.operation.Input.(input).kind == kindAdd || len(out.versions) > 0) {
 			return fmt.Errorf("%v has the result %v and no change", w.Request, w.result)
 		}
 	}
@@ -77,7 +85,9 @@ func (q *Queues) Check(changes []*zephyrv1.Change, versions []*zephyrv1.VersionE
 		return fmt.Errorf("the changes lead to the versions %+v, but the listing has %+v", expectedVersions, actualVersions)
 	}
 	for _, entry := range garbage {
-		actualGarbage = append(actualGarbage, entry.Object.Key+" "+string(entry.Object.Location))
+		if !IsAttachmentGarbage(entry) {
+			actualGarbage = append(actualGarbage, entry.Object.Key+" "+string(entry.Object.Location))
+		}
 	}
 	slices.Sort(expectedGarbage)
 	if slices.Sort(actualGarbage); !slices.Equal(expectedGarbage, actualGarbage) {
@@ -89,7 +99,7 @@ func (q *Queues) Check(changes []*zephyrv1.Change, versions []*zephyrv1.VersionE
 // replayChange applies w to s, and reports whether that has an effect which change and the result of w describe.
 func replayChange(s state, w *Write, change *zephyrv1.Change) (next state, isValid bool) {
 	in := w.operation.Input.(input)
-	next, expected := s.execute(in)
+	next, expected := s.executeOnVersions(in) // The changes do not tell the attachments.
 	index := s.findVersion(in.selector)
 	kind, objects, replaced := zephyrv1.ChangeKind_CHANGE_KIND_PUT, []version{in.added}, s.listCurrent()
 	switch {
@@ -100,6 +110,8 @@ func replayChange(s state, w *Write, change *zephyrv1.Change) (next state, isVal
 		if index == 0 {
 			objects = next.listCurrent()
 		}
+	case in.kind == kindRemove:
+		kind, objects = zephyrv1.ChangeKind_CHANGE_KIND_DELETE, nil
 	case in.added.isMarker:
 		kind = zephyrv1.ChangeKind_CHANGE_KIND_DELETE_MARKER
 	}

@@ -1,5 +1,5 @@
-// Package versioncheck generates calls on the version histories of some keys, and checks their results against
-// S3's rules. The simulation and the promise check share it. The caller sends the requests and supplies all times.
+// Package versioncheck generates calls on the version histories and the attachments of some keys, and checks their
+// results against S3's rules. The simulation and the promise check share it. The caller sends the requests and supplies all times.
 package versioncheck
 
 import (
@@ -32,6 +32,8 @@ type Recorder struct {
 	Bucket string
 	// Keys is sorted, and none is a prefix of another.
 	Keys []string
+	// HasAttachments gives attachments to some writes, and takes versioning from some.
+	HasAttachments bool
 
 	mutex      sync.Mutex
 	operations map[string][]*porcupine.Operation
@@ -41,12 +43,17 @@ type Recorder struct {
 	recentIDs map[string][]uint64
 	lastID    uint64
 	errs      []error
+	// attachmentRevisions has the revision of the attachments of each id that a result has shown, and seenAttachments
+	// the last listed ones of each key.
+	attachmentRevisions map[uint64]uint64
+	seenAttachments     map[string]attachmentIDs
 }
 
 // NewRecorder returns an empty Recorder.
 func NewRecorder(bucket string, keys []string) *Recorder {
 	return &Recorder{
 		Bucket: bucket, Keys: keys, operations: map[string][]*porcupine.Operation{}, numbers: map[uint64]uint64{}, recentIDs: map[string][]uint64{},
+		attachmentRevisions: map[uint64]uint64{}, seenAttachments: map[string]attachmentIDs{},
 	}
 }
 
@@ -58,16 +65,18 @@ func (r *Recorder) Clone() *Recorder {
 	for _, key := range r.Keys {
 		clone.operations[key] = slices.Clone(r.operations[key])
 	}
-	clone.numbers = maps.Clone(r.numbers)
+	clone.numbers, clone.attachmentRevisions = maps.Clone(r.numbers), maps.Clone(r.attachmentRevisions)
 	return clone
 }
 
 // Write is a write that may be sent any number of times.
 type Write struct {
-	Key       string
-	Request   *zephyrv1.BatchOperation
-	operation *porcupine.Operation
-	result    *zephyrv1.BatchResult
+	Key string
+	// One of these two is set.
+	Request           *zephyrv1.BatchOperation
+	AttachmentRequest *zephyrv1.WriteAttachmentsRequest
+	operation         *porcupine.Operation
+	result            *zephyrv1.BatchResult
 }
 
 // Read is a GetVersion.
@@ -136,6 +145,9 @@ func (r *Recorder) StartWrite(random *rand.Rand, key string, start int64, firstS
 			Version: fields.Version, NullVersion: fields.NullVersion, SourceVersion: fields.SourceVersion,
 		}}
 	}
+	if r.HasAttachments && in.kind == kindAdd {
+		r.extendWrite(random, key, &in, request)
+	}
 	return &Write{Key: key, Request: request, operation: r.addOperation(key, in, nil, Interval{start, math.MaxInt64})}
 }
 
@@ -156,12 +168,16 @@ func (r *Recorder) FinishWrite(w *Write, result *zephyrv1.BatchResult, end int64
 		return
 	}
 	out := &output{isRefused: result.GetError() != nil}
+	if reason, _, hasReason := strings.Cut(result.GetError().GetMessage(), ": "); hasReason {
+		out.reason = reason
+	}
 	returned := cmp.Or(result.GetPut().GetPrevious(), result.GetDelete().GetPrevious(), result.GetUpdate().GetObject(), result.GetDeleteVersion().GetPrevious())
 	if returned != nil {
 		out.versions = []version{r.recordObject(returned)}
 	}
 	if added := cmp.Or(result.GetPut().GetObject(), result.GetDelete().GetDeleteMarker()); added != nil {
 		r.recentIDs[w.Key] = slices.Insert(r.recentIDs[w.Key], 0, r.recordObject(added).id)
+		r.recordRevision(r.recentIDs[w.Key][0], added.Version)
 	} else if result.GetDeleteVersion() != nil && returned != nil {
 		r.recentIDs[w.Key] = slices.DeleteFunc(r.recentIDs[w.Key], func(id uint64) bool { return id == out.versions[0].id })
 	}
@@ -218,6 +234,10 @@ func (r *Recorder) RecordHistory(key string, entries []*zephyrv1.VersionEntry, c
 func (r *Recorder) recordEntries(key string, in input, entries []*zephyrv1.VersionEntry, call Interval) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.addOperation(key, in, r.describeEntries(key, entries), call)
+}
+
+func (r *Recorder) describeEntries(key string, entries []*zephyrv1.VersionEntry) *output {
 	out := &output{}
 	for index, entry := range entries {
 		out.versions = append(out.versions, r.recordObject(entry.Object))
@@ -228,7 +248,7 @@ func (r *Recorder) recordEntries(key string, in input, entries []*zephyrv1.Versi
 			out.revision = entry.Object.Revision
 		}
 	}
-	r.addOperation(key, in, out, call)
+	return out
 }
 
 // RecordListing checks the entries of all pages of a listing of r.Keys. It must have, in order, each version that
@@ -307,10 +327,15 @@ func omitUnseenWrites(history []porcupine.Operation) []porcupine.Operation {
 			for _, v := range out.versions {
 				isSeen[v.id], isSeen[v.updateID] = true, true
 			}
+			for _, id := range out.attachments {
+				isSeen[id] = true
+			}
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(history), func(operation porcupine.Operation) bool {
 		in := operation.Input.(input)
-		return operation.Output.(*output) == nil && in.kind != kindDeleteVersion && !isSeen[max(in.added.id, in.added.updateID)]
+		removesAny := in.kind == kindDeleteVersion || in.kind == kindRemove ||
+			slices.ContainsFunc(in.attachments[:], func(a attachmentInput) bool { return a.action == deleteAction })
+		return operation.Output.(*output) == nil && !removesAny && !isSeen[max(in.added.id, in.added.updateID)]
 	})
 }

@@ -27,7 +27,7 @@ const (
 type Versioning int32
 
 const (
-	// The write replaces or removes the current object, and ignores the key's history.
+	// The write replaces or removes the current object. It fails if the key has any other version than a current null version.
 	Versioning_VERSIONING_UNSPECIFIED Versioning = 0
 	// The write adds a version, and the current object becomes noncurrent.
 	Versioning_VERSIONING_ENABLED Versioning = 1
@@ -1630,8 +1630,8 @@ type BatchError struct {
 	// Such as "not_found".
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// Of failed_precondition: "absent", "exists", "mismatch", "version_exists", "attachment_absent", "attachment_exists"
-	// or "attachment_mismatch".
+	// Of failed_precondition: "absent", "exists", "mismatch", "version_exists", "has_versions", "attachment_absent",
+	// "attachment_exists" or "attachment_mismatch".
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -89,8 +89,8 @@ func (h *keyHistory) hasLocation(location []byte) bool {
 	})
 }
 
-// newWrites returns the writes that create h in bucket, newest first. Writes without versioning can leave two states that no
-// versioned write creates. A second null version becomes a numbered one, and a key without a latest version gets a delete marker.
+// newWrites returns the writes that create h in bucket, newest first. Imports and writes during a restore can leave two states
+// that no versioned write creates. A second null version becomes a numbered one, and a key without a latest version gets a delete marker.
 func (h *keyHistory) newWrites(bucket string) (writes []*zephyrv1.BatchOperation, _ error) {
 	var hasNullVersion bool
 	for index, value := range h.values {

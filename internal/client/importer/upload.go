@@ -7,6 +7,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
+	"github.com/zephyrline/zephyr/internal/store/versionedkeys"
 )
 
 const (
@@ -59,6 +60,7 @@ func (u *upload) addRecord(key, value []byte) error {
 	version := u.baseVersion + keys.GetVersion(value)
 	u.load.Files.MinVersion, u.load.MaxVersion = min(u.load.Files.MinVersion, version), max(u.load.MaxVersion, version, keys.GetRevision(value))
 	u.lastKey, u.valueBuffer = append(u.lastKey[:0], key...), keys.AppendWithVersion(u.valueBuffer[:0], value, version)
+	u.load.Files.VersionedBounds = versionedkeys.Set(u.load.Files.VersionedBounds).AddRecord(key, value)
 	u.recordCount++
 	if chunk := u.encoder.Add(key, u.valueBuffer); chunk != nil {
 		u.sendChunk(chunk, false)

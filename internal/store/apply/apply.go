@@ -9,6 +9,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
+	"github.com/zephyrline/zephyr/internal/store/versionedkeys"
 )
 
 // Outcome is the effect of one log entry. Every replica computes the same one.
@@ -43,7 +44,9 @@ func (b *Batch) Apply(
 		return Outcome{}, err
 	}
 	outcome := Outcome{
-		State:      &wire.RangeState{Range: current.Range, AppliedPosition: uint64(position), LastVersion: current.LastVersion, ImportHistory: current.ImportHistory},
+		State: &wire.RangeState{
+			Range: current.Range, AppliedPosition: uint64(position), LastVersion: current.LastVersion, ImportHistory: current.ImportHistory, VersionedBounds: current.VersionedBounds,
+		},
 		IsRejected: isRejected(current.Range, command),
 	}
 	b.states[current.Range.RangeId] = outcome.State
@@ -95,16 +98,18 @@ func (b *Batch) applyChange(state *wire.RangeState, change *wire.Change, absorbe
 		}
 		state.LastVersion = max(state.LastVersion, absorbed.LastVersion)
 		state.ImportHistory = importhistory.Merge(state.ImportHistory, absorbed.ImportHistory)
+		state.VersionedBounds = versionedkeys.Set(state.VersionedBounds).Union(absorbed.VersionedBounds)
 		b.deleteRange(right, math.MaxUint32)
 	}
-	history := state.ImportHistory
+	history, versioned := state.ImportHistory, versionedkeys.Set(state.VersionedBounds)
+	state.VersionedBounds = versioned.Restrict(GetSpan(change.Range))
 	state.Range, state.ImportHistory = change.Range, importhistory.Restrict(history, GetSpans(change.Range))
 	err := b.putRange(state)
 
 	var children []*wire.RangeState
 	for _, d := range change.Children {
 		child := &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: state.LastVersion}
-		child.ImportHistory = importhistory.Restrict(history, GetSpans(d))
+		child.ImportHistory, child.VersionedBounds = importhistory.Restrict(history, GetSpans(d)), versioned.Restrict(GetSpan(d))
 		children = append(children, child)
 		err = errors.Join(err, b.putRange(child))
 	}

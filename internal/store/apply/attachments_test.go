@@ -38,10 +38,11 @@ func newAttachmentWrite(key string, attachments ...*zephyrv1.AttachmentWrite) *w
 
 // attachmentModel has the attachments by key and name, and the locations of the current objects and of the garbage.
 type attachmentModel struct {
-	random      *rand.Rand
-	attachments map[string]map[string]*zephyrv1.Attachment
-	objects     map[string]string
-	garbage     []string
+	random       *rand.Rand
+	attachments  map[string]map[string]*zephyrv1.Attachment
+	objects      map[string]string
+	garbage      []string
+	lastRevision uint64
 }
 
 func (m *attachmentModel) drawAttachments(key string) (writes []*zephyrv1.AttachmentWrite) {
@@ -85,15 +86,16 @@ func (m *attachmentModel) findFailure(key string, writes []*zephyrv1.AttachmentW
 // drawWrite returns a write, and a function that checks its result and applies it to m.
 func (m *attachmentModel) drawWrite(t *testing.T, now time.Time) (*wire.Write, func(*wire.WriteResult)) {
 	key := pickElement(m.random, historyKeys...)
+	versioning := []zephyrv1.Versioning{0, enabled}[len(key)%2]
 	put := &zephyrv1.PutRequest{Bucket: "bucket", Key: key, Attachments: m.drawAttachments(key)}
 	require.NoError(t, keys.ValidatePut(put))
 	write, choice := newAttachmentWrite(key, put.Attachments...), m.random.IntN(4)
 	switch choice {
 	case 0:
-		put.IfAbsent, put.Location, put.Versioning = m.random.IntN(2) == 0, m.drawLocation(), pickElement(m.random, 0, enabled)
+		put.IfAbsent, put.Location, put.Versioning = m.random.IntN(2) == 0, m.drawLocation(), versioning
 		write = encodeWrite(key, writeop.EncodePut, put)
 	case 1:
-		write = encodeWrite(key, writeop.EncodeDelete, &zephyrv1.DeleteRequest{Attachments: put.Attachments, Versioning: enabled})
+		write = encodeWrite(key, writeop.EncodeDelete, &zephyrv1.DeleteRequest{Attachments: put.Attachments, Versioning: versioning})
 	}
 	return write, func(result *wire.WriteResult) {
 		reason, number := m.findFailure(key, put.Attachments)
@@ -110,7 +112,13 @@ func (m *attachmentModel) drawWrite(t *testing.T, now time.Time) (*wire.Write, f
 		case 1:
 			delete(m.objects, key)
 		}
-		m.applyAttachments(t, put, result.Version, now)
+		// A delete without versioning does not return the revision of its attachments.
+		isPut := func(write *zephyrv1.AttachmentWrite) bool { return write.Action == putAction }
+		if choice == 0 || choice == 1 && versioning == enabled || slices.ContainsFunc(put.Attachments, isPut) {
+			m.lastRevision++
+			require.Contains(t, []uint64{0, m.lastRevision}, result.Version)
+		}
+		m.applyAttachments(t, put, m.lastRevision, now)
 	}
 }
 
@@ -121,7 +129,7 @@ func (m *attachmentModel) applyAttachments(t *testing.T, put *zephyrv1.PutReques
 	}
 	for _, write := range put.Attachments {
 		if location := string(attachments[write.Name].GetLocation()); write.EnqueuePrevious && !slices.Contains(keptLocations, location) {
-			m.garbage = append(m.garbage, put.Key+" "+location)
+			m.garbage, m.lastRevision = append(m.garbage, put.Key+" "+location), m.lastRevision+1
 		}
 		switch write.Action {
 		case putAction:

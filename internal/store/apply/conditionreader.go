@@ -6,7 +6,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/store/writeop"
+	"github.com/zephyrline/zephyr/internal/store/versionedkeys"
 )
 
 // maxConditionLookups bounds the stored values that a conditionReader holds at once, besides those of one write.
@@ -19,6 +19,8 @@ type conditionReader struct {
 	buffer     []byte
 	recordKeys []byte
 	nextIndex  int
+	// versioned is that of the entry's range.
+	versioned versionedkeys.Set
 }
 
 // takeLookup returns the next lookup for the first of writes. The others are the rest of its entry. It must be called once
@@ -39,7 +41,7 @@ func (r *conditionReader) readGroup(engine storage.Engine, writes []*wire.Write,
 		if len(r.lookups) >= maxConditionLookups {
 			break
 		}
-		cost := writeop.Decode(write).GetCost()
+		cost := getReads(write, r.versioned)
 		if cost.ReadsPrevious {
 			r.lookups = append(r.lookups, storage.Lookup{Key: write.Key})
 		}

@@ -265,20 +265,6 @@ func requireHistoryEqual(t *testing.T, m *historyModel, s *testStore) {
 	}
 }
 
-func TestWriteWithoutVersioningIgnoresTheHistory(t *testing.T) {
-	s := newVersionedStore(t)
-	sourced := encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Versioning: enabled, SourceVersion: "id"})
-	s.applyWrites(1, newVersionedPut("k"), sourced, encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{}))
-	require.Empty(t, s.getVersion("k", &wire.VersionSelector{}))
-	require.Empty(t, s.getVersion("k", &wire.VersionSelector{SourceVersion: []byte("id")}))
-	require.Contains(t, s.getVersion("k", &wire.VersionSelector{Version: 1}), "latest false")
-
-	require.Zero(t, s.applyWrites(1, sourced)[0].Code)
-	s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{}), newVersionDeletion("k", 4))
-	versions, _ := s.listVersions("", "", 10)
-	require.Equal(t, []string{describeVersion(&zephyrv1.Object{Key: "k", Version: 1, Revision: 5, IsVersioned: true}, true)}, versions)
-}
-
 func TestFullHistoryRefusesAnotherVersion(t *testing.T) {
 	s, key := newVersionedStore(t), keys.Encode("bucket", "k")
 	s.applyWrites(1, newVersionedPut("k"), newVersionedPut("k"))

@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
+	"github.com/zephyrline/zephyr/internal/store/versionedkeys"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
@@ -73,10 +74,14 @@ func (b *Batch) recordDeletes(state *wire.RangeState, deletedKeys [][]byte) erro
 	if history == state.ImportHistory {
 		return nil
 	}
-	// The batch needs only the last of these large records.
+	state.ImportHistory = history
+	return b.replaceRange(state)
+}
+
+// replaceRange is putRange for a change that can occur in every entry. The batch needs only the last of these large records.
+func (b *Batch) replaceRange(state *wire.RangeState) error {
 	key := encodeLocalKey(kindDescriptor, state.Range.RangeId)
 	b.changes.Writes = slices.DeleteFunc(b.changes.Writes, func(write storage.Write) bool { return bytes.Equal(write.Key, key) })
-	state.ImportHistory = history
 	return b.putRange(state)
 }
 
@@ -101,7 +106,7 @@ func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) er
 	existingKey, _ := existing.Seek(firstKey)
 
 	var next writeop.Mutation
-	loaded := importhistory.ListLoaded(load.Run, state.ImportHistory)
+	loaded, versioned := importhistory.ListLoaded(load.Run, state.ImportHistory), versionedkeys.Set(state.VersionedBounds)
 	err = VisitImportedRecords(load.Records, func(key, value []byte) {
 		if existingKey != nil && bytes.Compare(existingKey, key) < 0 {
 			existingKey, _ = existing.Seek(key)
@@ -111,9 +116,10 @@ func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) er
 			state.LastVersion = max(state.LastVersion, version, keys.GetRevision(value))
 			next.Body = keys.AppendWithVersion(next.Body[:0], value, version)
 			b.writes.addWrite(key, &next)
+			versioned = versioned.AddRecord(key, value)
 		}
 	})
-	return errors.Join(err, existing.Close())
+	return errors.Join(err, existing.Close(), b.setVersionedKeys(state, versioned))
 }
 
 // applyImportedFiles installs an upload unless a condition fails, durably and without waiting for the
@@ -124,6 +130,7 @@ func (b *Batch) applyImportedFiles(state *wire.RangeState, command *wire.Command
 		return false, err
 	} else if stored.AppliedPosition == state.AppliedPosition {
 		state.Range, state.LastVersion, state.ImportHistory = stored.Range, stored.LastVersion, stored.ImportHistory
+		state.VersionedBounds = stored.VersionedBounds
 		return false, nil
 	}
 	load := command.Import
@@ -139,6 +146,7 @@ func (b *Batch) applyImportedFiles(state *wire.RangeState, command *wire.Command
 	// A refusal needs no files. A replay may repeat it after they have been deleted.
 	if isRefused = !isNew || !hasNewVersions || !bytes.Equal(gapEnd, span.End); !isRefused {
 		recordImport(state, load)
+		state.VersionedBounds = versionedkeys.Set(state.VersionedBounds).Union(load.Files.VersionedBounds)
 		err = b.machine.installUpload(load.Files.UploadId, state)
 	}
 	return isRefused, errors.Join(err, b.putRange(state))

@@ -19,8 +19,8 @@ const (
 	appliedRecordBytes = 16
 	// lacksKeysSuffix ends the applied record of a replica without keys.
 	lacksKeysSuffix = "\x01"
-	// importHistoryField precedes the fields of a stored descriptor, if the range has an import history.
-	importHistoryField = 1000
+	// These precede the fields of a stored descriptor, if the range has an import history or versioned keys.
+	importHistoryField, versionedBoundField = 1000, 1001
 )
 
 func putAppliedRecord(batch *storage.Batch, state *wire.RangeState) {
@@ -41,17 +41,23 @@ func putDescriptorRecord(batch *storage.Batch, state *wire.RangeState) error {
 	if state.ImportHistory != nil {
 		value = appendBytesField(nil, importHistoryField, history)
 	}
+	for _, bound := range state.VersionedBounds {
+		value = appendBytesField(value, versionedBoundField, bound)
+	}
 	batch.Set(encodeLocalKey(kindDescriptor, state.Range.RangeId), append(value, descriptor...))
 	return nil
 }
 
-// decodeDescriptorRecord sets the descriptor and the import history of state.
+// decodeDescriptorRecord sets the descriptor, the import history and the versioned keys of state.
 func decodeDescriptorRecord(state *wire.RangeState, value []byte) error {
 	if fields := (keys.FieldReader{Rest: value}); fields.ReadNext() && fields.Number == importHistoryField {
 		value, state.ImportHistory = fields.Rest, &wire.ImportHistory{}
 		if err := state.ImportHistory.UnmarshalVT(fields.Data); err != nil {
 			return err
 		}
+	}
+	for fields := (keys.FieldReader{Rest: value}); fields.ReadNext() && fields.Number == versionedBoundField; {
+		value, state.VersionedBounds = fields.Rest, append(state.VersionedBounds, bytes.Clone(fields.Data))
 	}
 	if err := state.Range.UnmarshalVT(value); err != nil {
 		return err

@@ -34,6 +34,10 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 		b.finishSections()
 		b.sectionRange = state.Range
 	}
+	if err := b.addVersionedKeys(state, command.Writes); err != nil {
+		return err
+	}
+	b.conditions.versioned = state.VersionedBounds
 	entry.number++
 	entry.evaluation.UnixNanoseconds, entry.evaluation.LastVersion = command.UnixNanoseconds, state.LastVersion
 	entry.evaluation.RangeVersion, entry.evaluation.Records = clusterversion.GetRangeVersion(state.Range), (*batchReader)(b)
@@ -63,8 +67,8 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 // applyWrite applies the first of writes, and fills result. The others are the rest of its entry.
 func (b *Batch) applyWrite(writes []*wire.Write, result *wire.WriteResult) error {
 	operation, entry := writeop.Decode(writes[0]), &b.entry
-	e, cost := &entry.evaluation, operation.GetCost()
-	entry.anchor, e.Previous, e.HistoryHead = writes[0].Key, nil, nil
+	e, cost := &entry.evaluation, getReads(writes[0], b.conditions.versioned)
+	entry.anchor, e.Previous, e.HistoryHead, e.MayHaveHistory = writes[0].Key, nil, nil, cost.ReadsHistory
 	if cost.ReadsPrevious {
 		e.Previous = b.takeConditionValue(writes)
 	}

@@ -187,12 +187,12 @@ func (e *Evaluation) changeAttachments(write *wire.Write, revision uint64) {
 func (e *Evaluation) enqueueAttachment(write *wire.Write, removed []byte) {
 	location := keys.GetLocation(removed)
 	hasLocation := func(a *wire.AttachmentArguments) bool { return bytes.Equal(a.Location, location) }
-	if len(location) == 0 || slices.ContainsFunc(write.Arguments.Attachments, hasLocation) {
+	if len(location) == 0 || bytes.Equal(location, keys.GetLocation(write.Body)) || slices.ContainsFunc(write.Arguments.Attachments, hasLocation) {
 		return
 	}
 	modifiedUnixNanoseconds, _ := keys.SplitValue(removed)
 	object := keys.AppendAttachmentBody(keys.AppendValue(e.arena, e.takeVersion(), modifiedUnixNanoseconds, nil), location, nil)
-	e.enqueueGarbage(e.retainAppended(object), write.Body)
+	e.enqueueGarbage(e.retainAppended(object), nil)
 }
 
 // describeAttachmentFailure returns "" unless an attachment of write has caused result.

@@ -64,6 +64,8 @@ func describeFailedCondition(write *wire.Write, result *wire.WriteResult) string
 		text = fmt.Sprintf("the key has %d noncurrent versions and delete markers, which is the limit; remove some with DeleteVersion", keys.MaxHistoryLength)
 	case reason == wire.Reason_REASON_VERSION_EXISTS:
 		text = "the key already has a version with this source_version"
+	case reason == wire.Reason_REASON_HAS_VERSIONS:
+		text = "the key has a version history, which a write without versioning would damage; set versioning, or use DeleteVersion"
 	case write.IfAbsent:
 		text = "if_absent is set and the key exists"
 	case reason == wire.Reason_REASON_ABSENT:

@@ -14,6 +14,8 @@ type Evaluation struct {
 	Previous []byte
 	// HistoryHead is the value of the anchor's keys.HistoryHead. Both are like Previous, for Cost.ReadsHistory.
 	HistoryHead []byte
+	// MayHaveHistory says that both have been read.
+	MayHaveHistory bool
 	// AttachmentHead is the value of the anchor's head in keys.Attachments, and Attachments has that of each attachment
 	// of the write. They are like Previous, for Cost.ReadsAttachments.
 	AttachmentHead []byte

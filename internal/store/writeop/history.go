@@ -38,7 +38,7 @@ func (h History) FindVersion(selector *wire.VersionSelector) []byte {
 	case selector.Version != 0:
 		return h.getValue(selector.Version)
 	case len(selector.SourceVersion) > 0:
-		// A write without versioning may have removed the version that this record names.
+		// A restore does not load an object whose key a client has written, so this record may name no version.
 		return h.getValue(keys.GetVersion(h.Records.GetRecord(keys.AppendSourceSuffix(keys.History.AppendKeyPrefix(nil, h.Key), selector.SourceVersion))))
 	case !selector.NullVersion:
 		return h.getValue(h.GetLatestVersion())
@@ -80,6 +80,18 @@ func (h History) findPredecessor(version uint64) []byte {
 func (e *Evaluation) openHistory(anchor []byte) History {
 	return History{Key: anchor, Current: e.Previous, Head: keys.DecodeHistoryHead(e.HistoryHead), Records: e.Records}
 }
+
+// checkNoHistory reports whether the anchor has at most a current null version. If not, it sets result.
+func (e *Evaluation) checkNoHistory(result *wire.WriteResult) bool {
+	if e.MayHaveHistory && (len(e.HistoryHead) > 0 || keys.DecodeVersionFields(e.Previous).IsVersioned) {
+		result.Code, result.Reason = wire.Code_CODE_FAILED_PRECONDITION, wire.Reason_REASON_HAS_VERSIONS
+		return false
+	}
+	return true
+}
+
+// MayStartHistory reports whether write can give a version history to a key without one.
+func MayStartHistory(write *wire.Write) bool { return hasVersioning(write) }
 
 func hasVersioning(write *wire.Write) bool {
 	return write.Arguments.GetVersioning() != zephyrv1.Versioning_VERSIONING_UNSPECIFIED

@@ -135,7 +135,7 @@ func (d *deletion) DescribeFailure(result *wire.WriteResult) string {
 func getObjectCost(write *wire.Write) Cost {
 	copiesPrevious := write.ReturnPrevious || write.EnqueuePrevious || HasChangeLabel(write) || hasVersioning(write)
 	return Cost{
-		ReadsPrevious: requiresObject(write) || write.IfAbsent || copiesPrevious, ReadsHistory: hasVersioning(write),
+		ReadsPrevious: requiresObject(write) || write.IfAbsent || copiesPrevious, ReadsHistory: hasVersioning(write), RequiresNoHistory: !hasVersioning(write),
 		ReadsAttachments: len(write.Arguments.GetAttachments()) > 0, CopiesPrevious: copiesPrevious || enqueuesAttachment(write.Arguments), ReturnsPrevious: write.ReturnPrevious,
 	}
 }
@@ -151,7 +151,7 @@ func evaluateReplacement(write *wire.Write, e *Evaluation, result *wire.WriteRes
 	if hasVersioning(write) {
 		removed, isAccepted = extendHistory(write, e, result)
 	} else {
-		isAccepted = evaluateConditions(write, e.Previous, e, result)
+		isAccepted = evaluateConditions(write, e.Previous, e, result) && e.checkNoHistory(result)
 	}
 	if !isAccepted {
 		return false

@@ -58,6 +58,9 @@ type Cost struct {
 	ReadsPrevious bool
 	// ReadsHistory makes every replica also read the head of the anchor's history. It requires ReadsPrevious.
 	ReadsHistory bool
+	// RequiresNoHistory means that the operation would destroy a version. A replica that cannot exclude a history of the anchor
+	// must read as for ReadsHistory, and set Evaluation.MayHaveHistory.
+	RequiresNoHistory bool
 	// ReadsAttachments makes every replica read the head of the anchor's attachments, and each that the operation names.
 	ReadsAttachments bool
 	// CopiesPrevious means that the operation stores a copy of that object. See admission.MaxCopyingWrites.

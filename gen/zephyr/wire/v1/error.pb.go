@@ -127,6 +127,8 @@ const (
 	Reason_REASON_ATTACHMENT_MISMATCH Reason = 10
 	// INVALID_ARGUMENT: the key has reached its limit of attachments.
 	Reason_REASON_ATTACHMENT_LIMIT Reason = 11
+	// FAILED_PRECONDITION: a put or delete lacks versioning, and the key has a version history.
+	Reason_REASON_HAS_VERSIONS Reason = 12
 )
 
 // Enum value maps for Reason.
@@ -144,6 +146,7 @@ var (
 		9:  "REASON_ATTACHMENT_EXISTS",
 		10: "REASON_ATTACHMENT_MISMATCH",
 		11: "REASON_ATTACHMENT_LIMIT",
+		12: "REASON_HAS_VERSIONS",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -158,6 +161,7 @@ var (
 		"REASON_ATTACHMENT_EXISTS":   9,
 		"REASON_ATTACHMENT_MISMATCH": 10,
 		"REASON_ATTACHMENT_LIMIT":    11,
+		"REASON_HAS_VERSIONS":        12,
 	}
 )
 
@@ -329,7 +333,7 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x0fCODE_NOT_LEADER\x10\b\x12\x17\n" +
 	"\x13CODE_RANGE_MISMATCH\x10\t\x12\x1a\n" +
 	"\x16CODE_REPOSITORY_FAILED\x10\n" +
-	"*\xc3\x02\n" +
+	"*\xdc\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_ABSENT\x10\x01\x12\x11\n" +
@@ -343,7 +347,8 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x18REASON_ATTACHMENT_EXISTS\x10\t\x12\x1e\n" +
 	"\x1aREASON_ATTACHMENT_MISMATCH\x10\n" +
 	"\x12\x1b\n" +
-	"\x17REASON_ATTACHMENT_LIMIT\x10\vB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x17REASON_ATTACHMENT_LIMIT\x10\v\x12\x17\n" +
+	"\x13REASON_HAS_VERSIONS\x10\fB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_error_proto_rawDescOnce sync.Once

@@ -823,9 +823,11 @@ type ImportedFiles struct {
 	StoreIds   []uint32 `protobuf:"varint,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
 	MinVersion uint64   `protobuf:"varint,3,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
 	// The leader sets it.
-	FirstKey      []byte `protobuf:"bytes,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstKey []byte `protobuf:"bytes,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	// What the files add to RangeState.versioned_bounds.
+	VersionedBounds [][]byte `protobuf:"bytes,20,rep,name=versioned_bounds,json=versionedBounds,proto3" json:"versioned_bounds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ImportedFiles) Reset() {
@@ -882,6 +884,13 @@ func (x *ImportedFiles) GetMinVersion() uint64 {
 func (x *ImportedFiles) GetFirstKey() []byte {
 	if x != nil {
 		return x.FirstKey
+	}
+	return nil
+}
+
+func (x *ImportedFiles) GetVersionedBounds() [][]byte {
+	if x != nil {
+		return x.VersionedBounds
 	}
 	return nil
 }
@@ -1092,13 +1101,14 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12$\n" +
 	"\x0ehas_no_deletes\x18\x05 \x01(\bR\fhasNoDeletes\x12!\n" +
-	"\fis_abandoned\x18\x06 \x01(\bR\visAbandoned\"\x87\x01\n" +
+	"\fis_abandoned\x18\x06 \x01(\bR\visAbandoned\"\xb2\x01\n" +
 	"\rImportedFiles\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\rR\bstoreIds\x12\x1f\n" +
 	"\vmin_version\x18\x03 \x01(\x04R\n" +
 	"minVersion\x12\x1b\n" +
-	"\tfirst_key\x18\x04 \x01(\fR\bfirstKey\"\xbb\x01\n" +
+	"\tfirst_key\x18\x04 \x01(\fR\bfirstKey\x12)\n" +
+	"\x10versioned_bounds\x18\x14 \x03(\fR\x0fversionedBounds\"\xbb\x01\n" +
 	"\tLoadParts\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.zephyr.v1.BackupLocationR\blocation\x12+\n" +
 	"\x05parts\x18\x02 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12+\n" +

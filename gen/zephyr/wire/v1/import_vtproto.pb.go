@@ -292,6 +292,15 @@ func (m *ImportedFiles) CloneVT() *ImportedFiles {
 		copy(tmpBytes, rhs)
 		r.FirstKey = tmpBytes
 	}
+	if rhs := m.VersionedBounds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.VersionedBounds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -705,6 +714,15 @@ func (this *ImportedFiles) EqualVT(that *ImportedFiles) bool {
 	}
 	if string(this.FirstKey) != string(that.FirstKey) {
 		return false
+	}
+	if len(this.VersionedBounds) != len(that.VersionedBounds) {
+		return false
+	}
+	for i, vx := range this.VersionedBounds {
+		vy := that.VersionedBounds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1477,6 +1495,17 @@ func (m *ImportedFiles) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VersionedBounds) > 0 {
+		for iNdEx := len(m.VersionedBounds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.VersionedBounds[iNdEx])
+			copy(dAtA[i:], m.VersionedBounds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VersionedBounds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.FirstKey) > 0 {
 		i -= len(m.FirstKey)
 		copy(dAtA[i:], m.FirstKey)
@@ -1949,6 +1978,12 @@ func (m *ImportedFiles) SizeVT() (n int) {
 	l = len(m.FirstKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.VersionedBounds) > 0 {
+		for _, b := range m.VersionedBounds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3931,6 +3966,38 @@ func (m *ImportedFiles) UnmarshalVT(dAtA []byte) error {
 			if m.FirstKey == nil {
 				m.FirstKey = []byte{}
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionedBounds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionedBounds = append(m.VersionedBounds, make([]byte, postIndex-iNdEx))
+			copy(m.VersionedBounds[len(m.VersionedBounds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6169,6 +6236,37 @@ func (m *ImportedFiles) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FirstKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionedBounds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionedBounds = append(m.VersionedBounds, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

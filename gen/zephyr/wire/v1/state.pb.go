@@ -188,9 +188,11 @@ type RangeState struct {
 	LastVersion     uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	ImportHistory   *ImportHistory         `protobuf:"bytes,8,opt,name=import_history,json=importHistory,proto3" json:"import_history,omitempty"`
 	// The store has deleted the replica's outdated keys to make space for a snapshot. It is never set in a snapshot.
-	LacksKeys     bool `protobuf:"varint,9,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksKeys bool `protobuf:"varint,9,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
+	// A versionedkeys.Set with every key that has a version history. Only a range of version 5 has any.
+	VersionedBounds [][]byte `protobuf:"bytes,20,rep,name=versioned_bounds,json=versionedBounds,proto3" json:"versioned_bounds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RangeState) Reset() {
@@ -256,6 +258,13 @@ func (x *RangeState) GetLacksKeys() bool {
 		return x.LacksKeys
 	}
 	return false
+}
+
+func (x *RangeState) GetVersionedBounds() [][]byte {
+	if x != nil {
+		return x.VersionedBounds
+	}
+	return nil
 }
 
 // SnapshotChunk is one part of a replica's keys and deduplication records.
@@ -354,7 +363,7 @@ const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"\x0fbase_generation\x18\x01 \x01(\x04R\x0ebaseGeneration\x120\n" +
 	"\x05range\x18\x02 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x126\n" +
 	"\bchildren\x18\x03 \x03(\v2\x1a.zephyr.wire.v1.DescriptorR\bchildren\x126\n" +
-	"\babsorbed\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\babsorbed\"\xf1\x01\n" +
+	"\babsorbed\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\babsorbed\"\x9c\x02\n" +
 	"\n" +
 	"RangeState\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x12)\n" +
@@ -362,7 +371,8 @@ const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12D\n" +
 	"\x0eimport_history\x18\b \x01(\v2\x1d.zephyr.wire.v1.ImportHistoryR\rimportHistory\x12\x1d\n" +
 	"\n" +
-	"lacks_keys\x18\t \x01(\bR\tlacksKeys\"\x96\x01\n" +
+	"lacks_keys\x18\t \x01(\bR\tlacksKeys\x12)\n" +
+	"\x10versioned_bounds\x18\x14 \x03(\fR\x0fversionedBounds\"\x96\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12'\n" +
 	"\x0frequest_records\x18\x02 \x01(\fR\x0erequestRecords\x12\x17\n" +

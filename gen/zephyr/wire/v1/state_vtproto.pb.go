@@ -84,6 +84,15 @@ func (m *RangeState) CloneVT() *RangeState {
 	r.LastVersion = m.LastVersion
 	r.ImportHistory = m.ImportHistory.CloneVT()
 	r.LacksKeys = m.LacksKeys
+	if rhs := m.VersionedBounds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.VersionedBounds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -238,6 +247,15 @@ func (this *RangeState) EqualVT(that *RangeState) bool {
 	}
 	if this.LacksKeys != that.LacksKeys {
 		return false
+	}
+	if len(this.VersionedBounds) != len(that.VersionedBounds) {
+		return false
+	}
+	for i, vx := range this.VersionedBounds {
+		vy := that.VersionedBounds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -467,6 +485,17 @@ func (m *RangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VersionedBounds) > 0 {
+		for iNdEx := len(m.VersionedBounds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.VersionedBounds[iNdEx])
+			copy(dAtA[i:], m.VersionedBounds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VersionedBounds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.LacksKeys {
 		i--
 		if m.LacksKeys {
@@ -686,6 +715,12 @@ func (m *RangeState) SizeVT() (n int) {
 	}
 	if m.LacksKeys {
 		n += 2
+	}
+	if len(m.VersionedBounds) > 0 {
+		for _, b := range m.VersionedBounds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1276,6 +1311,38 @@ func (m *RangeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksKeys = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionedBounds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionedBounds = append(m.VersionedBounds, make([]byte, postIndex-iNdEx))
+			copy(m.VersionedBounds[len(m.VersionedBounds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2047,6 +2114,37 @@ func (m *RangeState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksKeys = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionedBounds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionedBounds = append(m.VersionedBounds, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
