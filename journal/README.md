@@ -90,7 +90,8 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [The change queue](change-queue.md)
 - [The garbage queue, and the gateway without a sweep](garbage-queue.md)
 - [S3 gateway: freeing bytes without locks](s3-gateway.md) (its sweep is superseded)
-- [S3 gateway: completing an upload without a transaction](s3-multipart-claim.md)
+- [S3 gateway: completing an upload without a transaction](s3-multipart-claim.md) (superseded)
+- [S3 gateway: versions, locks and uploads under one key](s3-versions-and-attachments.md)
 
 ## Placement and fleets
 

@@ -60,7 +60,7 @@ None of these depends on a replay or a controller.
 | --- | --- | --- | --- |
 | `internal/backup/prune.go` | Deletes old backups, and the files of failed ones. | A newer backup is committed, and no kept manifest lists the file. | It deletes nothing that is numbered above [its own backup](bugs/overlapping-backups.md). |
 | `examples/s3gateway/internal/catalog/collector.go` | Deletes blobs. | The garbage queue lists the record that had the blob, and the retention has passed by both clocks. | The directory is [bound to its cluster](bugs/gateway-restored-cluster.md). |
-| `examples/s3gateway/internal/catalog/intent.go` | Deletes the blob of a failed write. | No record can have referred to it. After an unknown outcome it enters the garbage queue instead, once the earlier writes have ended and no record has it. | As above. |
+| `examples/s3gateway/internal/catalog/intent.go` | Deletes the blob of a failed write. | No record can have referred to it. After an unknown outcome it enters the garbage queue instead, with the deletion of the intent that its write needs. | As above. |
 | `examples/s3gateway/internal/catalog/adoption.go` | Deletes records without a blob, or blobs without a record, after a restore. | The operator's flag for each. A blob must still have no record after the retention. | The sweep ignores an entry of another cluster, and a later adoption cancels it. |
 
 A fourth check, by the same search, added the last two rows, and completed those of `recover.go` and of quarantined data.

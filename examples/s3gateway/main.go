@@ -20,6 +20,7 @@ import (
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/gateway"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/lifecycle"
 )
 
 // The credentials come from the environment, because other users can read a process's arguments.
@@ -35,10 +36,10 @@ const usageExitCode = 2
 const defaultRetention = 7 * 24 * time.Hour
 
 type options struct {
-	zephyr    client.Config
-	gateway   gateway.Config
-	directory string
-	retention time.Duration
+	zephyr      client.Config
+	gateway     gateway.Config
+	directory   string
+	maintenance catalog.Maintenance
 	// isAdoption replaces serving with catalog.AdoptDirectory.
 	isAdoption bool
 	adoption   catalog.Adoption
@@ -64,8 +65,10 @@ func parseOptions(arguments []string) (options, error) {
 	flags.StringVar(&parsed.directory, "dir", "", "`DIR` for object bytes, shared by all gateways of the cluster (required)")
 	flags.StringVar(&parsed.gateway.Address, "listen", "127.0.0.1:9000", "`HOST:PORT` for S3 requests, in plain HTTP")
 	flags.StringVar(&parsed.gateway.Region, "region", "us-east-1", "`REGION` that requests are signed for")
-	flags.DurationVar(&parsed.retention, "retention", defaultRetention,
+	flags.DurationVar(&parsed.maintenance.Retention, "retention", defaultRetention,
 		"keep the bytes of replaced and deleted objects this long; an older backup of Zephyr may refer to deleted bytes")
+	flags.DurationVar(&parsed.maintenance.LifecycleDay, "lifecycle-day", lifecycle.Day,
+		"length of a day in lifecycle rules; a shorter one expires the objects of all buckets early, so set it only on a test cluster")
 	flags.BoolVar(&parsed.isAdoption, "adopt", false,
 		"after a finished zephyr restore, or for a copy that replaces a lost directory, bind --dir to the cluster and exit; "+
 			"the previous cluster loses the directory")
@@ -81,8 +84,10 @@ func parseOptions(arguments []string) (options, error) {
 		return parsed, fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	case parsed.directory == "":
 		return parsed, errors.New("--dir is required")
-	case parsed.retention < 0:
-		return parsed, fmt.Errorf("--retention is %v; it must not be negative", parsed.retention)
+	case parsed.maintenance.Retention < 0:
+		return parsed, fmt.Errorf("--retention is %v; it must not be negative", parsed.maintenance.Retention)
+	case parsed.maintenance.LifecycleDay < time.Second || parsed.maintenance.LifecycleDay > lifecycle.Day:
+		return parsed, fmt.Errorf("--lifecycle-day is %v, expected 1s to 24h", parsed.maintenance.LifecycleDay)
 	case parsed.adoption != catalog.Adoption{} && !parsed.isAdoption:
 		return parsed, errors.New("--delete-missing and --free-unreferenced require --adopt")
 	case !parsed.isAdoption && (parsed.gateway.AccessKey == "" || parsed.gateway.SecretKey == ""):
@@ -106,6 +111,13 @@ func run(options options) error {
 		return adoptDirectory(ctx, zephyr, options)
 	}
 	objects, err := catalog.Open(ctx, zephyr, options.directory)
+	if errors.Is(err, catalog.ErrEarlierFormat) {
+		slog.Info("upgrading the records of an earlier release")
+		if err = catalog.Upgrade(ctx, zephyr, options.directory, catalog.SettleDelay); err != nil {
+			return fmt.Errorf("%w; stop all other gateways, and start this one again to continue the upgrade", err)
+		}
+		objects, err = catalog.Open(ctx, zephyr, options.directory)
+	}
 	if errors.Is(err, blobstore.ErrRestoredCluster) {
 		return fmt.Errorf("%w; run s3gateway --adopt once, on a copy of the directory if the other cluster is still needed", err)
 	}
@@ -116,16 +128,19 @@ func run(options options) error {
 		return err
 	}
 	defer objects.Close()
-	var collector sync.WaitGroup
-	collector.Go(func() { objects.RunCollector(ctx, options.retention) })
+	var maintenance sync.WaitGroup
+	maintenanceCtx, stopMaintenance := context.WithCancel(context.Background())
+	maintenance.Go(func() { objects.RunMaintenance(maintenanceCtx, options.maintenance) })
 	options.gateway.OnListen = func(address net.Addr) { fmt.Printf("ready: http://%s\n", address) }
 	err = gateway.Serve(ctx, objects, options.gateway)
 	stop()
-	collector.Wait()
+	stopMaintenance()
+	maintenance.Wait()
 	return err
 }
 
 func adoptDirectory(ctx context.Context, zephyr *client.Client, options options) error {
+	options.adoption.SettleDelay = catalog.SettleDelay
 	unreferencedCount, err := catalog.AdoptDirectory(ctx, zephyr, options.directory, options.adoption)
 	if errors.Is(err, catalog.ErrMissingBlobs) {
 		return fmt.Errorf("%w; restore the files or a newer backup, or add --delete-missing", err)

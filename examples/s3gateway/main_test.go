@@ -12,9 +12,9 @@ func TestBlobsAreRetainedForAWeekUnlessRetentionIsSet(t *testing.T) {
 	t.Setenv(secretKeyVariable, "secret")
 	parsed, err := parseOptions([]string{"--dir", "objects"})
 	require.NoError(t, err)
-	require.Equal(t, 168*time.Hour, parsed.retention)
+	require.Equal(t, 168*time.Hour, parsed.maintenance.Retention)
 
 	parsed, err = parseOptions([]string{"--dir", "objects", "--retention", "0"})
 	require.NoError(t, err)
-	require.Zero(t, parsed.retention)
+	require.Zero(t, parsed.maintenance.Retention)
 }

@@ -43,7 +43,7 @@ func (s *Store) BindCluster(clusterID string, validate func() error) error {
 // RebindCluster calls prepare, and binds the directory to clusterID if that succeeds. It fails if another
 // Store has called BindCluster and is still open.
 func (s *Store) RebindCluster(clusterID string, prepare func() error) error {
-	if err := s.lockDirectory(syscall.LOCK_EX); err != nil {
+	if err := s.LockExclusively(); err != nil {
 		return err
 	}
 	if err := prepare(); err != nil {
@@ -60,12 +60,19 @@ func (s *Store) RebindCluster(clusterID string, prepare func() error) error {
 	return syncDirectory(s.directory)
 }
 
+// LockExclusively fails if another Store has called BindCluster and is still open. Until Close, BindCluster fails.
+func (s *Store) LockExclusively() error { return s.lockDirectory(syscall.LOCK_EX) }
+
 func (s *Store) lockDirectory(mode int) error {
-	err := syscall.Flock(int(s.lockFile.Fd()), mode|syscall.LOCK_NB)
+	err := lockFile(s.lockFile, mode|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return fmt.Errorf("directory %s is in use: no gateway may run on it while it is adopted", s.directory)
+		return fmt.Errorf("directory %s is in use: no other gateway may run on it while it is adopted or upgraded", s.directory)
 	}
-	return os.NewSyscallError("flock "+s.directory, err)
+	return err
+}
+
+func lockFile(file *os.File, mode int) error {
+	return os.NewSyscallError("flock "+file.Name(), syscall.Flock(int(file.Fd()), mode))
 }
 
 // initializeLink creates a symbolic link unless path exists, and returns the target that path then has.

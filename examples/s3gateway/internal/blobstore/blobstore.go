@@ -1,5 +1,8 @@
-// Package blobstore keeps immutable byte strings as files with random names. Any number of
-// processes can share one directory. No caller-supplied text becomes part of a path.
+// Package blobstore keeps immutable byte strings under random names. Any number of processes can share
+// one directory. No caller-supplied text becomes part of a path.
+//
+// A blob is a file, or a directory with one file for each of its parts and a manifest. Blobs with the same
+// bytes share files through hard links, so the file system counts the references.
 package blobstore
 
 import (
@@ -7,7 +10,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,9 +20,6 @@ const (
 	subdirectoryCount = 256
 	ownerFileName     = "OWNER"
 )
-
-// ErrDamaged means that the size of a blob differs from that in its record.
-var ErrDamaged = errors.New("damaged")
 
 // ID names a blob.
 type ID [16]byte
@@ -88,46 +87,6 @@ func Open(directory, owner string) (*Store, error) {
 // Close releases the lock on the directory.
 func (s *Store) Close() error { return s.lockFile.Close() }
 
-// Write stores content up to its EOF. The blob and its directory entry are fsynced on return. After an
-// error, a part of the blob may exist.
-func (s *Store) Write(id ID, content io.Reader) (size int64, err error) {
-	path := s.getPath(id)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
-	if err != nil {
-		return 0, err
-	}
-	if size, err = io.Copy(file, content); err == nil {
-		err = errors.Join(file.Sync(), syncDirectory(filepath.Dir(path)))
-	}
-	return size, errors.Join(err, file.Close())
-}
-
-// OpenBlob opens a blob for reading, and fails unless it has expectedSize bytes. The file stays readable
-// if the blob is removed afterwards.
-func (s *Store) OpenBlob(id ID, expectedSize uint64) (*os.File, error) {
-	file, err := os.Open(s.getPath(id))
-	if err != nil {
-		return nil, err
-	}
-	info, err := file.Stat()
-	if err == nil && uint64(info.Size()) != expectedSize {
-		err = fmt.Errorf("blob %s is %w: it has %d bytes, expected %d", file.Name(), ErrDamaged, info.Size(), expectedSize)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-// HasBlob reports whether a blob exists.
-func (s *Store) HasBlob(id ID) (bool, error) {
-	_, err := os.Stat(s.getPath(id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
 // ListBlobs returns the set of all blobs. It ignores files with other names.
 func (s *Store) ListBlobs() (map[ID]bool, error) {
 	ids := map[ID]bool{}
@@ -143,24 +102,6 @@ func (s *Store) ListBlobs() (map[ID]bool, error) {
 		}
 	}
 	return ids, nil
-}
-
-// Remove durably deletes blobs. A missing blob is a success.
-func (s *Store) Remove(ids ...ID) error {
-	directories := map[string]bool{}
-	for _, id := range ids {
-		path := s.getPath(id)
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		directories[filepath.Dir(path)] = true
-	}
-	for directory := range directories {
-		if err := syncDirectory(directory); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *Store) getPath(id ID) string {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
@@ -27,13 +28,15 @@ type Adoption struct {
 	DeletesMissing bool
 	// FreesUnreferenced makes the collector remove, after the retention, the blobs that nothing names then.
 	FreesUnreferenced bool
+	// SettleDelay is that of Upgrade, which precedes the adoption of records of an earlier release.
+	SettleDelay time.Duration
 }
 
 // AdoptDirectory binds directory to a cluster that was restored from a backup of the directory's cluster,
 // which can then no longer open it. It also makes a stale copy the current directory. It logs each record
-// whose bytes are missing, and unless it may delete those, returns ErrMissingBlobs and changes nothing.
+// whose bytes are missing, and unless it may delete those, returns ErrMissingBlobs and leaves the directory as it is.
 func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, adoption Adoption) (unreferencedCount int, err error) {
-	c, err := openUnbound(ctx, metadata, directory)
+	c, owner, err := openUnbound(ctx, metadata, directory)
 	if err != nil {
 		return 0, err
 	}
@@ -42,19 +45,16 @@ func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, ad
 		if err != nil {
 			return err
 		}
-		if err := c.checkBlobs(ctx, adoption.DeletesMissing); err != nil {
+		if err := c.upgradeRecords(ctx, owner, adoption.SettleDelay); err != nil {
 			return err
 		}
-		if err := c.markClaimsWithoutBlobs(ctx); err != nil {
+		if err := c.checkBlobs(ctx, adoption.DeletesMissing); err != nil {
 			return err
 		}
 		if err := c.replaceGeneration(ctx, generation.Version); err != nil {
 			return fmt.Errorf("replace the generation, which fails if a gateway writes to another directory: %w", err)
 		}
 		if err := c.cancelEarlierSweeps(ctx); err != nil {
-			return err
-		}
-		if err := c.acknowledgeLiveIntents(ctx); err != nil {
 			return err
 		}
 		unreferenced, err := c.findUnreferencedBlobs(ctx)
@@ -65,7 +65,8 @@ func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, ad
 		if _, err := metadata.Put(ctx, request); err != nil {
 			return err
 		}
-		return keyspace{catalog: c, namespace: settingsNamespace}.remove(ctx, adoptionKey, nil)
+		_, err = metadata.Delete(ctx, client.DeleteRequest{Bucket: settingsNamespace, Key: adoptionKey, EnqueuePrevious: true})
+		return err
 	})
 	return unreferencedCount, errors.Join(err, c.Close())
 }
@@ -83,26 +84,6 @@ func (c *Catalog) cancelEarlierSweeps(ctx context.Context) error {
 	return nil
 }
 
-// acknowledgeLiveIntents removes the garbage entries of intents whose blob a restored record has. If that record
-// were replaced, such an entry would end its retention too soon.
-func (c *Catalog) acknowledgeLiveIntents(ctx context.Context) error {
-	for entries, err := range c.listGarbage(ctx, client.ListGarbageRequest{Bucket: intentsNamespace}) {
-		for index := 0; err == nil && index < len(entries); index++ {
-			record, isLive := entries[index].Object, false
-			if bucket, suffix := c.parseNamespace(record.UserMetadata[namespaceField]); bucket != nil {
-				isLive, err = bucket.getKeyspace(suffix).checkLocation(ctx, record.UserMetadata[keyField], record.Location)
-			}
-			if isLive {
-				err = c.metadata.AckGarbage(ctx, client.AckGarbageRequest{Entries: entries[index : index+1]})
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // sweepAfterAdoption removes the unreferenced blobs, unless record came from another cluster in a backup.
 func (c *Catalog) sweepAfterAdoption(ctx context.Context, record client.Object) error {
 	if string(record.Location) != c.metadata.GetClusterID() {
@@ -112,7 +93,11 @@ func (c *Catalog) sweepAfterAdoption(ctx context.Context, record client.Object) 
 	if err != nil {
 		return err
 	}
-	return c.blobs.Remove(unreferenced...)
+	openIDs, err := c.blobs.Remove(unreferenced...)
+	if len(openIDs) > 0 {
+		return fmt.Errorf("%d unreferenced blobs are open", len(openIDs))
+	}
+	return err
 }
 
 // requireOriginalCluster returns blobstore.ErrRestoredCluster unless the cluster was never restored. A
@@ -128,17 +113,17 @@ func (c *Catalog) requireOriginalCluster(ctx context.Context) error {
 
 func (c *Catalog) checkBlobs(ctx context.Context, deletesMissing bool) error {
 	var missingCount int
-	err := c.visitBlobRecords(ctx, func(keys keyspace, record *client.Object) error {
-		file, err := c.openBlob(record)
+	err := c.visitReferences(ctx, func(reference blobReference) error {
+		blob, err := c.openBlob(reference.location, reference.size)
 		if err == nil {
-			return file.Close()
+			err = errors.Join(blob.VerifyParts(), blob.Close())
 		}
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobstore.ErrDamaged) {
 			return err
 		}
-		slog.Warn("the bytes of a record are missing", "error", err, "namespace", keys.namespace, "key", record.Key)
+		slog.Warn("the bytes of a record are missing", "error", err, "bucket", reference.bucket.Name, "record", reference.describe(), "key", reference.key)
 		if missingCount++; deletesMissing {
-			return keys.remove(ctx, record.Key, nil)
+			return reference.deleteRecord(ctx)
 		}
 		return nil
 	})
@@ -148,29 +133,6 @@ func (c *Catalog) checkBlobs(ctx context.Context, deletesMissing bool) error {
 	return err
 }
 
-// markClaimsWithoutBlobs must precede the new generation, from which on a missing blob counts as collected.
-func (c *Catalog) markClaimsWithoutBlobs(ctx context.Context) error {
-	buckets, err := c.ListBuckets(ctx)
-	for index := 0; err == nil && index < len(buckets); index++ {
-		err = buckets[index].getUploads().visitRecords(ctx, func(_ keyspace, record *client.Object) error {
-			upload, err := buckets[index].decodeUpload(*record)
-			if err != nil || upload.Claim == nil {
-				return err
-			}
-			return upload.markLostBlob(ctx)
-		})
-	}
-	return err
-}
-
-func (c *Catalog) hasBlob(location []byte) (bool, error) {
-	id, err := blobstore.ParseID(location)
-	if err != nil {
-		return false, err
-	}
-	return c.blobs.HasBlob(id)
-}
-
 // findUnreferencedBlobs is safe while gateways write. A blob is named first by its intent, then by a
 // record and then by the garbage queue, without a gap, and this function reads them in the same order.
 func (c *Catalog) findUnreferencedBlobs(ctx context.Context) ([]blobstore.ID, error) {
@@ -178,48 +140,79 @@ func (c *Catalog) findUnreferencedBlobs(ctx context.Context) ([]blobstore.ID, er
 	if err != nil {
 		return nil, err
 	}
-	keepBlob := func(record *client.Object) {
+	keepBlob := func(location []byte) error {
 		// The records of buckets, of uploads and of other applications name no blob.
-		if id, err := blobstore.ParseID(record.Location); err == nil {
+		if id, err := blobstore.ParseID(location); err == nil {
 			delete(unreferenced, id)
 		}
+		return nil
 	}
-	visit := func(_ keyspace, record *client.Object) error { keepBlob(record); return nil }
-	if err := (keyspace{catalog: c, namespace: intentsNamespace}).visitRecords(ctx, visit); err != nil {
+	intents := c.listAttachments(ctx, client.ListAttachmentsRequest{Account: collectorAccount, NamePrefix: intentPrefix})
+	if err := visitItems(intents, func(record client.Attachment) error { return keepBlob(record.Location) }); err != nil {
 		return nil, err
 	}
-	if err := c.visitBlobRecords(ctx, visit); err != nil {
+	if err := c.visitReferences(ctx, func(reference blobReference) error { return keepBlob(reference.location) }); err != nil {
 		return nil, err
 	}
-	for entries, err := range c.listGarbage(ctx, client.ListGarbageRequest{Account: collectorAccount}) {
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range entries {
-			keepBlob(&entry.Object)
-		}
+	garbage := c.listGarbage(ctx, client.ListGarbageRequest{Account: collectorAccount})
+	if err := visitItems(garbage, func(entry client.GarbageEntry) error { return keepBlob(entry.Object.Location) }); err != nil {
+		return nil, err
 	}
 	return slices.Collect(maps.Keys(unreferenced)), nil
 }
 
-// visitBlobRecords visits the objects and the parts of all buckets.
-func (c *Catalog) visitBlobRecords(ctx context.Context, visit func(keyspace, *client.Object) error) error {
-	buckets, err := c.ListBuckets(ctx)
-	for index := 0; err == nil && index < len(buckets); index++ {
-		err = errors.Join(buckets[index].getObjects().visitRecords(ctx, visit), buckets[index].getParts().visitRecords(ctx, visit))
-	}
-	return err
+// blobReference is a version or a part.
+type blobReference struct {
+	bucket   *Bucket
+	key      string
+	location []byte
+	size     uint64
+	// Either version or partName is set.
+	version  *client.Object
+	partName string
 }
 
-// visitRecords has no time limit but that of each page.
-func (k keyspace) visitRecords(ctx context.Context, visit func(keyspace, *client.Object) error) error {
-	for item, err := range k.catalog.metadata.ListAll(ctx, client.ListRequest{Bucket: k.namespace, Account: collectorAccount}) {
-		if err == nil {
-			err = visit(k, item.Object)
-		}
-		if err != nil {
-			return err
-		}
+func (r blobReference) describe() string {
+	if r.version == nil {
+		return r.partName
 	}
-	return nil
+	return "version/" + GetVersionID(*r.version)
+}
+
+// deleteRecord ignores object lock, which has no bytes left to protect.
+func (r blobReference) deleteRecord(ctx context.Context) error {
+	b := r.bucket
+	if r.version == nil {
+		_, err := b.writeAttachments(ctx, r.key, client.AttachmentWrite{Name: r.partName, Action: client.AttachmentDelete, EnqueuePrevious: true})
+		return err
+	}
+	results, err := b.catalog.metadata.Batch(ctx, []client.BatchOperation{{DeleteVersion: &client.DeleteVersionRequest{
+		Bucket: b.namespace, Key: r.key, Version: &r.version.Version, EnqueuePrevious: true,
+	}}})
+	if err != nil {
+		return err
+	}
+	return results[0].Err
+}
+
+// visitReferences visits the versions and the parts of all buckets.
+func (c *Catalog) visitReferences(ctx context.Context, visit func(blobReference) error) error {
+	buckets, err := c.ListBuckets(ctx)
+	for index := 0; err == nil && index < len(buckets); index++ {
+		b := buckets[index]
+		err = errors.Join(visitItems(b.listAllVersions(ctx), func(entry client.VersionEntry) error {
+			record := entry.Object
+			if record.IsDeleteMarker {
+				return nil
+			}
+			return visit(blobReference{bucket: b, key: record.Key, location: record.Location, size: record.Size, version: &record})
+		}), visitItems(b.listAttachments(ctx, client.ListAttachmentsRequest{NamePrefix: partPrefix}), func(record client.Attachment) error {
+			part, err := decodePart(record)
+			if err != nil {
+				return err
+			}
+			return visit(blobReference{bucket: b, key: record.Key, location: record.Location, size: part.Size, partName: record.Name})
+		}))
+	}
+	return err
 }

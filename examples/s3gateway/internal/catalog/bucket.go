@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
@@ -14,165 +16,180 @@ import (
 const (
 	createdAtField  = "created-at"
 	isDeletingField = "is-deleting"
+	settingsField   = "settings"
 )
 
-// The Zephyr buckets of the uploads and the parts have the name of that of the objects, and a suffix.
-const uploadsSuffix, partsSuffix = "_uploads", "_parts"
+// namespacePattern matches the Zephyr bucket of an S3 bucket. CreateBucket chooses the random part.
+var namespacePattern = regexp.MustCompile(`^([^_]+)_[A-Z2-7]{12}$`)
 
-// namespacePattern matches all three names. CreateBucket chooses the random part.
-var namespacePattern = regexp.MustCompile(`^(([^_]+)_[A-Z2-7]{12})(|` + uploadsSuffix + `|` + partsSuffix + `)$`)
-
-// Bucket is one incarnation of an S3 bucket.
+// Bucket is one incarnation of an S3 bucket, as it was when it was read. It is immutable.
 type Bucket struct {
+	Name string
+	Settings
+
 	catalog *Catalog
-	// record.Location is the name of the Zephyr bucket that holds the objects. Its random suffix
+	// namespace is the Zephyr bucket that holds the objects, and the location of record. Its random suffix
 	// keeps a late write to a deleted bucket out of a new bucket with the same name.
-	record client.Object
+	namespace string
+	record    client.Object
 }
 
 // CreateBucket creates an empty bucket, or returns ErrBucketExists.
-func (c *Catalog) CreateBucket(ctx context.Context, name string) error {
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
-	_, err := c.metadata.Put(ctx, client.PutRequest{
-		Bucket: bucketsNamespace, Key: name, IfAbsent: true,
-		Location:     []byte(name + "_" + rand.Text()[:12]),
-		UserMetadata: map[string]string{createdAtField: time.Now().UTC().Format(time.RFC3339)},
+func (c *Catalog) CreateBucket(ctx context.Context, name string, settings Settings) error {
+	encodedSettings, err := settings.encode()
+	if err != nil {
+		return err
+	}
+	name = strings.Clone(name)
+	result, err := callWithTimeout(ctx, c.metadata.Put, client.PutRequest{
+		Bucket: bucketsNamespace, Key: name, IfAbsent: true, Location: []byte(name + "_" + rand.Text()[:12]),
+		UserMetadata: map[string]string{createdAtField: time.Now().UTC().Format(time.RFC3339), settingsField: encodedSettings},
 	})
 	if errors.Is(err, client.ErrFailedPrecondition) {
 		return ErrBucketExists
+	}
+	if err == nil {
+		_, err = c.decodeBucket(result.Object)
 	}
 	return err
 }
 
 // GetBucket returns a bucket, or ErrNoSuchBucket.
 func (c *Catalog) GetBucket(ctx context.Context, name string) (*Bucket, error) {
-	record, err := keyspace{catalog: c, namespace: bucketsNamespace}.get(ctx, name)
+	// The cache keeps the name, which may alias a buffer of the request.
+	record, err := callWithTimeout(ctx, c.metadata.Get, client.GetRequest{Bucket: bucketsNamespace, Key: strings.Clone(name), Account: name})
 	if errors.Is(err, client.ErrNotFound) {
+		c.knownBuckets.remove(name)
 		return nil, ErrNoSuchBucket
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &Bucket{catalog: c, record: *record}, nil
+	return c.decodeBucket(*record)
 }
 
 // ListBuckets returns all buckets in name order.
-func (c *Catalog) ListBuckets(ctx context.Context) ([]*Bucket, error) {
-	records, err := keyspace{catalog: c, namespace: bucketsNamespace}.listAll(ctx, "")
-	buckets := make([]*Bucket, len(records))
-	for index, record := range records {
-		buckets[index] = &Bucket{catalog: c, record: record}
-	}
-	return buckets, err
-}
-
-// DeleteBucket deletes a bucket that has no objects, and aborts its multipart uploads.
-//
-// Zephyr has no transactions, so a deletion and a concurrent PutObject meet at the bucket's
-// record. The deletion marks the record, lists the objects, and deletes the record only at the
-// marked version. PutObject writes its object and then clears any mark (see confirm). Either the
-// listing sees the object, or the clearing fails the deletion, or PutObject reports
-// ErrNoSuchBucket: an acknowledged object is never deleted with its bucket.
-func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
-	for {
-		bucket, err := c.GetBucket(ctx, name)
+func (c *Catalog) ListBuckets(ctx context.Context) (buckets []*Bucket, err error) {
+	for item, err := range c.metadata.ListAll(context.WithoutCancel(ctx), client.ListRequest{Bucket: bucketsNamespace}) {
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if err := bucket.tryDelete(ctx); !errors.Is(err, client.ErrFailedPrecondition) {
-			return err
+		bucket, err := c.decodeBucket(*item.Object)
+		if err != nil {
+			return nil, err
 		}
+		buckets = append(buckets, bucket)
 	}
+	return buckets, nil
 }
 
-// GetName returns the S3 name of the bucket.
-func (b *Bucket) GetName() string { return b.record.Key }
+func (c *Catalog) decodeBucket(record client.Object) (*Bucket, error) {
+	if known := c.knownBuckets.get(record.Key); known != nil && known.record.Revision == record.Revision {
+		return known, nil
+	}
+	bucket := &Bucket{Name: record.Key, catalog: c, namespace: string(record.Location), record: record}
+	if err := bucket.decode(record.UserMetadata[settingsField]); err != nil {
+		return nil, err
+	}
+	c.knownBuckets.add(bucket)
+	return bucket, nil
+}
+
+// parseNamespace returns the bucket of namespace without its record, or nil if namespace belongs to no S3
+// bucket. The bucket may have been deleted.
+func (c *Catalog) parseNamespace(namespace string) *Bucket {
+	match := namespacePattern.FindStringSubmatch(namespace)
+	if match == nil {
+		return nil
+	}
+	return &Bucket{Name: match[1], catalog: c, namespace: namespace}
+}
 
 // GetCreationTime returns when the bucket was created.
 func (b *Bucket) GetCreationTime() (time.Time, error) {
 	return time.Parse(time.RFC3339, b.record.UserMetadata[createdAtField])
 }
 
+// DeleteBucket deletes a bucket that has no versions, and aborts its multipart uploads.
+//
+// A write of an object stores its intent, then clears the bucket's deletion mark, and then commits if its
+// intent is unchanged. A deletion sets the mark, then fences the intents, then lists the versions, and
+// deletes the record if that is unchanged. So the listing sees the object, or the clearing fails the
+// deletion, or the write gets ErrNoSuchBucket: an acknowledged object is never deleted with its bucket.
+func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
+	return retryConflicts(func() error {
+		bucket, err := c.GetBucket(ctx, name)
+		if err != nil {
+			return err
+		}
+		return bucket.tryDelete(ctx)
+	})
+}
+
 func (b *Bucket) tryDelete(ctx context.Context) (err error) {
+	if err := b.requireEmpty(ctx); err != nil {
+		return err
+	}
 	// An existing mark serves as well, and a new one would fail the deletion that has set it.
-	markedVersion := b.record.Version
-	if b.record.UserMetadata[isDeletingField] == "" {
-		if markedVersion, err = b.setDeletionMark(ctx, true); err != nil {
+	if !b.isDeleting() {
+		if b, err = b.updateRecord(ctx, isDeletingField, "true"); err != nil {
 			return err
 		}
 	}
-	page, err := b.ListObjects(ctx, Query{Limit: 1})
-	if err != nil {
+	if err := b.fenceIntents(ctx); err != nil {
 		return err
 	}
-	if len(page.Objects) > 0 {
-		return ErrBucketNotEmpty
+	if err := b.requireEmpty(ctx); err != nil {
+		return err
 	}
-	if _, err = b.catalog.metadata.Delete(ctx, client.DeleteRequest{
-		Bucket: bucketsNamespace, Key: b.GetName(), IfVersion: &markedVersion, EnqueuePrevious: true,
+	if _, err = callWithTimeout(ctx, b.catalog.metadata.Delete, client.DeleteRequest{
+		Bucket: bucketsNamespace, Key: b.Name, IfRevision: &b.record.Revision, EnqueuePrevious: true,
 	}); err != nil {
 		return err
 	}
-	return b.abortUploads(ctx)
+	b.catalog.knownBuckets.remove(b.Name)
+	return b.abortUploads(ctx, "", func(*Upload) bool { return true })
 }
 
-// abortUploads follows the deletion of the bucket.
-func (b *Bucket) abortUploads(ctx context.Context) error {
-	return errors.Join(b.getUploads().removeAll(ctx, ""), b.getParts().removeAll(ctx, ""))
-}
-
-// confirm returns nil once no deletion that began before the call can succeed.
-func (b *Bucket) confirm(ctx context.Context) error {
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
-	for {
-		current, err := b.catalog.GetBucket(ctx, b.GetName())
-		switch {
-		case err != nil:
-			return err
-		case string(current.record.Location) != string(b.record.Location):
-			return ErrNoSuchBucket
-		case current.record.UserMetadata[isDeletingField] == "":
-			return nil
-		}
-		if _, err := current.setDeletionMark(ctx, false); !errors.Is(err, client.ErrFailedPrecondition) {
-			return err
-		}
+func (b *Bucket) requireEmpty(ctx context.Context) error {
+	page, err := b.ListVersions(ctx, Query{Limit: 1})
+	if err == nil && len(page.Entries) > 0 {
+		return ErrBucketNotEmpty
 	}
+	return err
 }
 
-func (b *Bucket) setDeletionMark(ctx context.Context, isDeleting bool) (version uint64, err error) {
-	fields := map[string]string{createdAtField: b.record.UserMetadata[createdAtField]}
-	if isDeleting {
-		fields[isDeletingField] = "true"
+func (b *Bucket) isDeleting() bool { return b.record.UserMetadata[isDeletingField] != "" }
+
+// readCurrent returns the current state of this incarnation, or ErrNoSuchBucket.
+func (b *Bucket) readCurrent(ctx context.Context) (*Bucket, error) {
+	current, err := b.catalog.GetBucket(ctx, b.Name)
+	if err == nil && current.namespace != b.namespace {
+		return nil, errBucketReplaced
 	}
-	result, err := b.catalog.metadata.Put(ctx, client.PutRequest{
-		Bucket: bucketsNamespace, Key: b.GetName(), IfVersion: &b.record.Version,
-		Location: b.record.Location, UserMetadata: fields,
+	return current, err
+}
+
+var errBucketReplaced = fmt.Errorf("%w, and a new one has its name", ErrNoSuchBucket)
+
+// confirm is readCurrent, after which no deletion that has marked the bucket can succeed.
+func (b *Bucket) confirm(ctx context.Context) (current *Bucket, err error) {
+	err = retryConflicts(func() (err error) {
+		if current, err = b.readCurrent(ctx); err == nil && current.isDeleting() {
+			current, err = current.updateRecord(ctx, isDeletingField, "")
+		}
+		return err
+	})
+	return current, err
+}
+
+// updateRecord returns client.ErrFailedPrecondition if the record has changed since b was read.
+func (b *Bucket) updateRecord(ctx context.Context, field, value string) (*Bucket, error) {
+	record, err := callWithTimeout(ctx, b.catalog.metadata.Update, client.UpdateRequest{
+		Bucket: bucketsNamespace, Key: b.Name, Account: b.Name, IfRevision: &b.record.Revision, SetMetadata: map[string]string{field: value},
 	})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return result.Object.Version, nil
-}
-
-func (b *Bucket) getObjects() keyspace { return b.getKeyspace("") }
-func (b *Bucket) getUploads() keyspace { return b.getKeyspace(uploadsSuffix) }
-func (b *Bucket) getParts() keyspace   { return b.getKeyspace(partsSuffix) }
-
-func (b *Bucket) getKeyspace(suffix string) keyspace {
-	return keyspace{catalog: b.catalog, namespace: string(b.record.Location) + suffix, account: b.GetName()}
-}
-
-// parseNamespace is the inverse of getKeyspace. The bucket may have been deleted. It is nil if namespace
-// belongs to no S3 bucket.
-func (c *Catalog) parseNamespace(namespace string) (_ *Bucket, suffix string) {
-	match := namespacePattern.FindStringSubmatch(namespace)
-	if match == nil {
-		return nil, ""
-	}
-	return &Bucket{catalog: c, record: client.Object{Key: match[2], Location: []byte(match[1])}}, match[3]
+	return b.catalog.decodeBucket(*record)
 }

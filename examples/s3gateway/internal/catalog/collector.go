@@ -3,39 +3,15 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
-	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 )
-
-// Two passes of RunCollector are minCollectionPause apart, and more under a long retention, because each
-// pass makes the stores skip all retained entries.
-const (
-	minCollectionPause    = 5 * time.Second
-	maxPassesPerRetention = 100
-)
-
-// RunCollector resolves intents and collects garbage until ctx is canceled. Any number of processes may
-// do so at once, because each step is idempotent.
-func (c *Catalog) RunCollector(ctx context.Context, retention time.Duration) {
-	for {
-		err := errors.Join(c.ResolveIntents(ctx, time.Now()), c.CollectGarbage(ctx, retention))
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("could not collect all garbage", "error", err)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(max(minCollectionPause, retention/maxPassesPerRetention)):
-		}
-	}
-}
 
 // CollectGarbage makes one pass over Zephyr's garbage queue, and frees what belonged to the records that
 // were replaced or deleted at least retention ago. It leaves the entries of other applications alone.
@@ -55,20 +31,15 @@ func (c *Catalog) CollectGarbage(ctx context.Context, retention time.Duration) e
 	return firstErr
 }
 
-// listGarbage yields the entries of each page, and ends after an error.
 func (c *Catalog) listGarbage(ctx context.Context, request client.ListGarbageRequest) iter.Seq2[[]client.GarbageEntry, error] {
-	return func(yield func([]client.GarbageEntry, error) bool) {
-		for {
-			page, err := c.metadata.ListGarbage(ctx, request)
-			if err != nil {
-				yield(nil, fmt.Errorf("list garbage: %w", err))
-				return
-			}
-			if request.PageToken = page.NextPageToken; !yield(page.Entries, nil) || request.PageToken == "" {
-				return
-			}
+	return readPages(func(token string) ([]client.GarbageEntry, string, error) {
+		request.PageToken = token
+		page, err := c.metadata.ListGarbage(ctx, request)
+		if err != nil {
+			return nil, "", fmt.Errorf("list garbage: %w", err)
 		}
-	}
+		return page.Entries, page.NextPageToken, nil
+	})
 }
 
 // collectEntries acknowledges an entry only once its blob, or the records that depend on it, are gone.
@@ -78,21 +49,15 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 	ack := client.AckGarbageRequest{Account: collectorAccount}
 	for _, entry := range entries {
 		var err error
-		switch bucket, suffix := c.parseNamespace(entry.Bucket); {
+		location := string(entry.Object.Location)
+		switch bucket := c.parseNamespace(entry.Bucket); {
 		case entry.Bucket == bucketsNamespace:
-			err = (&Bucket{catalog: c, record: entry.Object}).abortUploads(ctx)
+			err = (&Bucket{Name: entry.Object.Key, catalog: c, namespace: location}).abortUploads(ctx, "", func(*Upload) bool { return true })
 		case entry.Bucket == settingsNamespace && entry.Object.Key == adoptionKey:
 			err = c.sweepAfterAdoption(ctx, entry.Object)
-		case suffix == uploadsSuffix:
-			err = bucket.removeParts(ctx, entry.Object.Key)
-		case bucket != nil || entry.Bucket == intentsNamespace:
-			// A backup is consistent only per key, so it can have an intent's entry beside a record with its blob.
-			if entry.Bucket == intentsNamespace {
-				var isReferenced bool
-				if isReferenced, err = c.settleReference(ctx, &entry.Object); isReferenced || err != nil {
-					break
-				}
-			}
+		case bucket != nil && len(location) > len(blobstore.ID{}) && strings.HasPrefix(location, uploadPrefix):
+			err = bucket.removeParts(ctx, entry.Object.Key, strings.TrimPrefix(location, uploadPrefix))
+		case bucket != nil || c.hasEarlierBlobs(entry.Bucket):
 			var id blobstore.ID
 			if id, err = blobstore.ParseID(entry.Object.Location); err == nil {
 				blobIDs = append(blobIDs, id)
@@ -106,9 +71,13 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 		}
 		ack.Entries = append(ack.Entries, entry)
 	}
-	if err := c.blobs.Remove(blobIDs...); err != nil {
+	openIDs, err := c.blobs.Remove(blobIDs...)
+	if err != nil {
 		return err
 	}
+	ack.Entries = slices.DeleteFunc(ack.Entries, func(entry client.GarbageEntry) bool {
+		return slices.ContainsFunc(openIDs, func(id blobstore.ID) bool { return string(id[:]) == string(entry.Object.Location) })
+	})
 	if len(ack.Entries) == 0 {
 		return firstErr
 	}

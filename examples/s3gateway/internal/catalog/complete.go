@@ -1,152 +1,128 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
+	"encoding/json"
 	"errors"
-	"io"
 
 	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 )
 
-// ErrPartReplaced means that a part was uploaded again with other bytes while Complete was running.
-var ErrPartReplaced = errors.New("a part changed while the upload was being completed")
+// MaxPartCount is S3's limit on the parts of an upload, and on their numbers.
+const MaxPartCount = 10_000
 
 // Completion describes the object that an upload becomes.
 type Completion struct {
-	Parts     []Part
+	Key, UploadID string
+	// ETag is derived from those of the selected parts, so it tells a repeated request from another one.
 	ETag      string
 	Condition Condition
-	Verifier  Verifier
+	// SelectParts returns the parts of the object among the uploaded ones, each with its checksum in the algorithm of
+	// the object's. It is called again if the upload changes before the write.
+	SelectParts func(upload *Upload, uploaded []Part) ([]Part, Checksum, error)
 }
 
-// Verifier receives the bytes of a Completion's parts in order. An error leaves the upload as it was.
-type Verifier interface {
-	io.Writer
-	// FinishPart is called after the last byte of each part.
-	FinishPart() error
-	// FinishObject is called after the last part.
-	FinishObject() error
+// CompletionResult is the outcome of a completion. It stays for IntentLifetime, as the JSON value of an attachment
+// whose revision is the object's version.
+type CompletionResult struct {
+	Summary
+	IsVersioned bool `json:"is_versioned,omitzero"`
+	// Object has only the fields of a version ID if an earlier request has completed the upload.
+	Object *Object `json:"-"`
 }
 
-// Complete concatenates the parts into the object, if the condition holds, and ends the upload.
-// Of concurrent Complete and Abort calls, at most one succeeds.
-func (u *Upload) Complete(ctx context.Context, completion Completion) error {
-	reader, writer := io.Pipe()
-	isCopied := make(chan struct{})
-	go func() {
-		defer close(isCopied)
-		writer.CloseWithError(u.copyParts(ctx, writer, completion))
-	}()
-	pending, request, err := u.bucket.getObjects().writeBlob(ctx, u.Key, Content{Body: reader, ETag: completion.ETag, uploadID: u.ID})
-	_ = reader.Close() // Closing a pipe never fails.
-	<-isCopied
-	if err != nil {
+// CompleteUpload concatenates the parts into the object, if the condition holds, and ends the upload in the same
+// write. A repetition changes nothing and returns the first result, even if the object has been replaced since.
+func (b *Bucket) CompleteUpload(ctx context.Context, completion Completion) (result *CompletionResult, err error) {
+	err = retryConflicts(func() error {
+		upload, err := b.GetUpload(ctx, completion.Key, completion.UploadID)
+		if errors.Is(err, ErrNoSuchUpload) {
+			result, err = b.readCompletionResult(ctx, completion)
+			return err
+		}
+		if err != nil {
+			return err
+		}
+		result, err = upload.tryComplete(ctx, completion)
 		return err
-	}
-
-	// The timeout is far below claimLifetime, so this call cannot succeed with an expired claim.
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
-	for {
-		current, replacedVersion, err := u.validateCompletion(ctx, completion)
-		firstSentAt, checkErr := beginWrite(ctx)
-		if err = cmp.Or(err, checkErr, pending.validateCommitDelay(firstSentAt)); err != nil {
-			pending.abandon(ctx)
-			return err
-		}
-		err = current.writeRecord(ctx, &claim{
-			Location: request.Location, Size: request.Size, ETag: completion.ETag,
-			ReplacedVersion: replacedVersion, IsConditional: completion.Condition != nil,
-			RequestID: rand.Text(), FirstSentAt: firstSentAt,
-		})
-		if isRefusal(err) {
-			pending.abandon(ctx)
-		}
-		if err == nil {
-			if _, err := beginWrite(ctx); err != nil {
-				// The claim may outlast a failed release, so the blob is left to the collector.
-				return cmp.Or(current.releaseClaim(ctx), err)
-			}
-			err = current.executeClaim(ctx)
-		}
-		if err == nil {
-			pending.finish(ctx)
-		}
-		if !errors.Is(err, client.ErrFailedPrecondition) {
-			return err
-		}
-	}
-}
-
-// validateCompletion returns a version of the upload at which the parts are unchanged, and the
-// version of the object for which the condition holds, or 0 for the missing key.
-func (u *Upload) validateCompletion(ctx context.Context, completion Completion) (_ *Upload, replacedVersion uint64, err error) {
-	current, err := u.bucket.GetUpload(ctx, u.ID)
-	if err != nil {
-		return nil, 0, err
-	}
-	uploaded, err := u.readParts(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
-	etagsByKey := make(map[string]string, len(uploaded))
-	for _, part := range uploaded {
-		etagsByKey[part.Key] = string(part.Checksum)
-	}
-	for _, part := range completion.Parts {
-		if etagsByKey[part.Key] != string(part.Checksum) {
-			return nil, 0, u.confirmRefusal(ctx, ErrPartReplaced)
-		}
-	}
-	_, err = u.bucket.getObjects().evaluateCondition(ctx, u.Key, func(object *client.Object) error {
-		if object != nil {
-			replacedVersion = object.Version
-		}
-		if completion.Condition == nil {
-			return nil
-		}
-		return completion.Condition(object)
 	})
-	if err != nil {
-		return nil, 0, u.confirmRefusal(ctx, err)
-	}
-	return current, replacedVersion, nil
+	return result, err
 }
 
-// confirmRefusal returns cause once it holds for concurrent Complete calls too. It returns
-// ErrNoSuchUpload if one of them has won, because that removes the parts and writes the object.
+func (b *Bucket) readCompletionResult(ctx context.Context, completion Completion) (*CompletionResult, error) {
+	record, err := b.readAttachment(ctx, completion.Key, completionPrefix+completion.UploadID)
+	result := &CompletionResult{}
+	if err == nil {
+		err = json.Unmarshal(record.Value, result)
+	}
+	if errors.Is(err, client.ErrNotFound) || err == nil && result.ETag != completion.ETag {
+		return nil, ErrNoSuchUpload
+	}
+	result.Object = &Object{Record: client.Object{Version: record.Revision, IsVersioned: result.IsVersioned}}
+	return result, err
+}
+
+// tryComplete returns errConflict if the upload or the bucket has changed since it was read.
+func (u *Upload) tryComplete(ctx context.Context, completion Completion) (*CompletionResult, error) {
+	uploaded, err := u.readParts(ctx, 0, MaxPartCount)
+	if err != nil {
+		return nil, err
+	}
+	pending, err := u.bucket.createObjectIntent(ctx, u.Key)
+	if err != nil {
+		return nil, err
+	}
+	defer pending.release(ctx)
+	write := Write{Key: u.Key, Properties: u.Properties, Condition: completion.Condition, Content: u.newContent(completion, uploaded)}
+	result := &CompletionResult{IsVersioned: pending.bucket.Versioning == client.VersioningEnabled}
+	if result.Summary, err = pending.storeObjectBlob(ctx, write); err != nil {
+		return nil, u.confirmRefusal(ctx, err)
+	}
+	encodedResult, err := json.Marshal(result)
+	if err != nil {
+		return nil, err
+	}
+	result.Object, err = pending.commitObject(ctx, write, result.Summary,
+		client.AttachmentWrite{Name: u.record.Name, Action: client.AttachmentDelete, IfRevision: &u.record.Revision, EnqueuePrevious: true},
+		client.AttachmentWrite{Name: completionPrefix + u.ID, Action: client.AttachmentPut, Value: encodedResult})
+	if errors.Is(err, ErrMismatch) || errors.Is(err, ErrKeyExists) || errors.Is(err, client.ErrNotFound) {
+		err = u.confirmRefusal(ctx, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	u.bucket.tryRemoveParts(ctx, u.Key, u.ID)
+	return result, nil
+}
+
+func (u *Upload) newContent(completion Completion, uploaded []Part) Content {
+	return func(blobs *blobstore.Store, id blobstore.ID) (Summary, error) {
+		selected, checksum, err := completion.SelectParts(u, uploaded)
+		summary := Summary{ETag: completion.ETag, Checksum: checksum}
+		sourceIDs, parts := make([]blobstore.ID, len(selected)), make([]blobstore.Part, len(selected))
+		for index := 0; err == nil && index < len(selected); index++ {
+			part := selected[index]
+			summary.Size += part.Size
+			parts[index] = blobstore.Part{Size: part.Size, Checksum: part.Checksum.Value}
+			sourceIDs[index], err = blobstore.ParseID(part.location)
+		}
+		if err != nil {
+			return summary, err
+		}
+		return summary, blobs.Concatenate(id, sourceIDs, parts)
+	}
+}
+
+// confirmRefusal returns cause if the upload is unchanged. Otherwise a concurrent request may have replaced or
+// removed a part, or written the object, so it returns errConflict.
 func (u *Upload) confirmRefusal(ctx context.Context, cause error) error {
-	_, err := u.ListParts(ctx)
-	return cmp.Or(err, cause)
-}
-
-func (u *Upload) copyParts(ctx context.Context, destination io.Writer, completion Completion) error {
-	destination = io.MultiWriter(destination, completion.Verifier)
-	for _, part := range completion.Parts {
-		if err := u.copyPart(ctx, destination, part); err != nil {
-			return err
-		}
-		if err := completion.Verifier.FinishPart(); err != nil {
-			return err
-		}
-	}
-	return completion.Verifier.FinishObject()
-}
-
-func (u *Upload) copyPart(ctx context.Context, destination io.Writer, part Part) error {
-	current, file, err := u.bucket.getParts().open(ctx, part.Key)
-	if errors.Is(err, client.ErrNotFound) {
-		return ErrNoSuchUpload // Parts are deleted only after their upload.
-	}
-	if err != nil {
+	current, err := u.bucket.GetUpload(ctx, u.Key, u.ID)
+	switch {
+	case errors.Is(err, ErrNoSuchUpload), err == nil && current.record.Revision != u.record.Revision:
+		return errConflict
+	case err != nil:
 		return err
 	}
-	defer file.Close()
-	if string(current.Checksum) != string(part.Checksum) {
-		return u.confirmRefusal(ctx, ErrPartReplaced)
-	}
-	_, err = io.Copy(destination, file)
-	return err
+	return cause
 }

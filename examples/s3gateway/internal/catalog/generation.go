@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 )
 
 // generationKey is the record of settingsNamespace that tells the directory from its copies. Its location
-// names a marker, which was created after every change of the directory on which a record relies.
+// names a marker. Within generationInterval of storing a blob, a gateway replaces it with a new marker, so no
+// request waits for this one key.
 const generationKey = "generation"
 
 // ErrStaleDirectory means that blobs were written in another copy of the directory.
@@ -19,7 +20,7 @@ var ErrStaleDirectory = errors.New("the object directory is an outdated copy: th
 
 // readGeneration returns a record with version 0 if no generation exists.
 func (c *Catalog) readGeneration(ctx context.Context) (*client.Object, error) {
-	record, err := keyspace{catalog: c, namespace: settingsNamespace}.readRecord(ctx, generationKey)
+	record, err := c.metadata.Get(ctx, client.GetRequest{Bucket: settingsNamespace, Key: generationKey})
 	if errors.Is(err, client.ErrNotFound) {
 		return &client.Object{}, nil
 	}
@@ -48,38 +49,40 @@ func (c *Catalog) verifyGeneration(ctx context.Context) (version uint64, err err
 	}
 }
 
-// advanceGeneration makes every copy stale that lacks a change of the directory from before the call. It
-// returns ErrStaleDirectory if the directory is stale itself. Of two equal copies, the first to advance wins.
-func (c *Catalog) advanceGeneration() error {
-	q := &c.advances
-	q.mutex.Lock()
-	if q.joinNext == nil {
-		ctx, cancel := withTimeout(context.Background()) // The running advance has an earlier deadline.
-		q.joinNext = sync.OnceValue(func() error {
-			defer cancel()
-			q.runMutex.Lock()
-			defer q.runMutex.Unlock()
-			q.mutex.Lock()
-			q.joinNext = nil
-			q.mutex.Unlock()
-			return c.executeAdvance(ctx)
-		})
+// generationState connects the requests of a process with SyncGeneration.
+type generationState struct {
+	// hasChange is set if a blob has been stored since the last advance began.
+	hasChange atomic.Bool
+	// isStale is set while the last check has found the directory outdated.
+	isStale atomic.Bool
+}
+
+// recordChange follows the storing of a blob. No record may refer to the blob if it fails.
+func (s *generationState) recordChange() error {
+	if s.isStale.Load() {
+		return ErrStaleDirectory
 	}
-	join := q.joinNext
-	q.mutex.Unlock()
-	return join()
+	s.hasChange.Store(true)
+	return nil
 }
 
-// advanceQueue lets all calls that arrive during one advance share the next.
-type advanceQueue struct {
-	// runMutex is held during an advance.
-	runMutex sync.Mutex
-	mutex    sync.Mutex
-	// joinNext, unless it is nil, returns the result of an advance that has not started yet.
-	joinNext func() error
+// SyncGeneration makes every copy stale that lacks a blob which this process has stored before the call. It returns
+// ErrStaleDirectory if the directory is stale itself, and later writes then fail. Of two equal copies, the first to advance wins.
+func (c *Catalog) SyncGeneration(ctx context.Context) (err error) {
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	if !c.generation.hasChange.Swap(false) {
+		_, err = c.verifyGeneration(ctx)
+	} else if err = c.advanceGeneration(ctx); err != nil {
+		c.generation.hasChange.Store(true)
+	}
+	if isStale := errors.Is(err, ErrStaleDirectory); isStale || err == nil {
+		c.generation.isStale.Store(isStale)
+	}
+	return err
 }
 
-func (c *Catalog) executeAdvance(ctx context.Context) error {
+func (c *Catalog) advanceGeneration(ctx context.Context) error {
 	// After one conflict, the winner's marker may be older than the call. After two it is not, because the
 	// second winner has read the first one's record. So several processes need no lock, and none starves.
 	const maxConflictCount = 2

@@ -1,202 +1,172 @@
 package catalog
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 )
 
-const (
-	// maxCommitDelay is the greatest age of an intent when the write of its record is first sent, and so
-	// limits the duration of an upload. No leader accepts a write more than 30 s after that.
-	maxCommitDelay = 11 * time.Hour
-	// IntentLifetime is the age at which the record of an intent has been accepted or never will be. Its
-	// excess over maxCommitDelay is the tolerated clock skew.
-	IntentLifetime = 12 * time.Hour
-)
+// IntentLifetime is the age at which the collector takes an intent for that of a crashed request, and so
+// limits the duration of an upload. A wrong clock can fail an upload, and cannot lose its bytes.
+const IntentLifetime = 12 * time.Hour
 
-// The user metadata of an intent's record.
-const namespaceField, keyField, uploadIDField = "namespace", "key", "upload-id"
+// ErrIntentExpired means that the collector has taken the blob of a request for garbage.
+var ErrIntentExpired = fmt.Errorf("the upload has taken longer than %v", IntentLifetime)
 
-// intent announces that a new blob is meant for one key. It is stored before the blob, and deleted once
-// the key's record refers to the blob or the blob is removed. After a crash or an unknown outcome, it
-// tells the collector which single key to look at.
+// maxConcurrentFences limits the writes that one fenceIntents call has in progress.
+const maxConcurrentFences = 64
+
+// fencedValue is the value of an intent that its request must renew. Any other intent has none.
+const fencedValue = "fenced"
+
+// intent is an attachment that announces a write of its key. It is stored before the blob, and its location is
+// the blob's ID. Either that write deletes it, or the collector does and enqueues the blob. Each requires that it
+// still exists, so at most one succeeds.
+//
+// A write of an object reads the bucket after it has stored its intent, and requires the intent's revision too.
+// So fenceIntents makes every write in progress read the bucket again.
 type intent struct {
-	keys      keyspace
-	blobID    blobstore.ID
-	createdAt time.Time
+	// bucket has the settings that the write must follow.
+	bucket   *Bucket
+	key      string
+	blobID   blobstore.ID
+	revision uint64
+	// isConsumed is set once the write has been applied, or may still be.
+	isConsumed bool
 }
 
-func (k keyspace) createIntent(ctx context.Context, key, uploadID string) (intent, error) {
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
-	created := intent{keys: k, blobID: blobstore.NewID(), createdAt: time.Now().Round(0)}
-	_, err := k.catalog.metadata.Put(ctx, client.PutRequest{
-		Bucket: intentsNamespace, Key: created.blobID.String(), Account: k.account,
-		Location: created.blobID[:], UserMetadata: map[string]string{namespaceField: k.namespace, keyField: key, uploadIDField: uploadID},
+// createIntent stores an intent for a new blob ID. Its caller defers release.
+func (b *Bucket) createIntent(ctx context.Context, key string) (*intent, error) {
+	created := &intent{bucket: b, key: key, blobID: blobstore.NewID()}
+	return created, created.writeRecord(ctx, false)
+}
+
+// createObjectIntent is createIntent with a reading of the bucket that follows the intent.
+func (b *Bucket) createObjectIntent(ctx context.Context, key string) (*intent, error) {
+	created, err := b.createIntent(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	if err := created.confirmBucket(ctx); err != nil {
+		created.release(ctx)
+		return nil, err
+	}
+	return created, nil
+}
+
+func (i *intent) getName() string { return intentPrefix + i.blobID.String() }
+
+func (i *intent) writeRecord(ctx context.Context, ifExists bool) error {
+	result, err := i.bucket.writeAttachments(ctx, i.key, client.AttachmentWrite{
+		Name: i.getName(), Action: client.AttachmentPut, Location: i.blobID[:], IfExists: ifExists,
 	})
-	return created, err
-}
-
-// validateCommitDelay fails if i is too old for a write that is first sent at firstSentAt.
-func (i intent) validateCommitDelay(firstSentAt time.Time) error {
-	if age := firstSentAt.Sub(i.createdAt); age > maxCommitDelay {
-		return fmt.Errorf("the upload has taken %v, the limit is %v: %w", age, maxCommitDelay, client.ErrDeadlineExceeded)
+	if errors.Is(err, client.ErrFailedPrecondition) {
+		return ErrIntentExpired
 	}
-	return nil
-}
-
-// finish deletes the intent. A failure only leaves work for the collector.
-func (i intent) finish(ctx context.Context) {
-	if err := i.keys.deleteIntent(ctx, i.blobID.String()); err != nil {
-		slog.Warn("could not delete an intent", "blob", i.blobID, "error", err)
+	if err == nil {
+		i.revision = result.Revision
 	}
-}
-
-// checkFinished reports whether finishIntents has deleted the intent.
-func (i intent) checkFinished(ctx context.Context) (bool, error) {
-	if _, err := i.keys.getIntents().get(ctx, i.blobID.String()); !errors.Is(err, client.ErrNotFound) {
-		return false, err
-	}
-	return true, i.validateCommitDelay(time.Now()) // The collector deletes older intents too.
-}
-
-// finishIntents deletes the intents that the records of parts still have. Failed uploads can leave very many
-// others, so it skips those between two parts.
-func (k keyspace) finishIntents(ctx context.Context, parts []Part) error {
-	var keys []string
-	for _, part := range parts {
-		keys = append(keys, hex.EncodeToString(part.Location))
-	}
-	slices.Sort(keys)
-	request := client.ListRequest{Bucket: intentsNamespace, Account: k.account, SummaryOnly: true}
-	for len(keys) > 0 {
-		pageCtx, cancel := withTimeout(ctx)
-		page, err := k.catalog.metadata.List(pageCtx, request)
-		if cancel(); err != nil {
-			return err
-		}
-		for _, record := range page.Objects {
-			index, isFound := slices.BinarySearch(keys, record.Key)
-			if keys = keys[index:]; isFound {
-				if err := k.deleteIntent(ctx, record.Key); err != nil {
-					return err
-				}
-			}
-		}
-		if request.PageToken = page.NextPageToken; request.PageToken == "" || len(keys) == 0 {
-			break
-		}
-		if prefix := keys[0][:len(keys[0])/2]; len(page.Objects) > 0 && page.Objects[len(page.Objects)-1].Key < prefix {
-			request.StartAfter, request.PageToken = prefix, ""
-		}
-	}
-	return nil
-}
-
-func (k keyspace) deleteIntent(ctx context.Context, key string) error {
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
-	_, err := k.catalog.metadata.Delete(ctx, client.DeleteRequest{Bucket: intentsNamespace, Key: key, Account: k.account})
 	return err
 }
 
-func (k keyspace) getIntents() keyspace {
-	return keyspace{catalog: k.catalog, namespace: intentsNamespace, account: k.account}
+func (i *intent) confirmBucket(ctx context.Context) error {
+	current, err := i.bucket.confirm(ctx)
+	if err == nil {
+		i.bucket = current
+	}
+	return err
 }
 
-// abandon removes the blob, to which no record may ever have referred, and then the intent.
-func (i intent) abandon(ctx context.Context) {
-	if err := i.keys.catalog.blobs.Remove(i.blobID); err != nil {
-		slog.Warn("could not remove a blob", "blob", i.blobID, "error", err)
-		return
-	}
-	i.finish(ctx)
-}
-
-// ResolveIntents deletes the intents that are older than IntentLifetime at now. Each blob that is not
-// in use enters the garbage queue. It is not removed at once, because a backup may refer to it. An
-// intent that fails stays, and does not delay the others.
-func (c *Catalog) ResolveIntents(ctx context.Context, now time.Time) (firstErr error) {
-	for item, err := range c.metadata.ListAll(ctx, client.ListRequest{Bucket: intentsNamespace}) {
-		if err != nil {
-			return fmt.Errorf("list the intents: %w", err)
-		}
-		if now.Sub(item.Object.ModifiedAt) <= IntentLifetime {
-			continue
-		}
-		if err := c.resolveIntent(ctx, item.Object); err != nil && firstErr == nil {
-			firstErr = fmt.Errorf("resolve intent %s: %w", item.Object.Key, err)
-		}
-	}
-	return firstErr
-}
-
-func (c *Catalog) resolveIntent(ctx context.Context, record *client.Object) error {
-	isReferenced, err := c.settleReference(ctx, record)
-	if errors.Is(err, errClaimUnresolved) {
-		return nil // The intent stays for a later pass.
-	}
-	if isReferenced {
-		bucket, suffix := c.parseNamespace(record.UserMetadata[namespaceField])
-		err = bucket.removeIfOrphaned(ctx, suffix, record.UserMetadata[keyField])
-	}
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
+// renew makes a fenced intent usable again.
+func (i *intent) renew(ctx context.Context) error {
+	if err := i.writeRecord(ctx, true); err != nil {
 		return err
 	}
-	_, err = c.metadata.Delete(ctx, client.DeleteRequest{Bucket: intentsNamespace, Key: record.Key, EnqueuePrevious: !isReferenced})
-	return err
+	return i.confirmBucket(ctx)
 }
 
-// settleReference reports whether the key of an expired intent refers to its blob. If not, it never will.
-func (c *Catalog) settleReference(ctx context.Context, record *client.Object) (isReferenced bool, _ error) {
-	namespace, key := record.UserMetadata[namespaceField], record.UserMetadata[keyField]
-	bucket, suffix := c.parseNamespace(namespace)
-	if bucket == nil {
-		return false, fmt.Errorf("the namespace %q is invalid", namespace)
+// storeContent makes the intent's blob durable.
+func (i *intent) storeContent(ctx context.Context, content Content) (summary Summary, err error) {
+	c := i.bucket.catalog
+	if err := watchBlobWork(ctx, func() (err error) {
+		summary, err = content(c.blobs, i.blobID)
+		return err
+	}); err != nil {
+		return summary, err
 	}
-	if uploadID := record.UserMetadata[uploadIDField]; uploadID != "" {
-		if err := bucket.getUploads().awaitEarlierWrites(ctx, uploadID); err != nil {
-			return false, err
+	return summary, c.generation.recordChange()
+}
+
+// newConsumption returns the attachment that a write of an object must have.
+func (i *intent) newConsumption() client.AttachmentWrite {
+	return client.AttachmentWrite{Name: i.getName(), Action: client.AttachmentDelete, IfRevision: new(i.revision)}
+}
+
+// recordOutcome takes the error of a write that deletes the intent.
+func (i *intent) recordOutcome(err error) {
+	isRefused := errors.Is(err, client.ErrFailedPrecondition) || errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrResourceExhausted)
+	i.isConsumed = i.isConsumed || !isRefused
+}
+
+// release removes the blob and then the intent, unless the intent is consumed. A failure only leaves work for the collector.
+func (i *intent) release(ctx context.Context) {
+	if i.isConsumed {
+		return
+	}
+	_, err := i.bucket.catalog.blobs.Remove(i.blobID)
+	if err == nil {
+		_, err = i.bucket.writeAttachments(ctx, i.key, client.AttachmentWrite{Name: i.getName(), Action: client.AttachmentDelete})
+	}
+	if err != nil {
+		slog.Warn("could not release an intent", "blob", i.blobID, "error", err)
+	}
+}
+
+// fenceIntents returns nil once each write of an object that has read the bucket before the call has been
+// applied, or must read it again.
+func (b *Bucket) fenceIntents(ctx context.Context) error {
+	var writes errgroup.Group
+	writes.SetLimit(maxConcurrentFences)
+	err := visitItems(b.listAttachments(ctx, client.ListAttachmentsRequest{NamePrefix: intentPrefix}), func(record client.Attachment) error {
+		// Rewriting it again would keep the intent of a crashed request from ever expiring.
+		if string(record.Value) == fencedValue {
+			return nil
 		}
-		// This resolves the claim of an interrupted completion, which would keep its parts.
-		if _, err := bucket.GetUpload(ctx, uploadID); err != nil && !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, ErrNoSuchBucket) {
-			return false, err
-		}
-	}
-	if err := bucket.getKeyspace(suffix).awaitEarlierWrites(ctx, key); err != nil {
-		return false, err
-	}
-	return bucket.getKeyspace(suffix).checkLocation(ctx, key, record.Location)
+		writes.Go(func() error {
+			_, err := b.writeAttachments(ctx, record.Key, client.AttachmentWrite{
+				Name: record.Name, Action: client.AttachmentPut, Value: []byte(fencedValue), Location: record.Location, IfRevision: &record.Revision,
+			})
+			return ignoreConflict(err)
+		})
+		return nil
+	})
+	return cmp.Or(writes.Wait(), err)
 }
 
-// checkLocation reports whether key has a record with location.
-func (k keyspace) checkLocation(ctx context.Context, key string, location []byte) (bool, error) {
-	current, err := k.get(ctx, key)
-	if errors.Is(err, client.ErrNotFound) {
-		return false, nil
+// ExpireAttachments deletes the intents and the results of completions that are older than IntentLifetime at now.
+// The blobs of the intents enter the garbage queue. An attachment that fails stays, and does not delay the others.
+func (c *Catalog) ExpireAttachments(ctx context.Context, now time.Time) (firstErr error) {
+	for _, prefix := range []string{intentPrefix, completionPrefix} {
+		// The request names no bucket, because those of deleted S3 buckets have attachments too.
+		request := client.ListAttachmentsRequest{Account: collectorAccount, NamePrefix: prefix, ModifiedBefore: now.Add(-IntentLifetime)}
+		err := visitItems(c.listAttachments(ctx, request), func(record client.Attachment) error {
+			if bucket := c.parseNamespace(record.Bucket); bucket != nil {
+				_, err := bucket.writeAttachments(ctx, record.Key, client.AttachmentWrite{
+					Name: record.Name, Action: client.AttachmentDelete, IfRevision: &record.Revision, EnqueuePrevious: prefix == intentPrefix,
+				})
+				firstErr = cmp.Or(firstErr, ignoreConflict(err))
+			}
+			return ctx.Err()
+		})
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return err == nil && bytes.Equal(current.Location, location), err
-}
-
-// removeIfOrphaned deletes an object that was written after its bucket had been deleted, or a part
-// that was written after its upload had ended.
-func (b *Bucket) removeIfOrphaned(ctx context.Context, suffix, key string) error {
-	err := b.confirm(ctx)
-	if uploadID, _, _ := strings.Cut(key, "/"); err == nil && suffix == partsSuffix {
-		_, err = b.getUploads().get(ctx, uploadID)
-	}
-	if errors.Is(err, ErrNoSuchBucket) || errors.Is(err, client.ErrNotFound) {
-		return b.getKeyspace(suffix).remove(ctx, key, nil)
-	}
-	return err
+	return firstErr
 }

@@ -3,170 +3,166 @@ package catalog
 import (
 	"context"
 	"errors"
-	"os"
-	"sync"
-	"time"
+	"fmt"
+	"io/fs"
+	"strconv"
 
 	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 )
 
-// Query selects one page of a bucket's listing.
-type Query struct {
-	Prefix, Delimiter string
-	// After excludes the keys and common prefixes up to and including itself.
-	After string
-	// Limit is the number of objects and common prefixes in a full page.
-	Limit int
+// NullVersionID names the version that was written while versioning was not enabled.
+const NullVersionID = "null"
+
+// ErrInvalidVersionID means that no version can have the ID.
+var ErrInvalidVersionID = errors.New("the version ID is invalid")
+
+// Object is one version of a key. Its Location is the ID of its blob.
+type Object struct {
+	Record client.Object
+	Properties
 }
 
-// Page is part of a listing. Only the last page is short.
-type Page struct {
-	Objects        []client.Object
-	CommonPrefixes []string
-	// NextAfter is the Query.After of the next page. It is empty on the last page.
-	NextAfter string
+// DeleteMarkerError means that a read has found a delete marker instead of an object.
+type DeleteMarkerError struct {
+	Marker *Object
+	// IsNamed is set if the read has named the marker's version. Otherwise the marker is the latest version.
+	IsNamed bool
 }
 
-// GetObject returns the record of key, or client.ErrNotFound.
-func (b *Bucket) GetObject(ctx context.Context, key string) (*client.Object, error) {
-	return b.getObjects().get(ctx, key)
+func (e *DeleteMarkerError) Error() string { return "the version is a delete marker" }
+
+func decodeObject(record client.Object) (*Object, error) {
+	properties, err := decodeProperties(record.UserMetadata)
+	if err != nil {
+		return nil, fmt.Errorf("version %d of %q: %w", record.Version, record.Key, err)
+	}
+	return &Object{Record: record, Properties: properties}, nil
 }
 
-// OpenObject is GetObject that also opens the bytes. The caller closes the file.
-func (b *Bucket) OpenObject(ctx context.Context, key string) (*client.Object, *os.File, error) {
-	return b.getObjects().open(ctx, key)
+// GetETag returns the ETag with its quotes.
+func (o *Object) GetETag() string { return string(o.Record.Checksum) }
+
+// GetVersionID returns the S3 version ID of record.
+func GetVersionID(record client.Object) string {
+	if !record.IsVersioned {
+		return NullVersionID
+	}
+	return formatVersion(record.Version)
 }
 
-// PutObject creates or replaces key, if condition holds.
-func (b *Bucket) PutObject(ctx context.Context, key string, content Content, condition Condition) (*client.Object, error) {
-	return b.getObjects().put(ctx, key, content, condition, func(intent) error { return b.confirmObject(ctx, key) })
+func formatVersion(version uint64) string { return fmt.Sprintf("%016x", version) }
+
+func parseVersion(id string) (uint64, error) {
+	version, err := strconv.ParseUint(id, 16, 64)
+	if err != nil || version == 0 || formatVersion(version) != id {
+		return 0, ErrInvalidVersionID
+	}
+	return version, nil
 }
 
-// UpdateAttributes atomically replaces the attributes of key with those that update returns for its
-// current record, and keeps its bytes. update is called again if the key changes before the write.
-func (b *Bucket) UpdateAttributes(
-	ctx context.Context, key string, update func(current *client.Object) (map[string]string, error),
-) (*client.Object, error) {
+// GetObject returns a version of key, or the current one if versionID is empty. Its errors include
+// client.ErrNotFound, ErrNoSuchVersion and *DeleteMarkerError.
+func (b *Bucket) GetObject(ctx context.Context, key, versionID string) (*Object, error) {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
-	objects := b.getObjects()
-	for {
-		current, file, err := objects.open(ctx, key)
+	object, err := b.readVersion(ctx, key, versionID)
+	// Only a store can tell a delete marker from a missing key, so a cache is asked first.
+	if errors.Is(err, client.ErrNotFound) && b.Versioning != 0 {
+		object, err = b.requestVersion(ctx, client.GetVersionRequest{Key: key})
+	}
+	if err == nil && object.Record.IsDeleteMarker {
+		return nil, &DeleteMarkerError{Marker: object, IsNamed: versionID != ""}
+	}
+	return object, err
+}
+
+// readVersion is GetObject that returns a delete marker as an Object if versionID names it, and otherwise
+// takes it for a missing key.
+func (b *Bucket) readVersion(ctx context.Context, key, versionID string) (_ *Object, err error) {
+	if versionID == "" {
+		record, err := b.catalog.metadata.Get(ctx, client.GetRequest{Bucket: b.namespace, Key: key, Account: b.Name})
 		if err != nil {
 			return nil, err
 		}
-		_ = file.Close() // Opening it has shown that the bytes are there.
-		attributes, err := update(current)
-		if err != nil {
-			return nil, err
-		}
-		firstSentAt, err := beginWrite(ctx)
-		if err != nil {
-			return nil, err
-		}
-		// An Update can move the bytes and keep the version, so IfVersion could restore a freed location.
-		result, err := b.catalog.metadata.Put(ctx, client.PutRequest{
-			Bucket: objects.namespace, Key: key, Account: objects.account, IfRevision: &current.Revision, FirstSentAt: firstSentAt,
-			Size: current.Size, Location: current.Location, Checksum: current.Checksum, UserMetadata: attributes, Attributes: current.Attributes,
-		})
-		if err == nil {
-			return &result.Object, b.confirmObject(ctx, key)
-		}
-		if !errors.Is(err, client.ErrFailedPrecondition) {
+		return decodeObject(*record)
+	}
+	request := client.GetVersionRequest{Key: key, NullVersion: versionID == NullVersionID}
+	if !request.NullVersion {
+		request.Version = new(uint64)
+		if *request.Version, err = parseVersion(versionID); err != nil {
 			return nil, err
 		}
 	}
-}
-
-// confirmObject follows each write of key. It deletes the object again if the bucket is deleted.
-func (b *Bucket) confirmObject(ctx context.Context, key string) error {
-	err := b.confirm(ctx)
-	if errors.Is(err, ErrNoSuchBucket) {
-		err = errors.Join(err, b.getObjects().remove(ctx, key, nil))
+	object, err := b.requestVersion(ctx, request)
+	if errors.Is(err, client.ErrNotFound) || err == nil && GetVersionID(object.Record) != versionID {
+		return nil, ErrNoSuchVersion
 	}
-	return err
+	return object, err
 }
 
-// DeleteObject deletes key, if condition holds. A missing key is a success.
-func (b *Bucket) DeleteObject(ctx context.Context, key string, condition Condition) error {
-	return b.DeleteObjects(ctx, []Deletion{{key, condition}})[0]
+func (b *Bucket) requestVersion(ctx context.Context, request client.GetVersionRequest) (*Object, error) {
+	request.Bucket, request.Account = b.namespace, b.Name
+	entry, err := b.catalog.metadata.GetVersion(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return decodeObject(entry.Object)
 }
 
-// Deletion is one key of DeleteObjects.
-type Deletion struct {
-	Key       string
-	Condition Condition
+// OpenObject is GetObject that also opens the bytes. The caller closes the blob.
+func (b *Bucket) OpenObject(ctx context.Context, key, versionID string) (object *Object, blob *blobstore.Blob, err error) {
+	var staleRevision uint64
+	err = retryConflicts(func() (err error) {
+		if object, err = b.GetObject(ctx, key, versionID); err != nil {
+			return err
+		}
+		blob, err = b.catalog.openBlob(object.Record.Location, object.Record.Size)
+		// Reads are linearizable, so the same revision twice means that the blob is lost.
+		if errors.Is(err, fs.ErrNotExist) && object.Record.Revision != staleRevision {
+			staleRevision, err = object.Record.Revision, errConflict
+		}
+		return err
+	})
+	return object, blob, err
 }
 
-// DeleteObjects returns the error of each deletion. All share one timeout, so that none is applied long
-// after its client has given up.
-func (b *Bucket) DeleteObjects(ctx context.Context, deletions []Deletion) []error {
-	// The 1,000 keys of a request fit in the timeout if one takes up to about a second.
-	const maxConcurrentDeletions = 64
-	startedAt, results := time.Now(), make([]error, len(deletions))
-	var workers sync.WaitGroup
-	for firstIndex := range min(maxConcurrentDeletions, len(deletions)) {
-		workers.Go(func() {
-			for index := firstIndex; index < len(deletions); index += maxConcurrentDeletions {
-				results[index] = b.getObjects().removeForRequest(ctx, deletions[index].Key, deletions[index].Condition, startedAt)
+func (c *Catalog) openBlob(location []byte, size uint64) (*blobstore.Blob, error) {
+	id, err := blobstore.ParseID(location)
+	if err != nil {
+		return nil, err
+	}
+	return c.blobs.OpenBlob(id, size)
+}
+
+// UpdateObject atomically applies change to the properties of a version, which keeps its ID and its time.
+// change is called again if the version changes before the write.
+func (b *Bucket) UpdateObject(ctx context.Context, key, versionID string, change func(*Properties) error) (object *Object, err error) {
+	err = retryConflicts(func() (err error) {
+		if object, err = b.GetObject(ctx, key, versionID); err != nil {
+			return err
+		}
+		if err := change(&object.Properties); err != nil {
+			return err
+		}
+		request := client.UpdateRequest{
+			Bucket: b.namespace, Key: key, Account: b.Name, IfRevision: &object.Record.Revision, SetMetadata: object.encode(),
+		}
+		if versionID != "" {
+			request.Version = &object.Record.Version
+		}
+		for name := range object.Record.UserMetadata {
+			if _, isKept := request.SetMetadata[name]; !isKept {
+				request.RemoveMetadata = append(request.RemoveMetadata, name)
 			}
-		})
-	}
-	workers.Wait()
-	return results
-}
-
-// ListObjects returns one page, whose objects have no location and no attributes. It reads one item
-// beyond the page to learn whether another follows.
-func (b *Bucket) ListObjects(ctx context.Context, query Query) (Page, error) {
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
-	objects := b.getObjects()
-	request := client.ListRequest{
-		Bucket: objects.namespace, Account: objects.account,
-		Prefix: query.Prefix, Delimiter: query.Delimiter, StartAfter: query.After, SummaryOnly: true,
-	}
-	var page Page
-	for {
-		request.MaxKeys = query.Limit + 1 - page.getItemCount()
-		response, err := b.catalog.metadata.List(ctx, request)
-		if err != nil {
-			return Page{}, err
 		}
-		page.Objects = append(page.Objects, response.Objects...)
-		for _, prefix := range response.CommonPrefixes {
-			if prefix > query.After {
-				page.CommonPrefixes = append(page.CommonPrefixes, prefix)
-			}
+		if len(request.SetMetadata)+len(request.RemoveMetadata) == 0 {
+			return nil
 		}
-		if page.getItemCount() > query.Limit {
-			page.removeLastItem()
-			key, commonPrefix := page.getLastNames()
-			page.NextAfter = max(key, commonPrefix)
-			return page, nil
+		if request.FirstSentAt, err = beginWrite(ctx); err == nil {
+			_, err = callWithTimeout(ctx, b.catalog.metadata.Update, request)
 		}
-		if request.PageToken = response.NextPageToken; request.PageToken == "" {
-			return page, nil
-		}
-	}
-}
-
-func (p *Page) getItemCount() int { return len(p.Objects) + len(p.CommonPrefixes) }
-
-func (p *Page) getLastNames() (key, commonPrefix string) {
-	if count := len(p.Objects); count > 0 {
-		key = p.Objects[count-1].Key
-	}
-	if count := len(p.CommonPrefixes); count > 0 {
-		commonPrefix = p.CommonPrefixes[count-1]
-	}
-	return key, commonPrefix
-}
-
-func (p *Page) removeLastItem() {
-	if key, commonPrefix := p.getLastNames(); key > commonPrefix {
-		p.Objects = p.Objects[:len(p.Objects)-1]
-	} else {
-		p.CommonPrefixes = p.CommonPrefixes[:len(p.CommonPrefixes)-1]
-	}
+		return err
+	})
+	return object, err
 }

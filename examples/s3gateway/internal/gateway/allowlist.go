@@ -1,14 +1,37 @@
 package gateway
 
 import (
+	"bytes"
+	"context"
+	"encoding/xml"
 	"fmt"
 	"net/url"
 	"slices"
 	"strings"
 
 	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
+
+// admission is what validateRequest has found. It is the request's value for admissionKey.
+type admission struct {
+	operation *operation
+	target    resourceName
+	// conditions are set by takeETagConditions.
+	conditions etagConditions
+}
+
+type admissionKey struct{}
+
+func getAdmission(ctx context.Context) *admission { return ctx.Value(admissionKey{}).(*admission) }
+
+func getOperation(ctx context.Context) *operation { return getAdmission(ctx).operation }
+
+// getRequest takes the context that versitygw passes to its backend.
+func getRequest(ctx context.Context) *fasthttp.RequestCtx { return ctx.(*fasthttp.RequestCtx) }
 
 // validateRequest admits only the requests that operations describes completely.
 //
@@ -45,10 +68,35 @@ func validateRequest(ctx fiber.Ctx) error {
 		}
 	}
 	// versitygw checks the part number only after it has truncated it to 32 bits.
-	if number := fiber.Query(ctx, "partNumber", 1); number < 1 || number > maxPartCount {
-		return newInvalidArgumentError(fmt.Sprintf("partNumber is %d, expected 1 to %d", number, maxPartCount))
+	if number := fiber.Query(ctx, "partNumber", 1); number < 1 || number > catalog.MaxPartCount {
+		return newInvalidArgumentError(fmt.Sprintf("partNumber is %d, expected 1 to %d", number, catalog.MaxPartCount))
 	}
+	ctx.RequestCtx().SetUserValue(admissionKey{}, &admission{operation: selected, target: resourceName{bucket, key, ctx.Query("versionId")}})
 	return nil
+}
+
+// validateElements refuses the settings in an XML body that versitygw would ignore. It follows the reading of the body.
+func (o *operation) validateElements(request *fasthttp.RequestCtx) error {
+	if o.elements == nil {
+		return nil
+	}
+	var name, text string // name is that of the latest element while it has no child.
+	for decoder := xml.NewDecoder(bytes.NewReader(request.Request.Body())); ; {
+		token, _ := decoder.Token() // versitygw reports a syntax error.
+		switch token := token.(type) {
+		case nil:
+			return nil
+		case xml.StartElement:
+			name, text = token.Name.Local, ""
+		case xml.CharData:
+			text += string(token)
+		case xml.EndElement:
+			if name != "" && !matchesAny(name, strings.TrimSpace(text), o.elements) {
+				return newNotImplementedError("%s does not support the element %q with this value", o.name, name)
+			}
+			name = ""
+		}
+	}
 }
 
 func getResourceKind(bucket, key string) resourceKind {

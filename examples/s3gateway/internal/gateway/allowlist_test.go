@@ -24,13 +24,18 @@ var supportedOperations = []string{
 	"ListObjects", "ListObjectsV2", "PutObject", "CopyObject", "GetObject", "HeadObject", "GetObjectTagging",
 	"DeleteObject", "DeleteObjects", "CreateMultipartUpload", "UploadPart", "UploadPartCopy",
 	"CompleteMultipartUpload", "AbortMultipartUpload", "ListParts", "ListMultipartUploads",
+	"GetBucketAcl", "GetObjectAcl", "GetObjectAttributes", "PutBucketVersioning", "ListObjectVersions",
+	"GetBucketTagging", "PutBucketTagging", "DeleteBucketTagging", "PutObjectTagging", "DeleteObjectTagging",
+	"GetObjectLockConfiguration", "PutObjectLockConfiguration", "GetObjectRetention", "PutObjectRetention",
+	"GetObjectLegalHold", "PutObjectLegalHold",
+	"GetBucketLifecycleConfiguration", "PutBucketLifecycleConfiguration", "DeleteBucketLifecycle",
 }
 
 // startIdleGateway returns a client of a gateway that must make no metadata call, and so can change
 // nothing. The client connects only to that gateway, whatever host name an operation derives.
 func (f *fixture) startIdleGateway() *s3.Client {
 	var callCount atomic.Int64
-	options := f.startGateway(interceptedMetadata{beforeCall: func() error { callCount.Add(1); return nil }}).Options()
+	options := f.startGateway(interceptedMetadata{beforeCall: func(any) error { callCount.Add(1); return nil }}).Options()
 	callCount.Store(0)
 	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("tcp", strings.TrimPrefix(*options.BaseEndpoint, "http://"))
@@ -79,7 +84,7 @@ func TestAllOtherOperationsOfSDKAreNotImplemented(t *testing.T) {
 		assert.Equal(t, "NotImplemented", getErrorCode(nil, err), method.Name)
 		refusedCount++
 	}
-	require.Greater(t, refusedCount, 80)
+	require.Greater(t, refusedCount, 61)
 }
 
 func TestUnsupportedOptionsAreNotImplemented(t *testing.T) {
@@ -91,7 +96,6 @@ func TestUnsupportedOptionsAreNotImplemented(t *testing.T) {
 		"X-Amz-Acl":                       {ACL: types.ObjectCannedACLPublicRead},
 		"X-Amz-Grant-Read":                {GrantRead: new("id=other")},
 		"X-Amz-Storage-Class":             {StorageClass: types.StorageClassGlacier},
-		"X-Amz-Object-Lock-Legal-Hold":    {ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn},
 		"X-Amz-Website-Redirect-Location": {WebsiteRedirectLocation: new("/other")},
 		"If-Match":                        {IfMatch: new(`""`)},
 	} {
@@ -103,7 +107,6 @@ func TestUnsupportedOptionsAreNotImplemented(t *testing.T) {
 	for name, edit := range map[string]func(*http.Request){
 		"unknown subresource": func(request *http.Request) { request.URL.RawQuery = "future" },
 		"misspelled selector": func(request *http.Request) { request.URL.RawQuery = "uploadid=1" },
-		"version ID":          func(request *http.Request) { request.URL.RawQuery = "versionId=1" },
 		"unknown header":      func(request *http.Request) { request.Header.Set("X-Amz-Future", "1") },
 		"date condition": func(request *http.Request) {
 			request.Header.Set("If-Unmodified-Since", time.Now().Format(http.TimeFormat))
@@ -116,10 +119,10 @@ func TestUnsupportedOptionsAreNotImplemented(t *testing.T) {
 		require.Equal(t, "NotImplemented", getErrorCode(idle.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("key")}, option)), name)
 		require.Equal(t, "NotImplemented", getErrorCode(idle.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket}, option)), name)
 	}
-	require.Equal(t, "NotImplemented", getErrorCode(f.first.CreateBucket(ctx, &s3.CreateBucketInput{
-		Bucket: new(*f.bucket + "-tags"), CreateBucketConfiguration: &types.CreateBucketConfiguration{
-			Tags: []types.Tag{{Key: new("a"), Value: new("b")}},
-		},
+	addVersionID := withRequestEdit(func(request *http.Request) { request.URL.RawQuery = "versionId=null" })
+	require.Equal(t, "NotImplemented", getErrorCode(idle.PutObject(ctx, f.newPutInput("key", "body"), addVersionID)))
+	require.Equal(t, "NotImplemented", getErrorCode(idle.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket: f.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled, MFADelete: types.MFADeleteEnabled},
 	})))
 }
 

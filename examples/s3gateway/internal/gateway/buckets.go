@@ -2,19 +2,43 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"regexp"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+
+	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
+
+// invalidLabelPattern matches the bucket names that versitygw accepts, although they are no valid DNS names.
+var invalidLabelPattern = regexp.MustCompile(`\.\.|\.-|-\.`)
 
 func (b *s3Backend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) (err error) {
 	defer translateError(&err)
-	if configuration := input.CreateBucketConfiguration; configuration != nil && len(configuration.Tags) > 0 {
-		return newNotImplementedError("CreateBucket does not support tags")
+	var settings catalog.Settings
+	if settings.Tags, err = backend.ParseCreateBucketTags(input.CreateBucketConfiguration.Tags); err != nil {
+		return err
 	}
-	return b.catalog.CreateBucket(ctx, *input.Bucket)
+	if *input.ObjectLockEnabledForBucket {
+		settings.Versioning, settings.ObjectLock = client.VersioningEnabled, &catalog.LockSettings{}
+	}
+	if !invalidLabelPattern.MatchString(*input.Bucket) {
+		err = b.catalog.CreateBucket(ctx, *input.Bucket, settings)
+	} else if _, err = b.catalog.GetBucket(ctx, *input.Bucket); err == nil {
+		err = catalog.ErrBucketExists // Earlier releases have accepted such names, and some clients create a bucket before each upload.
+	} else if errors.Is(err, catalog.ErrNoSuchBucket) {
+		return s3err.GetBucketErr(s3err.ErrInvalidBucketName, *input.Bucket)
+	}
+	// In this one region, S3 answers 200 to a repetition. That must not suggest that the bucket has got the settings.
+	if errors.Is(err, catalog.ErrBucketExists) && b.region == "us-east-1" && settings.ObjectLock == nil && len(settings.Tags) == 0 {
+		return nil
+	}
+	return err
 }
 
 func (b *s3Backend) DeleteBucket(ctx context.Context, name string) (err error) {
@@ -36,9 +60,9 @@ func (b *s3Backend) ListBuckets(
 	if err != nil {
 		return result, err
 	}
-	result.Owner.ID, result.Prefix = input.Owner, input.Prefix
+	result.Owner.ID, result.Owner.DisplayName, result.Prefix = b.owner.ID, b.owner.DisplayName, input.Prefix
 	for _, bucket := range buckets {
-		name := bucket.GetName()
+		name := bucket.Name
 		if name <= input.ContinuationToken || !strings.HasPrefix(name, input.Prefix) {
 			continue
 		}
@@ -54,30 +78,4 @@ func (b *s3Backend) ListBuckets(
 			s3response.ListAllMyBucketsEntry{Name: name, BucketRegion: b.region, CreationDate: createdAt})
 	}
 	return result, nil
-}
-
-// GetBucketAcl returns the empty ACL, which admits only the account. versitygw calls it before
-// every operation on a bucket, as the only hook between the signature check and the operation.
-func (b *s3Backend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
-	escapeWildcard(ctx)
-	_, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: input.Bucket})
-	return nil, err
-}
-
-// versitygw consults the following settings on ordinary requests. No bucket has any of them.
-
-func (*s3Backend) GetBucketPolicy(context.Context, string) ([]byte, error) {
-	return nil, s3err.GetAPIError(s3err.ErrNoSuchBucketPolicy)
-}
-
-func (*s3Backend) GetBucketCors(context.Context, string) ([]byte, error) {
-	return nil, s3err.GetAPIError(s3err.ErrNoSuchCORSConfiguration)
-}
-
-func (*s3Backend) GetObjectLockConfiguration(context.Context, string) ([]byte, error) {
-	return nil, s3err.GetAPIError(s3err.ErrObjectLockConfigurationNotFound)
-}
-
-func (*s3Backend) GetBucketVersioning(context.Context, string) (s3response.GetBucketVersioningOutput, error) {
-	return s3response.GetBucketVersioningOutput{}, nil
 }

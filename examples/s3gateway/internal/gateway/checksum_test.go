@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
@@ -99,4 +100,68 @@ func TestCompositeAndPartChecksumsAreVerified(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, input.ChecksumSHA256, output.ChecksumSHA256)
 	require.Len(t, f.listBlobs(), 1)
+}
+
+func TestChecksumIsStoredCopiedAndReturnedOnRequest(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	input := f.newPutInput("key", "body")
+	input.ChecksumAlgorithm = types.ChecksumAlgorithmSha256
+	put, err := f.first.PutObject(ctx, input)
+	require.NoError(t, err)
+	expected := encodeDigest(computeDigest(sha256.New(), "body"))
+	require.Equal(t, expected, put.ChecksumSHA256)
+	require.Equal(t, expected, f.headObject("key", nil).ChecksumSHA256)
+	head, err := f.first.HeadObject(ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: input.Key})
+	require.NoError(t, err)
+	require.Nil(t, head.ChecksumSHA256)
+	// The SDK would compare the checksum of the object with the bytes of the range.
+	partial, err := f.first.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: input.Key, Range: new("bytes=1-2"), ChecksumMode: types.ChecksumModeEnabled})
+	require.NoError(t, err)
+	require.Equal(t, "od", readBody(t, partial))
+	require.Nil(t, partial.ChecksumSHA256)
+
+	copyInput := &s3.CopyObjectInput{Bucket: f.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/key")}
+	require.Empty(t, getErrorCode(f.first.CopyObject(ctx, copyInput)))
+	require.Equal(t, expected, f.headObject("copy", nil).ChecksumSHA256)
+	copyInput.ChecksumAlgorithm = types.ChecksumAlgorithmCrc32
+	require.Empty(t, getErrorCode(f.first.CopyObject(ctx, copyInput)))
+	require.Equal(t, encodeDigest(computeDigest(crc32.NewIEEE(), "body")), f.headObject("copy", nil).ChecksumCRC32)
+
+	omitChecksum := func(options *s3.Options) {
+		options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+	}
+	require.Empty(t, getErrorCode(f.first.PutObject(ctx, f.newPutInput("default", "123456789"), omitChecksum)))
+	require.Equal(t, encodeDigest("\xae\x8b\x14\x86\x0a\x79\x98\x88"), f.headObject("default", nil).ChecksumCRC64NVME)
+}
+
+func TestPartsOfAnObjectAreDescribedAndReadByNumber(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	input := f.uploadWithChecksums(types.ChecksumAlgorithmSha256, "")
+	completed, err := f.first.CompleteMultipartUpload(ctx, &input)
+	require.NoError(t, err)
+	require.Empty(t, getErrorCode(f.first.CopyObject(ctx, &s3.CopyObjectInput{Bucket: f.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/key")})))
+	f.deleteObject("key")
+	require.Len(t, f.listBlobs(), 1)
+
+	attributes, err := f.second.GetObjectAttributes(ctx, &s3.GetObjectAttributesInput{
+		Bucket: f.bucket, Key: new("copy"), ObjectAttributes: types.ObjectAttributes("").Values(), PartNumberMarker: new("1"),
+	})
+	require.NoError(t, err)
+	require.Equal(t, *completed.ETag, `"`+*attributes.ETag+`"`)
+	require.EqualValues(t, len(minimalPart+"last"), *attributes.ObjectSize)
+	require.Equal(t, &types.Checksum{ChecksumSHA256: completed.ChecksumSHA256, ChecksumType: types.ChecksumTypeComposite}, attributes.Checksum)
+	lastChecksum := input.MultipartUpload.Parts[1].ChecksumSHA256
+	require.Equal(t, &types.GetObjectAttributesParts{
+		TotalPartsCount: new(int32(2)), PartNumberMarker: new("1"), NextPartNumberMarker: new("2"), MaxParts: new(int32(1000)), IsTruncated: new(false),
+		Parts: []types.ObjectPart{{PartNumber: new(int32(2)), Size: new(int64(4)), ChecksumSHA256: lastChecksum}},
+	}, attributes.ObjectParts)
+
+	request := &s3.GetObjectInput{Bucket: f.bucket, Key: new("copy"), PartNumber: new(int32(2)), ChecksumMode: types.ChecksumModeEnabled}
+	part, err := f.second.GetObject(ctx, request)
+	require.NoError(t, err)
+	require.Equal(t, "last", readBody(t, part))
+	require.Equal(t, lastChecksum, part.ChecksumSHA256)
+	require.EqualValues(t, 2, *part.PartsCount)
+	*request.PartNumber = 3
+	require.Equal(t, "InvalidPartNumber", getErrorCode(f.second.GetObject(ctx, request)))
 }

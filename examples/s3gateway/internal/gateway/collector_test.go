@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,26 +28,27 @@ var killCount = flag.Int("kills", 20, "number of gateways that TestKilledGateway
 // collectAfterCrash does what the collector has done once all intents have expired. The first pass
 // enqueues the parts of ended uploads.
 func (f *fixture) collectAfterCrash() {
-	require.NoError(f.t, f.collector.ResolveIntents(f.t.Context(), time.Now().Add(catalog.IntentLifetime+time.Minute)))
+	require.NoError(f.t, f.collector.ExpireAttachments(f.t.Context(), time.Now().Add(catalog.IntentLifetime+time.Minute)))
 	for range 2 {
 		require.NoError(f.t, f.collector.CollectGarbage(f.t.Context(), 0))
 	}
 }
 
-// requireExactBlobs reads every object, and every part by completing its upload. It requires that the
+// requireExactBlobs reads every version, and every part by completing its upload. It requires that the
 // directory has had no other file.
 func (f *fixture) requireExactBlobs() {
 	ctx, fileCount := f.t.Context(), len(f.listFiles())
-	objects, err := f.first.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: f.bucket})
-	require.NoError(f.t, err)
-	for _, object := range objects.Contents {
-		digest := md5.Sum([]byte(f.readObject(*object.Key)))
-		require.Contains(f.t, []string{fmt.Sprintf(`"%x"`, digest), fmt.Sprintf(`"%x-1"`, md5.Sum(digest[:]))}, *object.ETag)
+	var expectedCount int
+	for _, version := range f.listVersions(1000) {
+		if !version.isDeleteMarker {
+			digest := md5.Sum([]byte(f.readVersion(version.key, version.id)))
+			require.Contains(f.t, []string{fmt.Sprintf(`"%x"`, digest), fmt.Sprintf(`"%x-1"`, md5.Sum(digest[:]))}, version.etag)
+			expectedCount++
+		}
 	}
-	expectedCount := len(objects.Contents)
 	uploads, err := f.first.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})
 	require.NoError(f.t, err)
-	require.False(f.t, *objects.IsTruncated || *uploads.IsTruncated)
+	require.False(f.t, *uploads.IsTruncated)
 	for _, upload := range uploads.Uploads {
 		listed, err := f.first.ListParts(ctx, &s3.ListPartsInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId})
 		require.NoError(f.t, err)
@@ -69,7 +71,7 @@ func (f *fixture) completeSinglePart(ctx context.Context, gateway *s3.Client, ke
 func (f *fixture) runRandomOperation(ctx context.Context, gateway *s3.Client) (err error) {
 	const keyCount = 16
 	key, body := fmt.Sprint(rand.IntN(keyCount)), strings.Repeat(fmt.Sprint(rand.Int()), rand.IntN(1000))
-	switch rand.IntN(6) {
+	switch rand.IntN(8) {
 	case 0:
 		_, err = gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: &key})
 	case 1:
@@ -80,8 +82,22 @@ func (f *fixture) runRandomOperation(ctx context.Context, gateway *s3.Client) (e
 		input := f.newPutInput(key, body)
 		input.IfNoneMatch = new("*")
 		_, err = gateway.PutObject(ctx, input)
+	case 4:
+		err = f.deleteRandomVersion(ctx, gateway, key)
+	case 5:
+		status := []types.BucketVersioningStatus{types.BucketVersioningStatusEnabled, types.BucketVersioningStatusSuspended}[rand.IntN(2)]
+		_, err = gateway.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{Bucket: f.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: status}})
 	default:
 		_, err = gateway.PutObject(ctx, f.newPutInput(key, body))
+	}
+	return err
+}
+
+func (f *fixture) deleteRandomVersion(ctx context.Context, gateway *s3.Client, prefix string) error {
+	listed, err := gateway.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: f.bucket, Prefix: &prefix})
+	if err == nil && len(listed.Versions) > 0 {
+		version := listed.Versions[rand.IntN(len(listed.Versions))]
+		_, err = gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: version.Key, VersionId: version.VersionId})
 	}
 	return err
 }
@@ -142,53 +158,80 @@ func TestCrashAtEveryCallOfPutLeaksNoBlob(t *testing.T) {
 		f.collectAfterCrash()
 		if f.requireExactBlobs(); !isReached.Load() {
 			require.NoError(t, err)
-			require.Greater(t, callIndex, int64(3))
+			require.Greater(t, callIndex, int64(2))
 			return
 		}
 	}
 }
 
 func TestCrashAtEveryCallOfBucketDeletionLeaksNoPart(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startInterruptibleGateway()
 	for callIndex, hasCrashed := int64(0), true; hasCrashed; callIndex++ {
-		f := newFixture(t)
+		f.createBucket(false)
 		f.uploadParts("key", "part")
-		gateway, input := f.startInterruptibleGateway(), &s3.DeleteBucketInput{Bucket: f.bucket}
+		input := &s3.DeleteBucketInput{Bucket: f.bucket}
 		isReached := gateway.interruptAt(callIndex, true, func() {})
 		_, err := gateway.DeleteBucket(t.Context(), input)
 		hasCrashed = isReached.Load()
-		require.Equal(t, hasCrashed, err != nil)
+		require.True(t, err == nil || hasCrashed, "%v", err)
 		require.Contains(t, []string{"", "NoSuchBucket"}, getErrorCode(f.first.DeleteBucket(t.Context(), input)))
 		f.collectAfterCrash()
 		require.Empty(t, f.listFiles(), "call %d", callIndex)
 	}
 }
 
-// The bucket is deleted just before the write of a record, whose gateway then crashes.
-func TestCrashedWriteIntoDeletedBucketLeaksNoBlob(t *testing.T) {
-	for _, operation := range []uploadOperation{putOperation, replacePartOperation} {
-		f := newFixture(t)
-		input := f.uploadParts("key", "part")
-		var hasCrashed atomic.Bool
-		writer := f.startGateway(interceptedMetadata{
-			beforeCall: func() error { return map[bool]error{true: client.ErrUnavailable}[hasCrashed.Load()] },
-			beforePut: func(request *client.PutRequest) {
-				if hasCrashed.Store(request.EnqueuePrevious); request.EnqueuePrevious {
-					assert.Empty(t, getErrorCode(f.first.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: f.bucket})))
-				}
-			},
-		})
-		require.Equal(t, unknownOutcome, operation.call(t.Context(), writer, *input))
-		require.Len(t, f.listBlobs(), 1)
-		f.collectAfterCrash()
-		require.Empty(t, f.listFiles())
+// No clock and no delay matters: the write and the collector both need the intent, and only one of them gets it.
+func TestWriteFailsOnceTheCollectorHasTakenItsBlob(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startInterruptibleGateway()
+	for _, operation := range []uploadOperation{putOperation, replacePartOperation, completeOperation} {
+		var codes []string
+		for callIndex := int64(0); ; callIndex++ {
+			input := f.uploadParts("key", "uploaded")
+			isReached := gateway.interruptAt(callIndex, false, f.collectAfterCrash)
+			codes = append(codes, operation.call(t.Context(), gateway.Client, *input))
+			f.collectAfterCrash()
+			if f.requireExactBlobs(); !isReached.Load() {
+				break
+			}
+		}
+		require.Subset(t, []string{"", "RequestTimeout"}, codes, operation.name)
+		require.Equal(t, operation.name != completeOperation.name, slices.Contains(codes, "RequestTimeout"), "only a completion can start again")
 	}
+}
+
+func TestCollectorKeepsBlobOfWriteWithUnknownOutcome(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startGateway(interceptedMetadata{afterCall: func(request any, err error) error {
+		if _, isPut := request.(client.PutRequest); isPut {
+			return client.ErrUnavailable
+		}
+		return err
+	}})
+	require.Equal(t, unknownOutcome, getErrorCode(gateway.PutObject(t.Context(), f.newPutInput("key", "body"))))
+	f.collectAfterCrash()
+	require.Equal(t, "body", f.readObject("key"))
+}
+
+func TestRepeatedChangesOfABucketDoNotKeepTheBlobOfACrashedPut(t *testing.T) {
+	f := newFixture(t)
+	gateway := f.startInterruptibleGateway()
+	gateway.interruptAt(3, true, func() {})
+	require.Equal(t, unknownOutcome, getErrorCode(gateway.PutObject(t.Context(), f.newPutInput("key", "body"))))
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	require.Len(t, f.listBlobs(), 1)
+	expiresAt := time.Now().Add(catalog.IntentLifetime)
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	require.NoError(t, f.collector.ExpireAttachments(t.Context(), expiresAt))
+	require.Empty(t, f.listBlobs())
 }
 
 func TestCollectorKeepsBlobOfRunningPut(t *testing.T) {
 	f := newFixture(t)
-	f.first = f.startGateway(interceptedMetadata{beforePut: func(*client.PutRequest) {
-		assert.NoError(t, errors.Join(f.collector.ResolveIntents(t.Context(), time.Now()), f.collector.CollectGarbage(t.Context(), 0)))
-	}})
+	f.first = f.startGateway(runBefore(func(client.PutRequest) {
+		assert.NoError(t, errors.Join(f.collector.ExpireAttachments(t.Context(), time.Now()), f.collector.CollectGarbage(t.Context(), 0)))
+	}))
 	f.putObject("key", "body")
 	require.Equal(t, "body", f.readObject("key"))
 }
@@ -227,24 +270,6 @@ func TestInvalidEntryDoesNotStopCollector(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, invalid.Entries, 1)
 	require.NoError(t, zephyr.AckGarbage(ctx, client.AckGarbageRequest{Entries: invalid.Entries}))
-}
-
-func TestInvalidIntentDoesNotStopCollector(t *testing.T) {
-	const namespace, invalidKey = "_s3gateway_intents", "!" // The key sorts before every blob ID.
-	f, ctx := newFixture(t), t.Context()
-	zephyr := f.dialZephyr()
-	for key, target := range map[string]string{invalidKey: "invalid", "!valid": "deleted_AAAAAAAAAAAA"} {
-		_, err := zephyr.Put(ctx, client.PutRequest{
-			Bucket: namespace, Key: key, Location: make([]byte, 16), UserMetadata: map[string]string{"namespace": target, "key": "key"},
-		})
-		require.NoError(t, err)
-	}
-	err := f.collector.ResolveIntents(ctx, time.Now().Add(catalog.IntentLifetime+time.Minute))
-	require.ErrorContains(t, err, `"invalid"`)
-	_, err = zephyr.Delete(ctx, client.DeleteRequest{Bucket: namespace, Key: invalidKey})
-	require.NoError(t, err)
-	_, err = zephyr.Get(ctx, client.GetRequest{Bucket: namespace, Key: "!valid"})
-	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
 // skewedMetadata lists garbage as a cluster whose clocks have jumped far ahead.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -17,30 +18,35 @@ import (
 
 const moduleDirectory = "../.."
 
-func buildGateway(t *testing.T) (binary string) {
-	binary = filepath.Join(t.TempDir(), "s3gateway")
-	output, err := exec.Command("go", "build", "-C", moduleDirectory, "-o", binary, ".").CombinedOutput()
+var buildGatewayOnce = sync.OnceValues(func() ([]byte, error) {
+	return exec.Command("go", "build", "-C", moduleDirectory, "-o", filepath.Dir(zephyrBinary), ".").CombinedOutput()
+})
+
+func buildGateway(t testing.TB) (binary string) {
+	output, err := buildGatewayOnce()
 	require.NoError(t, err, "%s", output)
-	return binary
+	return filepath.Join(filepath.Dir(zephyrBinary), "s3gateway")
 }
 
 // gatewayProcess is the command, with a client of its own.
 type gatewayProcess struct {
 	*exec.Cmd
-	t      *testing.T
+	t      testing.TB
 	lines  *bufio.Scanner
 	client *s3.Client
 }
 
 func (f *fixture) startProcess(binary string, arguments ...string) *gatewayProcess {
-	p := &gatewayProcess{t: f.t}
-	arguments = append(arguments, "--endpoint", f.endpoint, "--dir", f.directory, "--listen", "127.0.0.1:0", "--retention", "0")
-	p.Cmd = exec.CommandContext(f.t.Context(), binary, arguments...)
+	return startProcess(f.t, binary, append(arguments, "--endpoint", f.endpoint, "--dir", f.directory, "--retention", "0")...)
+}
+
+func startProcess(t testing.TB, binary string, arguments ...string) *gatewayProcess {
+	p := &gatewayProcess{t: t, Cmd: exec.CommandContext(t.Context(), binary, append(arguments, "--listen", "127.0.0.1:0")...)}
 	p.Env = append(os.Environ(), "S3GATEWAY_ACCESS_KEY="+accessKey, "S3GATEWAY_SECRET_KEY="+secretKey)
 	output, err := p.StdoutPipe()
-	require.NoError(f.t, err)
+	require.NoError(t, err)
 	p.Stderr, p.lines = p.Stdout, bufio.NewScanner(output)
-	require.NoError(f.t, p.Start())
+	require.NoError(t, p.Start())
 	p.client = newClient(p.readAfter("ready: "), credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""))
 	return p
 }

@@ -3,24 +3,19 @@ package gateway_test
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
-
-	"github.com/zephyrline/zephyr/client"
-	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
 // uploadModel is the sequential specification of one key and its upload, whose only part is "uploaded".
 type uploadModel struct {
-	hasEnded, isPartReplaced bool
+	hasEnded, isCompleted, isPartReplaced bool
 	// object is empty for a missing key.
 	object string
 }
@@ -38,6 +33,8 @@ func newCompleteOperation(name string, ifNoneMatch *string) uploadOperation {
 		return getErrorCode(gateway.CompleteMultipartUpload(ctx, &input))
 	}, func(model *uploadModel) string {
 		switch {
+		case model.isCompleted:
+			return ""
 		case model.hasEnded:
 			return "NoSuchUpload"
 		case model.isPartReplaced:
@@ -45,7 +42,7 @@ func newCompleteOperation(name string, ifNoneMatch *string) uploadOperation {
 		case ifNoneMatch != nil && model.object != "":
 			return "PreconditionFailed"
 		}
-		model.hasEnded, model.object = true, "uploaded"
+		model.hasEnded, model.isCompleted, model.object = true, true, "uploaded"
 		return ""
 	}}
 }
@@ -129,37 +126,6 @@ func (f *fixture) requireLinearizable(input *s3.CompleteMultipartUploadInput, ca
 	require.Empty(f.t, getErrorCode(f.second.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: input.Key})))
 }
 
-// interruptibleGateway runs a function before a chosen metadata call.
-type interruptibleGateway struct {
-	*s3.Client
-	beforeCall atomic.Pointer[func() error]
-}
-
-func (f *fixture) startInterruptibleGateway() *interruptibleGateway {
-	gateway := &interruptibleGateway{}
-	gateway.beforeCall.Store(new(func() error { return nil }))
-	gateway.Client = f.startGateway(interceptedMetadata{beforeCall: func() error { return (*gateway.beforeCall.Load())() }})
-	return gateway
-}
-
-// interruptAt runs interrupt before the call with callIndex, counted from now. With isCrash, that
-// call and all later ones fail. The result becomes true once the call is reached.
-func (g *interruptibleGateway) interruptAt(callIndex int64, isCrash bool, interrupt func()) *atomic.Bool {
-	var callCount atomic.Int64
-	var isReached atomic.Bool
-	g.beforeCall.Store(new(func() error {
-		if callCount.Add(1)-1 == callIndex {
-			interrupt()
-			isReached.Store(true)
-		}
-		if isCrash && isReached.Load() {
-			return client.ErrUnavailable
-		}
-		return nil
-	}))
-	return &isReached
-}
-
 // Each operation is interrupted before each of its metadata calls by each other operation, and then
 // continues or crashes.
 func TestEveryInterleavingOfUploadOperationsIsLinearizable(t *testing.T) {
@@ -186,7 +152,7 @@ func (f *fixture) testInterleavings(gateway *interruptibleGateway, outer, inner 
 		isReached := gateway.interruptAt(callIndex, isCrash, func() { innerCodes <- inner.call(f.t.Context(), f.first, *input) })
 		outerCall := uploadCall{outer, outer.call(f.t.Context(), gateway.Client, *input)}
 		if !isReached.Load() {
-			require.Greater(f.t, callIndex, int64(3))
+			require.Greater(f.t, callIndex, int64(2))
 			f.requireLinearizable(input, outerCall)
 			return
 		}
@@ -212,119 +178,37 @@ func TestConcurrentUploadOperationsAreLinearizable(t *testing.T) {
 	}
 }
 
-// crashCompletion completes an upload of key through a gateway that crashes after its claim or, with
-// isObjectWritten, after the write of the object. The stored claim is backdated by claimAge.
-func (f *fixture) crashCompletion(key string, isObjectWritten bool, claimAge time.Duration) *s3.CompleteMultipartUploadInput {
-	input := f.uploadParts(key, "uploaded")
-	var hasCrashed atomic.Bool
-	gateway := f.startGateway(interceptedMetadata{
-		beforeCall: func() error { return map[bool]error{true: client.ErrUnavailable}[hasCrashed.Load()] },
-		beforePut: func(request *client.PutRequest) {
-			state := request.UserMetadata[":state"]
-			isClaim := strings.Contains(state, `"claim"`)
-			if isClaim && claimAge > 0 {
-				// Zephyr would have forgotten the request ID of a claim of this age.
-				state = strings.Replace(state, `"request_id":"`, `"request_id":"forgotten-`, 1)
-				request.UserMetadata[":state"] = regexp.MustCompile(`"first_sent_at":"[^"]+"`).
-					ReplaceAllString(state, fmt.Sprintf(`"first_sent_at":%q`, time.Now().Add(-claimAge).Format(time.RFC3339)))
-			}
-			hasCrashed.Store(request.Key == key || isClaim && !isObjectWritten)
-		},
-	})
-	require.Equal(f.t, unknownOutcome, completeOperation.call(f.t.Context(), gateway, *input))
-	return input
-}
-
-func TestRecoveryDoesNotRepeatWriteOfObject(t *testing.T) {
+func TestRepeatedCompletionReturnsTheFirstResultAndChangesNothing(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	for _, claimAge := range []time.Duration{0, time.Hour} {
-		input := f.crashCompletion(fmt.Sprint("overwritten", claimAge), true, claimAge)
-		require.Equal(t, "uploaded", f.readObject(*input.Key))
-		f.putObject(*input.Key, "later")
-		require.Equal(t, "NoSuchUpload", completeOperation.call(ctx, f.first, *input))
-		require.Equal(t, "later", f.readObject(*input.Key))
-	}
-	input := f.crashCompletion("deleted", true, 0)
-	require.Empty(t, getErrorCode(f.first.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: input.Key})))
-	require.Equal(t, "NoSuchUpload", completeOperation.call(ctx, f.first, *input))
-	require.Equal(t, "NoSuchKey", getErrorCode(f.first.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: input.Key})))
-}
-
-func TestOldClaimIsResolvedByObject(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	written := f.crashCompletion("written", true, time.Hour)
-	expired := f.crashCompletion("expired", false, time.Hour)
-	// Zephyr refuses this write, but a store with another clock might still accept it.
-	unresolved := f.crashCompletion("unresolved", false, time.Minute)
-
-	f.collectAfterCrash()
-	listed, err := f.first.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	input := f.uploadWithChecksums(types.ChecksumAlgorithmSha256, "")
+	first, err := f.first.CompleteMultipartUpload(ctx, &input)
 	require.NoError(t, err)
-	require.Len(t, listed.Uploads, 2)
+	f.putObject("key", "later")
+	repeated, err := f.second.CompleteMultipartUpload(ctx, &input)
+	require.NoError(t, err)
+	require.Equal(t, []*string{first.ETag, first.VersionId, first.ChecksumSHA256}, []*string{repeated.ETag, repeated.VersionId, repeated.ChecksumSHA256})
+	require.Equal(t, "later", f.readObject("key"))
+	require.Len(t, f.listVersions(1000), 3)
 
-	require.Equal(t, "NoSuchUpload", abortOperation.call(ctx, f.first, *written))
-	require.Equal(t, unknownOutcome, abortOperation.call(ctx, f.first, *unresolved))
-	require.Empty(t, completeOperation.call(ctx, f.first, *expired))
-	require.Equal(t, "uploaded", f.readObject("written"))
-	require.Equal(t, "uploaded", f.readObject("expired"))
-}
-
-// A part is visible before its UploadPart call has advanced the upload's version. A completion that
-// is refused because of it must also stop the completions that have already compared the parts.
-func TestRefusalForReplacedPartHoldsForOtherCompletions(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	completer := f.startInterruptibleGateway()
-	uploader := f.startGateway(interceptedMetadata{afterPut: func(request client.PutRequest, err error) error {
-		if strings.HasSuffix(request.Bucket, "_parts") {
-			return client.ErrUnavailable
-		}
-		return err
-	}})
-	for callIndex := int64(0); ; callIndex++ {
-		input := f.uploadParts(fmt.Sprint(callIndex), "uploaded")
-		innerCalls := make(chan uploadCall, 2)
-		isReached := completer.interruptAt(callIndex, false, func() {
-			innerCalls <- uploadCall{replacePartOperation, replacePartOperation.call(ctx, uploader, *input)}
-			innerCalls <- uploadCall{completeOperation, completeOperation.call(ctx, f.first, *input)}
-		})
-		outerCall := uploadCall{completeOperation, completeOperation.call(ctx, completer.Client, *input)}
-		if !isReached.Load() {
-			require.Positive(t, callIndex)
-			return
-		}
-		f.requireLinearizable(input, outerCall, <-innerCalls, <-innerCalls)
-	}
-}
-
-func TestClaimedUploadIsListedAndAbortedWhilePutsAreRefused(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	metadata := interceptedMetadata{putErr: client.ErrResourceExhausted}
-	gateway := f.startGateway(metadata)
-	for _, claimAge := range []time.Duration{0, time.Hour} {
-		written, claimed := f.crashCompletion("written", true, claimAge), f.crashCompletion("claimed", false, claimAge)
-		require.Equal(t, "NoSuchUpload", abortOperation.call(ctx, gateway, *written))
-		require.Equal(t, "uploaded", f.readObject("written"))
-
-		listed, err := gateway.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})
-		require.NoError(t, err)
-		require.Len(t, listed.Uploads, 1)
-		err = f.openCatalog(metadata).ResolveIntents(ctx, time.Now().Add(2*catalog.IntentLifetime))
-		require.ErrorIs(t, err, client.ErrResourceExhausted, "the blob must outlast its claim")
-
-		require.Empty(t, abortOperation.call(ctx, gateway, *claimed))
-		require.Equal(t, "NoSuchUpload", completeOperation.call(ctx, f.first, *claimed))
-		require.Equal(t, []string{"written"}, f.listV2("", "", 1000))
-	}
+	other := input
+	other.MultipartUpload = &types.CompletedMultipartUpload{Parts: input.MultipartUpload.Parts[:1]}
+	require.Equal(t, "NoSuchUpload", completeOperation.call(ctx, f.first, other))
 	f.collectAfterCrash()
-	require.Len(t, f.listBlobs(), 1)
+	require.Equal(t, "NoSuchUpload", completeOperation.call(ctx, f.first, input), "the result has expired")
 }
 
-func TestAbortWithoutPutsIsLinearizableWithACompletion(t *testing.T) {
-	f := newFixture(t)
-	gateway, abort := f.startGateway(interceptedMetadata{putErr: client.ErrResourceExhausted}), abortOperation
-	abort.call = func(ctx context.Context, _ *s3.Client, input s3.CompleteMultipartUploadInput) string {
-		return abortOperation.call(ctx, gateway, input)
-	}
-	f.testInterleavings(f.startInterruptibleGateway(), completeOperation, abort, false)
+// A store at its disk reserve refuses puts, and only deletions and the collector free its space.
+func TestUploadsAreListedAndBytesAreFreedWhilePutsAreRefused(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.putObject("key", "body")
+	input, metadata := f.uploadParts("key", "uploaded"), interceptedMetadata{beforeCall: refusePuts}
+	f.first, f.collector = f.startGateway(metadata), f.openCatalog(metadata)
+	require.Equal(t, "SlowDown", completeOperation.call(ctx, f.first, *input))
+	ids, _ := f.listUploads(s3.ListMultipartUploadsInput{}, func(types.MultipartUpload) {})
+	require.Len(t, ids, 1)
+	require.Empty(t, getErrorCode(f.first.ListParts(ctx, &s3.ListPartsInput{Bucket: f.bucket, Key: input.Key, UploadId: input.UploadId})))
+	require.Empty(t, abortOperation.call(ctx, f.first, *input))
+	f.deleteObject("key")
 	require.Empty(t, f.listBlobs())
 }

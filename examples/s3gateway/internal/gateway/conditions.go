@@ -2,74 +2,89 @@ package gateway
 
 import (
 	"context"
-	"encoding/xml"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3err"
 
-	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
 // etagListElement matches a quoted ETag, which may contain commas, or an unquoted one.
 var etagListElement = regexp.MustCompile(`(?:W/)?"[^"]*"|[^,\s]+`)
 
-// restoreETagList returns the header headerName as the client has sent it, if trimmed may be a list. versitygw
-// has removed the outer quotes from trimmed, so a comma in an ETag looks like a separator there.
-func restoreETagList(ctx context.Context, headerName string, trimmed *string) *string {
-	if trimmed == nil || !strings.Contains(*trimmed, ",") {
-		return trimmed
-	}
-	return new(string(ctx.(*fasthttp.RequestCtx).Request.Header.Peek(headerName)))
-}
+// anyETag is the element * of an etagList.
+const anyETag = `"*"`
 
-// resolveETagList returns the ETag of record if header lists it, and otherwise header, which versitygw
-// compares as a whole. If-None-Match also matches a weak ETag. record is nil for a missing key.
-func resolveETagList(header *string, record *client.Object, matchesWeak bool) *string {
-	if header == nil || record == nil {
-		return header
+// etagList has the elements of a header with their quotes. It is nil for a missing header, and never empty otherwise.
+type etagList []string
+
+// parseETagList takes matchesWeak for If-None-Match.
+func parseETagList(header string, matchesWeak bool) (list etagList) {
+	if header == "" {
+		return nil
 	}
-	etag := strings.Trim(string(record.Checksum), `"`)
-	for _, element := range etagListElement.FindAllString(*header, -1) {
+	for _, element := range etagListElement.FindAllString(header, -1) {
 		if matchesWeak {
 			element = strings.TrimPrefix(element, "W/")
 		}
-		if strings.Trim(element, `"`) == etag {
-			return &etag
-		}
+		list = append(list, `"`+strings.Trim(element, `"`)+`"`)
 	}
-	return header
+	if list == nil {
+		return etagList{`""`} // No object has it.
+	}
+	return list
 }
 
-func resolveETagLists(conditions backend.PreConditions, record *client.Object) backend.PreConditions {
-	conditions.IfMatch = resolveETagList(conditions.IfMatch, record, false)
-	conditions.IfNoneMatch = resolveETagList(conditions.IfNoneMatch, record, true)
-	return conditions
+// resolve returns a single value that versitygw evaluates for object as the list requires.
+func (l etagList) resolve(object *catalog.Object) *string {
+	switch {
+	case l == nil:
+		return nil
+	case slices.Contains(l, anyETag), slices.Contains(l, object.GetETag()):
+		return new(strings.Trim(object.GetETag(), `"`))
+	}
+	return new("other")
 }
 
-// validateDeleteBody refuses an unknown or repeated element of an Object. versitygw ignores it, and would
-// delete the object without a condition that is misspelled.
-func validateDeleteBody(body []byte) error {
-	var document struct {
-		Objects []struct {
-			Elements []struct{ XMLName xml.Name } `xml:",any"`
-		} `xml:"Object"`
+// etagConditions are the headers If-Match and If-None-Match, or those of a copy's source.
+type etagConditions struct{ ifMatch, ifNoneMatch etagList }
+
+func readETagConditions(ctx context.Context, headerPrefix string) etagConditions {
+	header := &getRequest(ctx).Request.Header
+	return etagConditions{
+		parseETagList(string(header.Peek(headerPrefix+fasthttp.HeaderIfMatch)), false),
+		parseETagList(string(header.Peek(headerPrefix+fasthttp.HeaderIfNoneMatch)), true),
 	}
-	if xml.Unmarshal(body, &document) != nil {
-		return s3err.GetAPIError(s3err.ErrMalformedXML)
+}
+
+// takeETagConditions hides the headers from versitygw, which knows no lists, and refuses some conditions before it
+// calls the backend. It must follow the signature check, which covers them.
+func takeETagConditions(ctx context.Context) {
+	getAdmission(ctx).conditions = readETagConditions(ctx, "")
+	header := &getRequest(ctx).Request.Header
+	header.Del(fasthttp.HeaderIfMatch)
+	header.Del(fasthttp.HeaderIfNoneMatch)
+}
+
+func (c etagConditions) resolve(object *catalog.Object, ifModifiedSince, ifUnmodifiedSince *time.Time) backend.PreConditions {
+	return backend.PreConditions{
+		IfMatch: c.ifMatch.resolve(object), IfNoneMatch: c.ifNoneMatch.resolve(object), IfModSince: ifModifiedSince, IfUnmodeSince: ifUnmodifiedSince,
 	}
-	for _, object := range document.Objects {
-		unusedNames := []string{"Key", "VersionId", "ETag", "LastModifiedTime", "Size"}
-		for _, element := range object.Elements {
-			index := slices.Index(unusedNames, element.XMLName.Local)
-			if index < 0 {
-				return newNotImplementedError("DeleteObjects does not support the unknown or repeated element %q", element.XMLName.Local)
-			}
-			unusedNames = slices.Delete(unusedNames, index, index+1)
-		}
+}
+
+// getWriteCondition returns the request's condition on the object that it replaces.
+func getWriteCondition(ctx context.Context) catalog.Condition {
+	headers := getAdmission(ctx).conditions
+	condition := catalog.Condition{IfExists: headers.ifMatch != nil, IfAbsent: slices.Contains(headers.ifNoneMatch, anyETag)}
+	if !slices.Contains(headers.ifMatch, anyETag) {
+		condition.ETags = headers.ifMatch
 	}
-	return nil
+	if !condition.IfAbsent {
+		condition.ExcludedETags = headers.ifNoneMatch
+	}
+	return condition
 }

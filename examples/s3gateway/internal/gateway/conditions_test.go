@@ -9,6 +9,7 @@ import (
 
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -64,8 +65,29 @@ func TestETagListsAreSplitAtCommasOutsideQuotes(t *testing.T) {
 		putInput := f.newPutInput(*key, "body")
 		putInput.IfMatch = header
 		requireCode(isMatch, "PreconditionFailed", getErrorCode(f.first.PutObject(ctx, putInput)))
+		putInput = f.newPutInput(*key, "body")
+		putInput.IfNoneMatch = header
+		requireCode(!isMatch, "PreconditionFailed", getErrorCode(f.first.PutObject(ctx, putInput)))
 		requireCode(isMatch, "PreconditionFailed", getErrorCode(f.first.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: header})))
 	}
+}
+
+func TestConditionOfADeleteAppliesToItsVersionAndFailsOnADeleteMarker(t *testing.T) {
+	f, ctx, key := newFixture(t), t.Context(), new("key")
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	oldETag, oldID := f.putObject(*key, "old"), f.headObject(*key, nil).VersionId
+	newETag := f.putObject(*key, "new")
+	require.Equal(t, "PreconditionFailed", getErrorCode(f.first.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, VersionId: oldID, IfMatch: newETag})))
+	output, err := f.first.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{Quiet: new(true), Objects: []types.ObjectIdentifier{
+		{Key: key, Size: new(int64(4))},
+		{Key: key, VersionId: oldID, ETag: oldETag},
+		{Key: key, ETag: newETag, Size: new(int64(3)), LastModifiedTime: f.headObject(*key, nil).LastModified},
+	}}})
+	require.NoError(t, err)
+	require.Empty(t, output.Deleted)
+	require.Len(t, output.Errors, 1)
+	require.Equal(t, "PreconditionFailed", getErrorCode(f.first.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: new("*")})))
+	require.Equal(t, "key=- key=new", f.readHistory())
 }
 
 func TestDeleteObjectsRefusesUnknownAndRepeatedConditions(t *testing.T) {

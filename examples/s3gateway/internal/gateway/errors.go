@@ -20,7 +20,12 @@ var s3Codes = []struct {
 	{catalog.ErrBucketExists, s3err.ErrBucketAlreadyOwnedByYou},
 	{catalog.ErrBucketNotEmpty, s3err.ErrBucketNotEmpty},
 	{catalog.ErrNoSuchUpload, s3err.ErrNoSuchUpload},
-	{catalog.ErrPartReplaced, s3err.ErrInvalidPart},
+	{catalog.ErrNoSuchVersion, s3err.ErrNoSuchVersion},
+	{catalog.ErrKeyExists, s3err.ErrPreconditionFailed},
+	{catalog.ErrMismatch, s3err.ErrPreconditionFailed},
+	{catalog.ErrLocked, s3err.ErrObjectLocked},
+	{catalog.ErrLockDisabled, s3err.ErrMissingObjectLockConfiguration},
+	{catalog.ErrLockNeedsVersioning, s3err.ErrObjectLockConfigurationNotAllowed},
 	{client.ErrNotFound, s3err.ErrNoSuchKey},
 	{client.ErrResourceExhausted, s3err.ErrSlowDown},
 }
@@ -40,7 +45,13 @@ func translateError(err *error) {
 	var failure *client.Error
 	if s3Error, isS3Error := errors.AsType[s3err.S3Error](*err); isS3Error {
 		*err = s3Error
-	} else if errors.Is(*err, client.ErrInvalidArgument) {
+	} else if marker, isMarker := errors.AsType[*catalog.DeleteMarkerError](*err); isMarker && marker.IsNamed {
+		*err = s3err.GetAPIError(s3err.ErrMethodNotAllowed)
+	} else if isMarker {
+		*err = s3err.GetAPIError(s3err.ErrNoSuchKey)
+	} else if errors.Is(*err, catalog.ErrIntentExpired) {
+		*err = s3err.APIError{Code: "RequestTimeout", Description: (*err).Error(), HTTPStatusCode: http.StatusBadRequest}
+	} else if errors.Is(*err, client.ErrInvalidArgument) || errors.Is(*err, catalog.ErrInvalidVersionID) {
 		*err = newInvalidArgumentError((*err).Error())
 	} else if errors.As(*err, &failure) {
 		slog.Warn("a metadata call failed", "error", *err)
@@ -57,12 +68,4 @@ func newNotImplementedError(format string, arguments ...any) error {
 	err := s3err.GetAPIError(s3err.ErrNotImplemented)
 	err.Description = fmt.Sprintf(format, arguments...)
 	return err
-}
-
-// rejectVersionID accepts only "null", the version of every object in an unversioned bucket.
-func rejectVersionID(id *string) error {
-	if id != nil && *id != "" && *id != "null" {
-		return newNotImplementedError("version ID %q is not supported: buckets are not versioned", *id)
-	}
-	return nil
 }

@@ -3,14 +3,13 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -31,15 +30,26 @@ func (f *fixture) requireStaleDirectory() {
 	require.ErrorIs(f.t, err, catalog.ErrStaleDirectory)
 }
 
+func (f *fixture) putThroughCatalog(objects *catalog.Catalog, key string) error {
+	content := catalog.NewStreamContent(strings.NewReader("body"), func() catalog.Checksum { return catalog.Checksum{} })
+	_, _, err := objects.PutObject(f.t.Context(), *f.bucket, catalog.Write{Key: key, Content: content})
+	return err
+}
+
+// putAndAdvance does what a gateway has done a second after a PUT.
+func (f *fixture) putAndAdvance(objects *catalog.Catalog, key string) {
+	assert.NoError(f.t, errors.Join(f.putThroughCatalog(objects, key), objects.SyncGeneration(f.t.Context())))
+}
+
 func TestStaleCopyOfDirectoryIsRefusedUntilItIsAdopted(t *testing.T) {
 	ctx := t.Context()
 	f := &fixture{t: t, endpoint: startPrivateCluster(t), directory: t.TempDir(), bucket: new("clips")}
 	f.startGateways()
-	require.NoError(t, f.collector.CreateBucket(ctx, *f.bucket))
+	require.NoError(t, f.collector.CreateBucket(ctx, *f.bucket, catalog.Settings{}))
 	empty := f.copyDirectory()
-	f.putObject("before", "body")
+	f.putAndAdvance(f.collector, "before")
 	copied := f.copyDirectory()
-	f.putObject("after", "body")
+	f.putAndAdvance(f.collector, "after")
 	empty.requireStaleDirectory()
 	copied.requireStaleDirectory()
 
@@ -53,131 +63,89 @@ func TestStaleCopyOfDirectoryIsRefusedUntilItIsAdopted(t *testing.T) {
 	require.Equal(t, []string{"before"}, copied.listV2("", "", 1000))
 }
 
-func TestAdoptedCopyKeepsTheUploadOfAnUnappliedCompletion(t *testing.T) {
-	ctx := t.Context()
-	f := &fixture{t: t, endpoint: startPrivateCluster(t), directory: t.TempDir(), bucket: new("clips")}
-	f.startGateways()
-	require.NoError(t, f.collector.CreateBucket(ctx, *f.bucket))
-	unapplied, deleted := f.crashCompletion("unapplied", false, time.Hour), f.crashCompletion("deleted", true, time.Hour)
-	copied := f.copyDirectory()
-	var removedCount int
-	for item, err := range f.dialZephyr().ListAll(ctx, client.ListRequest{Bucket: "_s3gateway_intents"}) {
-		require.NoError(t, err)
-		if item.Object.UserMetadata["upload-id"] != "" {
-			require.NoError(t, os.Remove(filepath.Join(copied.directory, item.Object.Key[:2], item.Object.Key)))
-			removedCount++
-		}
-	}
-	require.Equal(t, 2, removedCount, "the blobs of both completions")
-	require.Empty(t, getErrorCode(f.first.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: deleted.Key})))
-
-	_, err := catalog.AdoptDirectory(ctx, f.dialZephyr(), copied.directory, catalog.Adoption{})
-	require.NoError(t, err)
-	copied.startGateways()
-	copied.listBlobs() // This empties the garbage queue.
-	require.Equal(t, "NoSuchUpload", completeOperation.call(ctx, copied.first, *deleted))
-	require.Empty(t, completeOperation.call(ctx, copied.first, *unapplied))
-	require.Equal(t, "uploaded", copied.readObject("unapplied"))
-}
-
-func TestRunningGatewayChangesNothingOnceItsDirectoryIsStale(t *testing.T) {
+func TestRunningGatewayChangesNothingOnceItHasFoundItsDirectoryStale(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.putObject("key", "replaced")
 	f.putObject("key", "old")
-	input := f.uploadParts("multipart", "part")
 	copied := f.copyDirectory()
 	copied.startGateways()
-	claimed := f.crashCompletion("claimed", false, time.Hour)
+	f.putAndAdvance(f.collector, "other")
 
-	require.Equal(t, "InternalError", getErrorCode(copied.first.PutObject(ctx, f.newPutInput("key", "new"))))
-	require.Equal(t, "InternalError", getErrorCode(copied.first.CompleteMultipartUpload(ctx, input)))
-	require.Equal(t, "old", f.readObject("key"))
-	// The copy lacks the blob of the claim, as if the object had been written, deleted and collected.
-	require.Equal(t, "InternalError", abortOperation.call(ctx, copied.first, *claimed))
-	require.Empty(t, completeOperation.call(ctx, f.first, *claimed))
 	require.ErrorIs(t, copied.collector.CollectGarbage(ctx, 0), catalog.ErrStaleDirectory)
+	require.ErrorIs(t, copied.collector.SyncGeneration(ctx), catalog.ErrStaleDirectory)
+	require.ErrorIs(t, f.putThroughCatalog(copied.collector, "key"), catalog.ErrStaleDirectory)
+	require.Equal(t, "old", f.readObject("key"))
 	f.collectAfterCrash()
 	f.requireExactBlobs()
 }
 
-// A store at its disk reserve refuses puts, and only the collector's acknowledgements free its space.
-func TestCollectorNeedsNoPut(t *testing.T) {
+func TestGatewayMakesEarlierCopiesStaleWhileItRunsAndWhenItStops(t *testing.T) {
 	f := newFixture(t)
-	f.putObject("key", "replaced")
-	f.putObject("key", "current")
-	collector := f.openCatalog(interceptedMetadata{beforePut: func(request *client.PutRequest) {
-		t.Errorf("the collector has put %s/%s", request.Bucket, request.Key)
-	}})
-	require.NoError(t, collector.CollectGarbage(t.Context(), 0))
-	f.requireExactBlobs()
-}
+	process := f.startProcess(buildGateway(t))
+	f.first = process.client
+	copied, zephyr := f.copyDirectory(), f.dialZephyr()
+	f.putObject("key", "body")
+	require.Eventually(t, func() bool {
+		return getErrorCode(zephyr.Get(t.Context(), client.GetRequest{Bucket: "_s3gateway_settings", Key: "generation"})) == ""
+	}, time.Minute, 10*time.Millisecond)
+	copied.requireStaleDirectory()
 
-// The marker that wins against a PUT's first attempt is older than its blob.
-func TestCopyWithMarkerOfConcurrentPutIsStale(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	hasMarker, canCommit, result := make(chan struct{}), make(chan struct{}), make(chan string, 1)
-	earlier := f.startGateway(interceptedMetadata{beforePut: func(request *client.PutRequest) {
-		if request.Key == "generation" {
-			close(hasMarker)
-			<-canCommit
-		}
-	}})
-	go func() { result <- getErrorCode(earlier.PutObject(ctx, f.newPutInput("earlier", "body"))) }()
-	<-hasMarker
-	copied := f.copyDirectory()
-	commitEarlier := sync.OnceFunc(func() { close(canCommit); assert.Empty(t, <-result) })
-	f.first = f.startGateway(interceptedMetadata{beforePut: func(request *client.PutRequest) {
-		if request.Key == "generation" {
-			commitEarlier()
-		}
-	}})
-	f.putObject("later", "body")
+	copied = f.copyDirectory()
+	f.putObject("key", "body")
+	require.NoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()))
 	copied.requireStaleDirectory()
 }
 
-func TestPutDoesNotShareAdvanceThatPrecedesItsBlob(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	hasMarker, canCommit, results := make(chan struct{}), make(chan struct{}), make(chan string, 2)
-	delayFirstAdvance := sync.OnceFunc(func() { close(hasMarker); <-canCommit })
-	gateway := f.startGateway(interceptedMetadata{beforePut: func(request *client.PutRequest) {
+// pauseAtAdvance returns a catalog that runs pause before it first replaces the generation.
+func (f *fixture) pauseAtAdvance(pause func()) *catalog.Catalog {
+	pause = sync.OnceFunc(pause)
+	return f.openCatalog(runBefore(func(request client.PutRequest) {
 		if request.Key == "generation" {
-			delayFirstAdvance()
+			pause()
 		}
-	}})
-	putObject := func(key string) { results <- getErrorCode(gateway.PutObject(ctx, f.newPutInput(key, "body"))) }
-	go putObject("earlier")
+	}))
+}
+
+// The marker that wins against the first attempt of an advance is older than the blob.
+func TestCopyWithMarkerOfConcurrentAdvanceIsStale(t *testing.T) {
+	f := newFixture(t)
+	hasMarker, canCommit := make(chan struct{}), make(chan struct{})
+	var earlier sync.WaitGroup
+	objects := f.pauseAtAdvance(func() { close(hasMarker); <-canCommit })
+	earlier.Go(func() { f.putAndAdvance(objects, "earlier") })
 	<-hasMarker
 	copied := f.copyDirectory()
-	go putObject("later")
-	require.Eventually(t, func() bool { return len(f.listFiles()) == 2 }, time.Minute, time.Millisecond)
-	time.Sleep(100 * time.Millisecond) // The later PUT fsyncs its blob, and could then join the running advance.
-	close(canCommit)
-	require.Empty(t, <-results+<-results)
+	f.putAndAdvance(f.pauseAtAdvance(func() { close(canCommit); earlier.Wait() }), "later")
 	copied.requireStaleDirectory()
 }
 
-func TestConcurrentPutsKeepTheirDirectoryCurrent(t *testing.T) {
-	const writerCount, putCount = 16, 10
-	f, ctx := newFixture(t), t.Context()
-	var buckets [4]*catalog.Bucket
-	for index := range buckets {
-		var err error
-		buckets[index], err = f.openCatalog(interceptedMetadata{}).GetBucket(ctx, *f.bucket)
-		require.NoError(t, err)
-	}
-	failures := make([]error, writerCount)
+func TestBlobThatIsStoredDuringAnAdvanceCausesAnother(t *testing.T) {
+	f := newFixture(t)
+	var objects *catalog.Catalog
+	var copied *fixture
+	objects = f.pauseAtAdvance(func() {
+		copied = f.copyDirectory()
+		assert.NoError(t, f.putThroughCatalog(objects, "later"))
+	})
+	f.putAndAdvance(objects, "earlier")
+	require.NoError(t, objects.SyncGeneration(t.Context()))
+	copied.requireStaleDirectory()
+}
+
+func TestConcurrentAdvancesKeepTheirDirectoryCurrent(t *testing.T) {
+	const gatewayCount, putCount = 4, 20
+	f := newFixture(t)
 	var writers sync.WaitGroup
-	for index := range writerCount {
+	for index := range gatewayCount {
+		objects := f.openCatalog(interceptedMetadata{})
 		writers.Go(func() {
 			for range putCount {
-				_, err := buckets[index%len(buckets)].PutObject(ctx, fmt.Sprint(index), catalog.Content{Body: strings.NewReader("body")}, nil)
-				failures[index] = errors.Join(failures[index], err)
+				f.putAndAdvance(objects, fmt.Sprint(index))
 			}
 		})
 	}
 	writers.Wait()
-	require.NoError(t, errors.Join(failures...))
-	f.putObject("last", "body")
+	f.putAndAdvance(f.collector, "last")
 	markers, err := filepath.Glob(filepath.Join(f.directory, "GENERATION.*"))
 	require.NoError(t, err)
 	require.Len(t, markers, 1)

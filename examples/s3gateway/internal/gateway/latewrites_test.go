@@ -3,9 +3,6 @@ package gateway_test
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -32,11 +29,7 @@ func TestCopyOntoItselfKeepsConcurrentWrite(t *testing.T) {
 	f := newFixture(t)
 	copyAroundWrite := func(write func(), sourceETag *string) string {
 		write = sync.OnceFunc(write)
-		gateway := f.startGateway(interceptedMetadata{afterGet: func(request client.GetRequest) {
-			if request.Key == "key" {
-				write()
-			}
-		}})
+		gateway := f.startGateway(runAfterGet("key", write))
 		return getErrorCode(gateway.CopyObject(t.Context(), &s3.CopyObjectInput{
 			Bucket: f.bucket, Key: new("key"), CopySource: new(*f.bucket + "/key"), CopySourceIfMatch: sourceETag,
 			MetadataDirective: types.MetadataDirectiveReplace, ContentType: new("video/mp4"),
@@ -56,37 +49,6 @@ func TestCopyOntoItselfKeepsConcurrentWrite(t *testing.T) {
 	f.requireMissingObject("key")
 }
 
-func TestOtherCallsNeverApplyFailedCompletion(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	overwritten, deleted := f.crashCompletion("overwritten", false, 0), f.crashCompletion("deleted", false, 0)
-	f.putObject("overwritten", "later")
-	f.putObject("deleted", "later")
-	f.deleteObject("deleted")
-
-	require.Empty(t, abortOperation.call(ctx, f.first, *overwritten))
-	require.Equal(t, "later", f.readObject("overwritten"))
-	require.Empty(t, getErrorCode(f.first.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})))
-	f.requireMissingObject("deleted")
-	require.Empty(t, completeOperation.call(ctx, f.first, *deleted))
-	require.Equal(t, "uploaded", f.readObject("deleted"))
-}
-
-// Zephyr has forgotten the result of the write, and the key is as it was before the claim.
-func TestUnacknowledgedCompletionEndsUploadAfterDeletionOfObject(t *testing.T) {
-	f := newFixture(t)
-	for _, claimAge := range []time.Duration{time.Minute, time.Hour} {
-		for _, isCollected := range []bool{false, true} {
-			input := f.crashCompletion(fmt.Sprint(claimAge, isCollected), true, claimAge)
-			f.deleteObject(*input.Key)
-			if isCollected {
-				require.NoError(t, f.collector.CollectGarbage(t.Context(), 0))
-			}
-			require.Equal(t, "NoSuchUpload", completeOperation.call(t.Context(), f.first, *input), *input.Key)
-			f.requireMissingObject(*input.Key)
-		}
-	}
-}
-
 // No leader accepts a write more than 30 s after its FirstSentAt, however long the gateway is delayed.
 func TestDeleteObjectsDatesAllWritesAtItsStart(t *testing.T) {
 	f := newFixture(t)
@@ -94,14 +56,21 @@ func TestDeleteObjectsDatesAllWritesAtItsStart(t *testing.T) {
 	for index := range 100 {
 		objects = append(objects, types.ObjectIdentifier{Key: new(fmt.Sprint(index))})
 	}
+	f.putObject("98", "body")
 	f.putObject("99", "body")
-	dates := make(chan time.Time, len(objects))
-	gateway := f.startGateway(interceptedMetadata{beforeDelete: func(request client.DeleteRequest) { dates <- request.FirstSentAt }})
+	dates, overwrite := make(chan time.Time, len(objects)), f.newInterleavedPut("99", "later")
+	gateway := f.startGateway(runBefore(func(operations []client.BatchOperation) {
+		overwrite() // This causes a second batch.
+		for _, operation := range operations {
+			dates <- operation.DeleteVersion.FirstSentAt
+		}
+	}))
 	output, err := gateway.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{Objects: objects}})
 	require.NoError(t, err)
 	require.Len(t, output.Deleted, len(objects))
 	f.requireMissingObject("99")
 	close(dates)
+	require.Len(t, dates, 3)
 	firstDate := <-dates
 	require.NotZero(t, firstDate)
 	for date := range dates {
@@ -109,98 +78,22 @@ func TestDeleteObjectsDatesAllWritesAtItsStart(t *testing.T) {
 	}
 }
 
-func TestUploadOfListedPartSucceeds(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	for _, ending := range []uploadOperation{abortOperation, completeOperation} {
-		input := f.uploadParts(ending.name, "uploaded")
-		uploader := f.startGateway(interceptedMetadata{afterPut: func(request client.PutRequest, putErr error) error {
-			if strings.HasSuffix(request.Bucket, "_parts") {
-				listed, err := f.first.ListParts(ctx, &s3.ListPartsInput{Bucket: f.bucket, Key: input.Key, UploadId: input.UploadId})
-				if assert.NoError(t, err) && assert.Equal(t, string(request.Checksum), *listed.Parts[0].ETag) {
-					input.MultipartUpload.Parts[0].ETag = listed.Parts[0].ETag
-					assert.Empty(t, ending.call(ctx, f.first, *input))
-				}
-			}
-			return putErr
-		}})
-		require.Empty(t, replacePartOperation.call(ctx, uploader, *input), ending.name)
-	}
-	require.Equal(t, "replaced", f.readObject("complete"))
-	require.Len(t, f.listBlobs(), 1)
-}
-
-// A leader that is cut off can commit a write at any later time, but not after a later write of the key.
-func TestCollectorKeepsBlobOfWriteThatWaitsInLog(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	uncommitted := make(chan client.PutRequest, 1)
-	writer := f.startGateway(interceptedMetadata{
-		beforePut: func(request *client.PutRequest) {
-			if request.Key == "key" {
-				request.Key = "key" // The original aliases a buffer of the S3 request.
-				uncommitted <- *request
-				request.IfVersion = new(uint64(1))
-			}
-		},
-		afterPut: func(request client.PutRequest, err error) error {
-			if request.Key == "key" {
-				return client.ErrUnavailable
-			}
-			return err
-		},
-	})
-	require.Equal(t, unknownOutcome, getErrorCode(writer.PutObject(ctx, f.newPutInput("key", "body"))))
-
-	zephyr, write := f.dialZephyr(), <-uncommitted
-	commit := sync.OnceFunc(func() { assert.Empty(t, getErrorCode(zephyr.Put(ctx, write))) })
-	f.collector = f.openCatalog(interceptedMetadata{beforeDelete: func(request client.DeleteRequest) {
-		if request.Bucket == write.Bucket && request.Key == write.Key {
-			commit()
-		}
-	}})
-	f.collectAfterCrash()
-	commit()
-	require.Equal(t, "body", f.readObject("key"))
-}
-
-func TestAbortFailsIfWriteOfExpiredClaimWaitsInLog(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	zephyr, input := f.dialZephyr(), f.crashCompletion("key", false, time.Hour)
-	var write client.PutRequest
-	for item, err := range zephyr.ListAll(ctx, client.ListRequest{Bucket: "_s3gateway_intents"}) {
-		require.NoError(t, err)
-		if fields := item.Object.UserMetadata; fields["upload-id"] == *input.UploadId {
-			write = client.PutRequest{Bucket: fields["namespace"], Key: "key", Location: item.Object.Location, Size: uint64(len("uploaded"))}
-		}
-	}
-	gateway := f.startGateway(interceptedMetadata{beforeDelete: func(request client.DeleteRequest) {
-		if request.Key == write.Key {
-			assert.Empty(t, getErrorCode(zephyr.Put(ctx, write)))
-		}
-	}})
-	require.Equal(t, "NoSuchUpload", abortOperation.call(ctx, gateway, *input))
-	require.Equal(t, "uploaded", f.readObject("key"))
-}
-
 func TestAbandonedRequestStartsNoWrite(t *testing.T) {
-	const intentsNamespace, halfCloseTimeout = "_s3gateway_intents", time.Second
+	const halfCloseTimeout = time.Second
 	f := newFixture(t)
 	for _, operation := range []uploadOperation{putOperation, completeOperation} {
 		input := f.uploadParts(operation.name, "uploaded")
 		ctx, disconnect := context.WithCancel(t.Context())
 		canResume, hasEnded := make(chan struct{}), make(chan struct{})
-		gateway := f.startGateway(interceptedMetadata{
-			beforePut: func(request *client.PutRequest) {
-				if request.Bucket == intentsNamespace {
-					disconnect()
-					<-canResume
-				}
-			},
-			beforeDelete: func(request client.DeleteRequest) {
-				if request.Bucket == intentsNamespace {
-					close(hasEnded)
-				}
-			},
-		})
+		gateway := f.startGateway(interceptedMetadata{beforeCall: func(request any) error {
+			if hasIntentAction(request, client.AttachmentPut) {
+				disconnect()
+				<-canResume
+			} else if hasIntentAction(request, client.AttachmentDelete) {
+				close(hasEnded)
+			}
+			return nil
+		}})
 		require.Contains(t, operation.call(ctx, gateway, *input), "canceled")
 		f.putObject(operation.name, "later")
 		time.Sleep(halfCloseTimeout + 100*time.Millisecond)
@@ -219,15 +112,15 @@ func newAbandonableContext(t *testing.T) (ctx context.Context, abandon func()) {
 func TestDeleteObjectsStopsWhenItsClientHasGone(t *testing.T) {
 	f := newFixture(t)
 	ctx, abandon := newAbandonableContext(t)
-	bucket, err := f.openCatalog(interceptedMetadata{beforeDelete: func(client.DeleteRequest) { abandon() }}).GetBucket(ctx, *f.bucket)
+	bucket, err := f.openCatalog(runBefore(func([]client.BatchOperation) { abandon() })).GetBucket(ctx, *f.bucket)
 	require.NoError(t, err)
-	deletions := make([]catalog.Deletion, 100)
-	for index := range deletions {
-		deletions[index].Key = fmt.Sprint(index)
-	}
-	f.putObject("99", "body")
-	require.ErrorIs(t, bucket.DeleteObjects(ctx, deletions)[99], context.Canceled)
-	require.Equal(t, "body", f.readObject("99"))
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	f.putObject("key", "body")
+	// One batch cannot have both.
+	results := bucket.DeleteObjects(ctx, []catalog.Deletion{{Key: "key"}, {Key: "key", VersionID: *f.headObject("key", nil).VersionId}})
+	require.NoError(t, results[0].Err)
+	require.ErrorIs(t, results[1].Err, context.Canceled)
+	require.Len(t, f.listVersions(1000), 2)
 }
 
 func TestDeleteThatIsAbandonedDuringItsConditionStartsNoWrite(t *testing.T) {
@@ -236,55 +129,9 @@ func TestDeleteThatIsAbandonedDuringItsConditionStartsNoWrite(t *testing.T) {
 	bucket, err := f.collector.GetBucket(ctx, *f.bucket)
 	require.NoError(t, err)
 	f.putObject("key", "body")
-	require.ErrorIs(t, bucket.DeleteObject(ctx, "key", func(*client.Object) error {
+	require.ErrorIs(t, bucket.DeleteObjects(ctx, []catalog.Deletion{{Key: "key", Condition: func(*catalog.Object) error {
 		abandon()
 		return nil
-	}), context.Canceled)
+	}}})[0].Err, context.Canceled)
 	require.Equal(t, "body", f.readObject("key"))
-}
-
-func TestCompleteThatIsAbandonedDuringItsClaimStartsNoWrite(t *testing.T) {
-	const halfCloseTimeout = time.Second
-	f := newFixture(t)
-	input := f.uploadParts("key", "uploaded")
-	ctx, disconnect := context.WithCancel(t.Context())
-	canResume, hasEnded, putCount := make(chan struct{}), make(chan struct{}), 0
-	gateway := f.startGateway(interceptedMetadata{afterPut: func(request client.PutRequest, err error) error {
-		// The write after the claim either releases it or stores the object.
-		if putCount > 0 || strings.Contains(fmt.Sprint(request.UserMetadata), "request_id") {
-			switch putCount++; putCount {
-			case 1:
-				disconnect()
-				<-canResume
-			case 2:
-				close(hasEnded)
-			}
-		}
-		return err
-	}})
-	require.Contains(t, completeOperation.call(ctx, gateway, *input), "canceled")
-	f.putObject("key", "later")
-	time.Sleep(halfCloseTimeout + 100*time.Millisecond)
-	close(canResume)
-	<-hasEnded
-	require.Equal(t, "later", f.readObject("key"))
-
-	require.Empty(t, completeOperation.call(t.Context(), f.first, *input))
-	f.collectAfterCrash()
-	require.Equal(t, "uploaded", f.readObject("key"))
-	require.Len(t, f.listBlobs(), 1)
-}
-
-func TestLostBlobOfUnappliedClaimKeepsUploadOpen(t *testing.T) {
-	f := newFixture(t)
-	f.putObject("key", "old")
-	input := f.crashCompletion("key", false, time.Hour)
-	for item, err := range f.dialZephyr().ListAll(t.Context(), client.ListRequest{Bucket: "_s3gateway_intents"}) {
-		require.NoError(t, err)
-		if name := item.Object.Key; item.Object.UserMetadata["upload-id"] == *input.UploadId {
-			require.NoError(t, os.Remove(filepath.Join(f.directory, name[:2], name)))
-		}
-	}
-	require.Empty(t, completeOperation.call(t.Context(), f.first, *input))
-	require.Equal(t, "uploaded", f.readObject("key"))
 }

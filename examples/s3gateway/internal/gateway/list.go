@@ -10,7 +10,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3response"
 
@@ -26,7 +25,7 @@ type listing struct {
 
 func (b *s3Backend) ListObjects(ctx context.Context, input *s3.ListObjectsInput) (_ s3response.ListObjectsResult, err error) {
 	defer translateError(&err)
-	page, err := b.listPage(ctx, *input.Bucket, catalog.Query{
+	page, err := b.listPage(ctx, *input.Bucket, true, catalog.Query{
 		Prefix: *input.Prefix, Delimiter: *input.Delimiter, After: *input.Marker, Limit: int(*input.MaxKeys),
 	})
 	return s3response.ListObjectsResult{
@@ -45,7 +44,7 @@ func (b *s3Backend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV2In
 	if err != nil {
 		return result, newInvalidArgumentError("continuation-token is not from a previous page")
 	}
-	page, err := b.listPage(ctx, *input.Bucket, catalog.Query{
+	page, err := b.listPage(ctx, *input.Bucket, *input.FetchOwner, catalog.Query{
 		Prefix: *input.Prefix, Delimiter: *input.Delimiter,
 		After: max(string(lastName), aws.ToString(input.StartAfter)), Limit: int(*input.MaxKeys),
 	})
@@ -59,25 +58,33 @@ func (b *s3Backend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV2In
 	}, err
 }
 
-func (b *s3Backend) listPage(ctx context.Context, bucketName string, query catalog.Query) (listing, error) {
+func (b *s3Backend) listPage(ctx context.Context, bucketName string, includesOwner bool, query catalog.Query) (listing, error) {
 	bucket, err := b.catalog.GetBucket(ctx, bucketName)
 	if err != nil {
 		return listing{}, err
 	}
 	page, err := bucket.ListObjects(ctx, query)
 	result := listing{nextAfter: page.NextAfter}
-	for _, record := range page.Objects {
-		err = cmp.Or(err, validateListedName(ctx, record.Key))
-		result.contents = append(result.contents, s3response.Object{
-			Key: &record.Key, ETag: new(string(record.Checksum)), Size: new(int64(record.Size)),
-			LastModified: &record.ModifiedAt, StorageClass: types.ObjectStorageClassStandard,
-		})
+	var owner *types.Owner
+	if includesOwner {
+		owner = b.getListedOwner()
 	}
-	for _, prefix := range page.CommonPrefixes {
-		err = cmp.Or(err, validateListedName(ctx, prefix))
-		result.commonPrefixes = append(result.commonPrefixes, types.CommonPrefix{Prefix: &prefix})
+	for _, entry := range page.Entries {
+		err = cmp.Or(err, validateListedName(ctx, entry.Name))
+		if record := entry.Item; record == nil {
+			result.commonPrefixes = append(result.commonPrefixes, types.CommonPrefix{Prefix: &entry.Name})
+		} else {
+			result.contents = append(result.contents, s3response.Object{
+				Key: &record.Key, ETag: new(string(record.Checksum)), Size: new(int64(record.Size)),
+				LastModified: &record.ModifiedAt, StorageClass: types.ObjectStorageClassStandard, Owner: owner,
+			})
+		}
 	}
 	return result, err
+}
+
+func (b *s3Backend) getListedOwner() *types.Owner {
+	return &types.Owner{ID: &b.owner.ID, DisplayName: &b.owner.DisplayName}
 }
 
 // validateListedName fails if the response to the request of ctx would alter name. The XML encoder replaces
@@ -86,8 +93,7 @@ func validateListedName(ctx context.Context, name string) error {
 	isOutsideXML := func(character rune) bool {
 		return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == 0xfffe || character == 0xffff
 	}
-	request, isRequest := ctx.(*fasthttp.RequestCtx)
-	if !strings.ContainsFunc(name, isOutsideXML) || isRequest && len(request.QueryArgs().Peek("encoding-type")) > 0 {
+	if !strings.ContainsFunc(name, isOutsideXML) || len(getRequest(ctx).QueryArgs().Peek("encoding-type")) > 0 {
 		return nil
 	}
 	return newInvalidArgumentError(fmt.Sprintf("XML cannot represent the name %+q: repeat the request with encoding-type=url", name))

@@ -2,10 +2,11 @@ package gateway_test
 
 import (
 	"bufio"
-	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -57,6 +58,7 @@ func runWithCluster(m *testing.M) (err error) {
 	if err := os.Setenv("AWS_EC2_METADATA_DISABLED", "true"); err != nil {
 		return err
 	}
+	slog.SetLogLoggerLevel(slog.LevelError) // Each injected failure causes a warning.
 	m.Run()
 	return nil
 }
@@ -93,74 +95,6 @@ func runCommand(t *testing.T, name string, arguments ...string) {
 	require.NoError(t, err, "%s", output)
 }
 
-// interceptedMetadata lets a test run code around the metadata calls of one gateway.
-type interceptedMetadata struct {
-	*client.Client
-	// afterPut may replace the error of a Put that has been executed.
-	afterPut     func(request client.PutRequest, err error) error
-	afterGet     func(request client.GetRequest)
-	beforeDelete func(request client.DeleteRequest)
-	// beforeCall precedes each Get, Put and Delete. Its error replaces the call.
-	beforeCall func() error
-	// beforePut may modify the request.
-	beforePut func(request *client.PutRequest)
-	// putErr, unless it is nil, replaces each Put.
-	putErr    error
-	afterList func(page *client.ListPage)
-}
-
-func (m interceptedMetadata) admitCall() error {
-	if m.beforeCall == nil {
-		return nil
-	}
-	return m.beforeCall()
-}
-
-func (m interceptedMetadata) Get(ctx context.Context, request client.GetRequest) (*client.Object, error) {
-	if err := m.admitCall(); err != nil {
-		return nil, err
-	}
-	if m.afterGet != nil {
-		defer m.afterGet(request)
-	}
-	return m.Client.Get(ctx, request)
-}
-
-func (m interceptedMetadata) Put(ctx context.Context, request client.PutRequest) (*client.PutResult, error) {
-	if err := m.admitCall(); err != nil {
-		return nil, err
-	}
-	if m.putErr != nil {
-		return nil, m.putErr
-	}
-	if m.beforePut != nil {
-		m.beforePut(&request)
-	}
-	result, err := m.Client.Put(ctx, request)
-	if m.afterPut != nil {
-		err = m.afterPut(request, err)
-	}
-	return result, err
-}
-
-func (m interceptedMetadata) Delete(ctx context.Context, request client.DeleteRequest) (*client.DeleteResult, error) {
-	if err := m.admitCall(); err != nil {
-		return nil, err
-	}
-	if m.beforeDelete != nil {
-		m.beforeDelete(request)
-	}
-	return m.Client.Delete(ctx, request)
-}
-
-func (m interceptedMetadata) List(ctx context.Context, request client.ListRequest) (*client.ListPage, error) {
-	page, err := m.Client.List(ctx, request)
-	if err == nil && m.afterList != nil {
-		m.afterList(page)
-	}
-	return page, err
-}
-
 // fixture is a bucket and an object directory that belong to one test.
 type fixture struct {
 	t         *testing.T
@@ -174,19 +108,24 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, endpoint: zephyrEndpoint, directory: t.TempDir()}
-	f.bucket = new(fmt.Sprintf("%.40s-%s", strings.NewReplacer("/", "-", "_", "-").Replace(strings.ToLower(t.Name())), regexp.MustCompile(`\d+$`).FindString(filepath.Dir(f.directory))))
 	// All directories of the shared cluster need the same owner, and each starts without a generation.
 	owner, err := blobstore.Create(f.directory, "shared")
 	require.NoError(t, err)
 	zephyr := f.dialZephyr()
-	_, err = zephyr.Put(t.Context(), client.PutRequest{Bucket: "_s3gateway_settings", Key: "owner", Location: []byte(owner)})
+	_, err = zephyr.Put(t.Context(), client.PutRequest{Bucket: "_s3gateway_settings", Key: "owner", UserMetadata: map[string]string{"owner": owner, "format": "2"}})
 	require.NoError(t, err)
 	_, err = zephyr.Delete(t.Context(), client.DeleteRequest{Bucket: "_s3gateway_settings", Key: "generation"})
 	require.NoError(t, err)
 	f.startGateways()
-	_, err = f.first.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})
-	require.NoError(t, err)
+	f.createBucket(false)
 	return f
+}
+
+// createBucket makes a new bucket that of f.
+func (f *fixture) createBucket(hasObjectLock bool) {
+	f.bucket = new("bucket-" + strings.ToLower(rand.Text()))
+	_, err := f.first.CreateBucket(f.t.Context(), &s3.CreateBucketInput{Bucket: f.bucket, ObjectLockEnabledForBucket: &hasObjectLock})
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) startGateways() {

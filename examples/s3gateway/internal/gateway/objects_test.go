@@ -14,6 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
 func TestRequestsNeedValidSignatures(t *testing.T) {
@@ -29,6 +31,9 @@ func TestRequestsNeedValidSignatures(t *testing.T) {
 		require.Equal(t, expected, getErrorCode(caller.PutObject(ctx, f.newPutInput("key", "changed"))))
 		require.Equal(t, expected, getErrorCode(caller.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")})))
 		require.Equal(t, expected, getErrorCode(caller.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: f.bucket})))
+		// These two have controllers of their own.
+		require.Equal(t, expected, getErrorCode(caller.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: f.bucket, Key: new("key")})))
+		require.Equal(t, expected, getErrorCode(caller.DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: f.bucket})))
 	}
 	require.Equal(t, "private", f.readObject("key"))
 	require.Len(t, f.listBlobs(), 1)
@@ -36,12 +41,14 @@ func TestRequestsNeedValidSignatures(t *testing.T) {
 
 func TestBucketLifecycle(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	require.Equal(t, "BucketAlreadyOwnedByYou", getErrorCode(f.second.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket})))
+	require.Equal(t, "BucketAlreadyOwnedByYou",
+		getErrorCode(f.second.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket, ObjectLockEnabledForBucket: new(true)})))
 	listed, err := f.second.ListBuckets(ctx, &s3.ListBucketsInput{Prefix: f.bucket})
 	require.NoError(t, err)
 	require.Len(t, listed.Buckets, 1)
 
 	f.putObject("key", "body")
+	require.Empty(t, getErrorCode(f.second.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket})), "as in S3's us-east-1")
 	require.Equal(t, "BucketNotEmpty", getErrorCode(f.second.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})))
 	deleted, err := f.second.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{
 		Objects: []types.ObjectIdentifier{{Key: new("key")}, {Key: new("missing")}},
@@ -52,6 +59,37 @@ func TestBucketLifecycle(t *testing.T) {
 	require.Empty(t, getErrorCode(f.second.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})))
 	require.Equal(t, "NoSuchBucket", getErrorCode(f.first.PutObject(ctx, f.newPutInput("key", "body"))))
 	require.Empty(t, f.listBlobs())
+}
+
+func TestBucketNameNeedsValidLabelsUnlessTheBucketExists(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	for _, infix := range []string{"..", ".-", "-."} {
+		input := &s3.CreateBucketInput{Bucket: new(*f.bucket + infix + "a")}
+		require.Equal(t, "InvalidBucketName", getErrorCode(f.first.CreateBucket(ctx, input)))
+		require.NoError(t, f.collector.CreateBucket(ctx, *input.Bucket, catalog.Settings{})) // Earlier releases have done so.
+		require.Empty(t, getErrorCode(f.first.CreateBucket(ctx, input)))
+		require.Empty(t, getErrorCode(f.first.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: input.Bucket})))
+	}
+}
+
+func TestChunkedEncodingIsNotPartOfTheObject(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	for sent, expected := range map[string]string{"aws-chunked": "", "aws-chunked, gzip": "gzip", "gzip, aws-chunked": "gzip", "br, gzip": "br, gzip"} {
+		input := f.newPutInput("key", "body")
+		input.ContentEncoding = &sent
+		require.Empty(t, getErrorCode(f.first.PutObject(ctx, input)))
+		require.Equal(t, expected, aws.ToString(f.headObject("key", nil).ContentEncoding), sent)
+	}
+}
+
+func TestEveryBucketAndObjectIsPrivate(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	require.Equal(t, "NoSuchKey", getErrorCode(f.first.GetObjectAcl(ctx, &s3.GetObjectAclInput{Bucket: f.bucket, Key: new("key")})))
+	acl, err := f.first.GetBucketAcl(ctx, &s3.GetBucketAclInput{Bucket: f.bucket})
+	require.NoError(t, err)
+	require.Equal(t, []types.Grant{{
+		Grantee: &types.Grantee{Type: types.TypeCanonicalUser, ID: new(accessKey), DisplayName: new(accessKey)}, Permission: types.PermissionFullControl,
+	}}, acl.Grants)
 }
 
 func TestKeysAreNeverPaths(t *testing.T) {
@@ -94,7 +132,9 @@ func TestHeadersRangesAndCopies(t *testing.T) {
 	require.Equal(t, "234", readBody(t, partial))
 	require.Equal(t, "bytes 2-4/10", *partial.ContentRange)
 
-	copyInput.CopySource, copyInput.MetadataDirective = new(*f.bucket+"/copy"), types.MetadataDirectiveReplace
+	copyInput.CopySource = new(*f.bucket + "/copy")
+	require.Equal(t, "InvalidRequest", getErrorCode(f.first.CopyObject(ctx, copyInput)), "the copy onto itself would change nothing")
+	copyInput.MetadataDirective = types.MetadataDirectiveReplace
 	copyInput.Metadata = map[string]string{"owner": "grace"}
 	require.Empty(t, getErrorCode(f.first.CopyObject(ctx, copyInput)))
 	replaced, err := f.second.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("copy")})
@@ -116,7 +156,12 @@ func TestRefusedWritesChangeNothing(t *testing.T) {
 		{"NoSuchKey", func(input *s3.PutObjectInput) { input.Key, input.IfMatch = new("missing"), new(`"other"`) }},
 		{"BadDigest", func(input *s3.PutObjectInput) { input.ContentMD5 = new("AAAAAAAAAAAAAAAAAAAAAA==") }},
 		{"BadDigest", func(input *s3.PutObjectInput) { input.ChecksumCRC32 = new("AAAAAA==") }},
-		{"NotImplemented", func(input *s3.PutObjectInput) { input.Tagging = new("a=b") }},
+		{"BadDigest", func(input *s3.PutObjectInput) { input.ChecksumCRC32 = new("AA==") }},
+		{"PreconditionFailed", func(input *s3.PutObjectInput) { input.IfMatch, input.IfNoneMatch = new("*"), new("*") }},
+		{"PreconditionFailed", func(input *s3.PutObjectInput) { input.IfMatch = new(strings.Repeat("a", 100)) }},
+		{"InvalidTag", func(input *s3.PutObjectInput) { input.Tagging = new("a&b&c&d&e&f&g&h&i&j&k") }},
+		{"InvalidArgument", func(input *s3.PutObjectInput) { input.Tagging = new("a=b&a=c") }},
+		{"InvalidRequest", func(input *s3.PutObjectInput) { input.ObjectLockLegalHoldStatus = types.ObjectLockLegalHoldStatusOn }},
 	} {
 		input := f.newPutInput("key", "changed")
 		test.modify(input)

@@ -26,9 +26,13 @@ type operation struct {
 	isCopy bool
 	// parameters are the optional query parameters, and headers the permitted semantic headers.
 	parameters, headers []string
+	// elements, unless it is nil, are the permitted elements without children in the XML body.
+	elements []string
+	// controller is nil if versitygw executes the operation.
+	controller controller
 }
 
-const copySourceHeader = "x-amz-copy-source"
+const copySourceHeader, bypassHeader = "x-amz-copy-source", "x-amz-bypass-governance-retention"
 
 var (
 	// commonParameters are those of a presigned URL.
@@ -46,8 +50,10 @@ var (
 	// With one account, which owns every bucket, these ACLs all mean private.
 	aclHeaders = []string{"x-amz-acl=", "x-amz-acl=private", "x-amz-acl=bucket-owner-read", "x-amz-acl=bucket-owner-full-control"}
 	// newObjectHeaders include the default values of the features that the gateway lacks.
-	newObjectHeaders = slices.Concat(aclHeaders,
-		[]string{userMetadataPrefix + "*", "x-amz-storage-class=", "x-amz-storage-class=STANDARD", "x-amz-tagging="})
+	newObjectHeaders = slices.Concat(aclHeaders, []string{
+		userMetadataPrefix + "*", "x-amz-storage-class=", "x-amz-storage-class=STANDARD", "x-amz-tagging",
+		"x-amz-object-lock-mode", "x-amz-object-lock-retain-until-date", "x-amz-object-lock-legal-hold",
+	})
 	writeConditionHeaders = []string{"if-match", "if-none-match"}
 	copyHeaders           = []string{
 		copySourceHeader, "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
@@ -56,11 +62,12 @@ var (
 	readHeaders = []string{"range", "if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "x-amz-checksum-mode"}
 
 	readParameters = []string{
-		"versionId=null", "X-Amz-Checksum-Mode", "x-amz-checksum-mode",
+		"versionId", "partNumber", "X-Amz-Checksum-Mode", "x-amz-checksum-mode",
 		"response-cache-control", "response-content-disposition", "response-content-encoding",
 		"response-content-language", "response-content-type", "response-expires",
 	}
-	listParameters = []string{"prefix", "delimiter", "encoding-type"}
+	listParameters    = []string{"prefix", "delimiter", "encoding-type"}
+	versionParameters = []string{"versionId"}
 )
 
 // operations lists all that the gateway supports. A request belongs to the first entry that it selects.
@@ -68,15 +75,35 @@ var operations = []operation{
 	{name: "ListBuckets", method: http.MethodGet, resource: serviceResource,
 		parameters: []string{"prefix", "max-buckets", "continuation-token"}},
 
+	{name: "GetBucketAcl", method: http.MethodGet, resource: bucketResource, selectors: []string{"acl"}, controller: (*s3Backend).getACL},
+	{name: "GetBucketVersioning", method: http.MethodGet, resource: bucketResource, selectors: []string{"versioning"}},
+	{name: "PutBucketVersioning", method: http.MethodPut, resource: bucketResource, selectors: []string{"versioning"},
+		headers: bodyHeaders, elements: []string{"VersioningConfiguration", "Status", "MfaDelete=Disabled"}},
+	{name: "GetBucketTagging", method: http.MethodGet, resource: bucketResource, selectors: []string{"tagging"},
+		controller: (*s3Backend).getBucketTagging},
+	{name: "PutBucketTagging", method: http.MethodPut, resource: bucketResource, selectors: []string{"tagging"}, headers: bodyHeaders},
+	{name: "DeleteBucketTagging", method: http.MethodDelete, resource: bucketResource, selectors: []string{"tagging"}},
+	{name: "GetObjectLockConfiguration", method: http.MethodGet, resource: bucketResource, selectors: []string{"object-lock"}},
+	{name: "PutObjectLockConfiguration", method: http.MethodPut, resource: bucketResource, selectors: []string{"object-lock"},
+		headers:  bodyHeaders,
+		elements: []string{"ObjectLockConfiguration", "ObjectLockEnabled", "Rule", "DefaultRetention", "Mode", "Days", "Years"}},
+	{name: "GetBucketLifecycleConfiguration", method: http.MethodGet, resource: bucketResource, selectors: []string{"lifecycle"},
+		controller: (*s3Backend).getLifecycle},
+	{name: "PutBucketLifecycleConfiguration", method: http.MethodPut, resource: bucketResource, selectors: []string{"lifecycle"},
+		headers: slices.Concat(bodyHeaders, []string{"x-amz-transition-default-minimum-object-size"}), controller: (*s3Backend).putLifecycle},
+	{name: "DeleteBucketLifecycle", method: http.MethodDelete, resource: bucketResource, selectors: []string{"lifecycle"},
+		controller: (*s3Backend).deleteLifecycle},
+
 	{name: "CreateBucket", method: http.MethodPut, resource: bucketResource,
 		headers: slices.Concat(aclHeaders, bodyHeaders,
-			[]string{"x-amz-bucket-object-lock-enabled=false", "x-amz-object-ownership=BucketOwnerEnforced"})},
+			[]string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership=BucketOwnerEnforced"})},
 	{name: "HeadBucket", method: http.MethodHead, resource: bucketResource},
 	{name: "DeleteBucket", method: http.MethodDelete, resource: bucketResource},
 	{name: "DeleteObjects", method: http.MethodPost, resource: bucketResource, selectors: []string{"delete"},
-		headers: bodyHeaders},
+		headers: slices.Concat(bodyHeaders, []string{bypassHeader}), controller: (*s3Backend).deleteObjects},
 	{name: "GetBucketLocation", method: http.MethodGet, resource: bucketResource, selectors: []string{"location"}},
-	{name: "GetBucketVersioning", method: http.MethodGet, resource: bucketResource, selectors: []string{"versioning"}},
+	{name: "ListObjectVersions", method: http.MethodGet, resource: bucketResource, selectors: []string{"versions"},
+		parameters: slices.Concat(listParameters, []string{"key-marker", "version-id-marker", "max-keys"})},
 	{name: "ListMultipartUploads", method: http.MethodGet, resource: bucketResource, selectors: []string{"uploads"},
 		parameters: slices.Concat(listParameters, []string{"key-marker", "upload-id-marker", "max-uploads"})},
 	{name: "ListObjectsV2", method: http.MethodGet, resource: bucketResource, selectors: []string{"list-type=2"},
@@ -96,15 +123,34 @@ var operations = []operation{
 	{name: "ListParts", method: http.MethodGet, resource: objectResource, selectors: []string{"uploadId"},
 		parameters: []string{"part-number-marker", "max-parts"}},
 
+	{name: "GetObjectAcl", method: http.MethodGet, resource: objectResource, selectors: []string{"acl"},
+		parameters: versionParameters, controller: (*s3Backend).getACL},
+	{name: "GetObjectAttributes", method: http.MethodGet, resource: objectResource, selectors: []string{"attributes"},
+		parameters: versionParameters, headers: []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"},
+		controller: (*s3Backend).getObjectAttributes},
+	{name: "GetObjectTagging", method: http.MethodGet, resource: objectResource, selectors: []string{"tagging"},
+		parameters: versionParameters, controller: (*s3Backend).getObjectTagging},
+	{name: "PutObjectTagging", method: http.MethodPut, resource: objectResource, selectors: []string{"tagging"},
+		parameters: versionParameters, headers: bodyHeaders, controller: (*s3Backend).putObjectTagging},
+	{name: "DeleteObjectTagging", method: http.MethodDelete, resource: objectResource, selectors: []string{"tagging"},
+		parameters: versionParameters, controller: (*s3Backend).deleteObjectTagging},
+	{name: "GetObjectRetention", method: http.MethodGet, resource: objectResource, selectors: []string{"retention"},
+		parameters: versionParameters},
+	{name: "PutObjectRetention", method: http.MethodPut, resource: objectResource, selectors: []string{"retention"},
+		parameters: versionParameters, headers: slices.Concat(bodyHeaders, []string{bypassHeader}),
+		elements: []string{"Retention", "Mode", "RetainUntilDate"}},
+	{name: "GetObjectLegalHold", method: http.MethodGet, resource: objectResource, selectors: []string{"legal-hold"},
+		parameters: versionParameters},
+	{name: "PutObjectLegalHold", method: http.MethodPut, resource: objectResource, selectors: []string{"legal-hold"},
+		parameters: versionParameters, headers: bodyHeaders},
+
 	{name: "CopyObject", method: http.MethodPut, resource: objectResource, isCopy: true,
 		headers: slices.Concat(newObjectHeaders, writeConditionHeaders, copyHeaders,
-			[]string{"x-amz-metadata-directive", "x-amz-tagging-directive"})},
+			[]string{"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-checksum-algorithm"})},
 	{name: "PutObject", method: http.MethodPut, resource: objectResource,
 		headers: slices.Concat(newObjectHeaders, writeConditionHeaders, bodyHeaders)},
-	{name: "GetObjectTagging", method: http.MethodGet, resource: objectResource, selectors: []string{"tagging"},
-		parameters: []string{"versionId=null"}},
 	{name: "GetObject", method: http.MethodGet, resource: objectResource, parameters: readParameters, headers: readHeaders},
 	{name: "HeadObject", method: http.MethodHead, resource: objectResource, parameters: readParameters, headers: readHeaders},
-	{name: "DeleteObject", method: http.MethodDelete, resource: objectResource, parameters: []string{"versionId=null"},
-		headers: []string{"if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"}},
+	{name: "DeleteObject", method: http.MethodDelete, resource: objectResource, parameters: versionParameters,
+		headers: []string{bypassHeader, "if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"}},
 }

@@ -263,7 +263,7 @@ func testAbandonedPut(t *testing.T, splitRequest func(request string) (early, la
 	f := newFixture(t)
 	f.putObject("key", "later")
 	isClosed := make(chan struct{})
-	f.first = f.startGateway(interceptedMetadata{beforePut: func(*client.PutRequest) { <-isClosed }})
+	f.first = f.startGateway(runBefore(func(client.WriteAttachmentsRequest) { <-isClosed }))
 	request := f.newRawPut("key")
 	request.Body, request.ContentLength = io.NopCloser(strings.NewReader("abandoned")), int64(len("abandoned"))
 	request.Header.Set(payloadHashHeader, "UNSIGNED-PAYLOAD")

@@ -1,7 +1,10 @@
 package gateway_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -51,11 +54,7 @@ func TestGetSurvivesOverwriteBeforeOpen(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("key", "old")
 	overwrite := f.newInterleavedPut("key", "new")
-	f.second = f.startGateway(interceptedMetadata{afterGet: func(request client.GetRequest) {
-		if request.Key == "key" {
-			overwrite()
-		}
-	}})
+	f.second = f.startGateway(runAfterGet("key", overwrite))
 	require.Equal(t, "new", f.readObject("key"))
 }
 
@@ -69,6 +68,23 @@ func TestGetSurvivesOverwriteDuringTransfer(t *testing.T) {
 	require.True(t, readBody(t, output) == minimalPart)
 }
 
+func TestGetOfPartsSurvivesOverwriteDuringTransfer(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(ctx, f.uploadParts("key", minimalPart, "last"))))
+	bucket, err := f.collector.GetBucket(ctx, *f.bucket)
+	require.NoError(t, err)
+	object, blob, err := bucket.OpenObject(ctx, "key", "")
+	require.NoError(t, err)
+	f.putObject("key", "new")
+	require.Len(t, f.listBlobs(), 2)
+	reader, err := blob.NewReader(0, object.Record.Size)
+	require.NoError(t, err)
+	body, err := io.ReadAll(reader)
+	require.NoError(t, errors.Join(err, reader.Close()))
+	require.True(t, string(body) == minimalPart+"last")
+	require.Len(t, f.listBlobs(), 1)
+}
+
 func TestLostBlobIsAnInternalError(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("key", "body")
@@ -76,36 +92,81 @@ func TestLostBlobIsAnInternalError(t *testing.T) {
 	require.Equal(t, "InternalError", getErrorCode(f.second.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")})))
 }
 
-func TestPutAfterEmptinessCheckFailsBucketDeletion(t *testing.T) {
-	f := newFixture(t)
-	put := f.newInterleavedPut("key", "body")
-	deleter := f.startGateway(interceptedMetadata{beforeDelete: func(client.DeleteRequest) { put() }})
-	require.Equal(t, "BucketNotEmpty", getErrorCode(deleter.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: f.bucket})))
+// Each of the two is interrupted before each of its metadata calls by the other, and then continues or crashes.
+func TestExactlyOneOfWriteAndBucketDeletionSucceeds(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	gateway := f.startInterruptibleGateway()
+	deleteBucket := uploadOperation{name: "delete-bucket", call: func(ctx context.Context, gateway *s3.Client, input s3.CompleteMultipartUploadInput) string {
+		return getErrorCode(gateway.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: input.Bucket}))
+	}}
+	for _, pair := range [][2]uploadOperation{{putOperation, deleteBucket}, {deleteBucket, putOperation}, {completeOperation, deleteBucket}, {deleteBucket, completeOperation}} {
+		for _, isCrash := range []bool{false, true} {
+			for callIndex := int64(0); ; callIndex++ {
+				f.createBucket(false)
+				input, codes := f.uploadParts("key", "uploaded"), map[string]string{}
+				isReached := gateway.interruptAt(callIndex, isCrash, func() { codes[pair[1].name] = pair[1].call(ctx, f.first, *input) })
+				outerCode := pair[0].call(ctx, gateway.Client, *input)
+				if isReached.Load() {
+					codes[pair[0].name] = outerCode
+					f.requireOneWinner(codes[deleteBucket.name], codes[putOperation.name]+codes[completeOperation.name])
+				}
+				_, _ = f.first.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: input.Key}) // The bucket may be deleted.
+				require.Contains(t, []string{"", "NoSuchBucket"}, deleteBucket.call(ctx, f.first, *input))
+				if !isReached.Load() {
+					break
+				}
+			}
+		}
+	}
+	f.collectAfterCrash()
+	require.Empty(t, f.listFiles())
+}
+
+func (f *fixture) requireOneWinner(deletionCode, writeCode string) {
+	f.t.Helper()
+	if writeCode == "" {
+		require.Contains(f.t, []string{"BucketNotEmpty", unknownOutcome}, deletionCode)
+		require.NotEmpty(f.t, f.readObject("key"))
+	} else if writeCode != unknownOutcome {
+		require.Contains(f.t, []string{"", unknownOutcome}, deletionCode)
+		require.Contains(f.t, []string{"NoSuchBucket", "NoSuchUpload"}, writeCode)
+	}
+}
+
+// The deletion reaches its last call while the PUT waits before its own.
+func TestFencedPutFailsBucketDeletionThatHasSeenNoObject(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	isWaiting, canCommit, putCodes := make(chan struct{}), make(chan struct{}), make(chan string)
+	waitOnce := sync.OnceFunc(func() { close(isWaiting); <-canCommit })
+	writer := f.startGateway(runBefore(func(client.PutRequest) { waitOnce() }))
+	go func() { putCodes <- getErrorCode(writer.PutObject(ctx, f.newPutInput("key", "body"))) }()
+	<-isWaiting
+	deleter := f.startGateway(runBefore(func(client.DeleteRequest) { close(canCommit); assert.Empty(t, <-putCodes) }))
+	require.Equal(t, "BucketNotEmpty", getErrorCode(deleter.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})))
 	require.Equal(t, "body", f.readObject("key"))
 }
 
-func TestPutIntoDeletedBucketIsNotAcknowledged(t *testing.T) {
+func TestPutNeverWritesToAnEarlierBucketOfItsName(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	writer := f.startGateway(interceptedMetadata{afterGet: func(request client.GetRequest) {
-		if request.Key == "key" { // The condition is evaluated just before the write.
-			assert.Empty(t, getErrorCode(f.first.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})))
-			assert.Empty(t, getErrorCode(f.first.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket})))
-		}
-	}})
-	input := f.newPutInput("key", "body")
-	input.IfNoneMatch = new("*")
-	require.Equal(t, "NoSuchBucket", getErrorCode(writer.PutObject(ctx, input)))
+	recreateBucket := func() {
+		assert.Empty(t, getErrorCode(f.second.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})))
+		assert.Empty(t, getErrorCode(f.second.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket})))
+	}
+	writer := f.startGateway(runBefore(func(client.PutRequest) { recreateBucket() }))
+	require.Equal(t, "NoSuchBucket", getErrorCode(writer.PutObject(ctx, f.newPutInput("key", "body"))))
 	require.Empty(t, f.listV2("", "", 1000))
 	require.Empty(t, f.listBlobs())
+
+	f.putObject("key", "body") // The first gateway has last seen the earlier bucket.
+	require.Equal(t, "body", f.readObject("key"))
+	require.Len(t, f.listBlobs(), 1)
 }
 
 // If each deletion wrote its own mark, concurrent deletions would fail each other.
 func TestDeletionOfMarkedBucketKeepsTheMark(t *testing.T) {
 	f := newFixture(t)
 	input := &s3.DeleteBucketInput{Bucket: f.bucket}
-	second := f.startGateway(interceptedMetadata{beforePut: func(request *client.PutRequest) { assert.NotEqual(t, *f.bucket, request.Key) }})
-	first := f.startGateway(interceptedMetadata{beforeDelete: func(client.DeleteRequest) {
-		assert.Empty(t, getErrorCode(second.DeleteBucket(t.Context(), input)))
-	}})
+	second := f.startGateway(runBefore(func(client.UpdateRequest) { assert.Fail(t, "the second deletion has written a mark") }))
+	first := f.startGateway(runBefore(func(client.DeleteRequest) { assert.Empty(t, getErrorCode(second.DeleteBucket(t.Context(), input))) }))
 	require.Equal(t, "NoSuchBucket", getErrorCode(first.DeleteBucket(t.Context(), input)))
 }

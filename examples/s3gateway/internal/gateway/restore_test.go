@@ -5,12 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +27,8 @@ func TestRestoredClusterMustAdoptDirectory(t *testing.T) {
 	require.Empty(t, getErrorCode(original.first.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: original.bucket})))
 	original.putObject("freed", "body")
 	freedPath := original.listFiles()[0]
+	original.setVersioning(types.BucketVersioningStatusEnabled)
+	original.putObject("kept", "noncurrent")
 	original.putObject("kept", "body")
 	completion := original.uploadParts("multipart", "part")
 	runCommand(t, zephyrBinary, "backup", "--endpoint", original.endpoint, "--to", backupURL)
@@ -56,7 +58,7 @@ func TestRestoredClusterMustAdoptDirectory(t *testing.T) {
 	runCommand(t, binary, adoption...)
 	collector := restored.openCatalog(interceptedMetadata{})
 	require.NoError(t, errors.Join(collector.CollectGarbage(ctx, 0), collector.Close()))
-	require.Len(t, restored.listFiles(), 3)
+	require.Len(t, restored.listFiles(), 4)
 
 	runCommand(t, binary, append(adoption, "--free-unreferenced")...)
 	_, err = catalog.Open(ctx, original.dialZephyr(), original.directory)
@@ -66,12 +68,12 @@ func TestRestoredClusterMustAdoptDirectory(t *testing.T) {
 
 	// The blob that was written after the backup stays for the retention. Its removal spares a running PUT.
 	require.NoError(t, restored.collector.CollectGarbage(ctx, time.Hour))
-	require.Len(t, restored.listFiles(), 3)
-	restored.first = restored.startGateway(interceptedMetadata{beforePut: func(request *client.PutRequest) {
+	require.Len(t, restored.listFiles(), 4)
+	restored.first = restored.startGateway(runBefore(func(request client.PutRequest) {
 		if request.Key == "running" {
 			assert.NoError(t, restored.collector.CollectGarbage(ctx, 0))
 		}
-	}})
+	}))
 	restored.putObject("running", "body")
 	restored.requireExactBlobs()
 	require.Equal(t, "part", restored.readObject(*completion.Key))
@@ -87,22 +89,22 @@ func TestSecondDirectoryIsRefused(t *testing.T) {
 	require.Empty(t, entries)
 }
 
-func TestAdoptionRefusesTruncatedBlob(t *testing.T) {
+func TestAdoptionRefusesTruncatedBlobOfNoncurrentVersion(t *testing.T) {
 	ctx := t.Context()
 	f := &fixture{t: t, endpoint: startPrivateCluster(t), directory: t.TempDir(), bucket: new("clips")}
 	objects := f.openCatalog(interceptedMetadata{})
-	require.NoError(t, objects.CreateBucket(ctx, *f.bucket))
-	bucket, err := objects.GetBucket(ctx, *f.bucket)
-	require.NoError(t, err)
-	_, err = bucket.PutObject(ctx, "key", catalog.Content{Body: strings.NewReader("all bytes")}, nil)
-	require.NoError(t, errors.Join(err, objects.Close(), os.Truncate(f.listFiles()[0], 3)))
+	require.NoError(t, objects.CreateBucket(ctx, *f.bucket, catalog.Settings{Versioning: client.VersioningEnabled}))
+	require.NoError(t, f.putThroughCatalog(objects, "key"))
+	require.NoError(t, os.Truncate(f.listFiles()[0], 3))
+	require.NoError(t, errors.Join(f.putThroughCatalog(objects, "key"), objects.Close()))
 
-	_, err = catalog.AdoptDirectory(ctx, f.dialZephyr(), f.directory, catalog.Adoption{})
+	_, err := catalog.AdoptDirectory(ctx, f.dialZephyr(), f.directory, catalog.Adoption{})
 	require.ErrorIs(t, err, catalog.ErrMissingBlobs)
 	_, err = catalog.AdoptDirectory(ctx, f.dialZephyr(), f.directory, catalog.Adoption{DeletesMissing: true})
 	require.NoError(t, err)
-	_, err = bucket.GetObject(ctx, "key")
-	require.ErrorIs(t, err, client.ErrNotFound)
+	f.startGateways()
+	require.Len(t, f.listVersions(1000), 1)
+	require.Equal(t, "body", f.readObject("key"))
 }
 
 func TestLinkedCopyOfDirectoryKeepsBackupRestorableBeyondRetention(t *testing.T) {

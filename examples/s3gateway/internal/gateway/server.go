@@ -14,6 +14,7 @@ import (
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3response"
 
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
@@ -22,7 +23,6 @@ const (
 	maxConnections = 4096
 	maxRequests    = 1024
 	maxKeyBytes    = 1024
-	maxPartCount   = 10_000
 )
 
 // Config configures Serve. Every field is required.
@@ -46,23 +46,25 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 		return err
 	}
 	isListening := make(chan struct{})
+	root := middlewares.RootUserConfig{Access: config.AccessKey, Secret: config.SecretKey}
+	accounts := auth.NewIAMServiceSingle(auth.Account{Access: config.AccessKey, Secret: config.SecretKey, Role: auth.RoleAdmin})
+	storage := &s3Backend{catalog: objects, region: config.Region, owner: s3response.Owner{ID: config.AccessKey, DisplayName: config.AccessKey}}
 	server, err := s3api.New(
-		&s3Backend{catalog: objects, region: config.Region},
-		middlewares.RootUserConfig{Access: config.AccessKey, Secret: config.SecretKey},
-		config.Region,
-		auth.NewIAMServiceSingle(auth.Account{Access: config.AccessKey, Secret: config.SecretKey, Role: auth.RoleAdmin}),
+		storage, root, config.Region, accounts,
 		nil, nil, nil, nil, // No audit logs, event sender or metrics.
 		s3api.WithMiddleware("/", protectConnection),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(rejectAbandoned, nil, nil)),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(validateRequest, nil, nil)),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(guardPayload, nil, nil)),
 		s3api.WithMiddleware("/", keepClientWaiting),
+		s3api.WithMiddleware("/", middlewares.SetDefaultValues(root, config.Region, false)),
+		s3api.WithMiddleware("/", storage.newControllerMiddleware(root, accounts)),
 		s3api.WithWrapListener(func(listener net.Listener) net.Listener { return &evictingListener{listener, conns} }),
 		s3api.WithQuiet(),
 		s3api.WithKeepAlive(),
 		// The server also counts the evicted connections whose goroutines have not ended yet.
 		s3api.WithConcurrencyLimiter(2*maxConnections, maxRequests),
-		s3api.WithMpMaxParts(maxPartCount),
+		s3api.WithMpMaxParts(catalog.MaxPartCount),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			config.OnListen(addresses[0])
 			close(isListening)
@@ -94,6 +96,8 @@ type s3Backend struct {
 	backend.BackendUnsupported
 	catalog *catalog.Catalog
 	region  string
+	// owner is the only account.
+	owner s3response.Owner
 }
 
 func (*s3Backend) String() string { return "Zephyr" }

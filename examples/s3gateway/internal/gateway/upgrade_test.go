@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/client"
@@ -13,12 +14,24 @@ import (
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
-func TestDataOfSecondReleaseOpensWhole(t *testing.T) { testReleasedData(t, "07d79ff") }
+// releasedCommits have a fixture each, with three objects and an unfinished upload. 3fe7b7f added the generation.
+var releasedCommits = []string{"07d79ff", "3fe7b7f", "4aa021f"}
 
-// This release added the generation record and its marker.
-func TestDataOfFourthReleaseOpensWhole(t *testing.T) { testReleasedData(t, "3fe7b7f") }
-
-func TestDataOfLatestReleaseOpensWhole(t *testing.T) { testReleasedData(t, "4aa021f") }
+func TestReleasedDataOpensWholeAfterARestore(t *testing.T) {
+	for _, commit := range releasedCommits {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			f, ctx := restoreReleasedData(t, commit), t.Context()
+			// The directory names another cluster or none. Only one that was never restored binds the latter unasked, as in newFixture.
+			_, err := catalog.Open(ctx, f.dialZephyr(), f.directory)
+			require.ErrorIs(t, err, blobstore.ErrRestoredCluster)
+			unreferencedCount, err := catalog.AdoptDirectory(ctx, f.dialZephyr(), f.directory, catalog.Adoption{FreesUnreferenced: true})
+			require.NoError(t, err)
+			require.Zero(t, unreferencedCount)
+			f.requireReleasedData()
+		})
+	}
+}
 
 // originalMetadata makes a restored cluster pass for the one that wrote its backup, as after an upgrade in place.
 type originalMetadata struct {
@@ -28,11 +41,14 @@ type originalMetadata struct {
 
 func (m originalMetadata) GetClusterID() string { return m.clusterID }
 
-func TestGenerationOfFourthReleaseIdentifiesItsDirectory(t *testing.T) {
-	f := restoreReleasedData(t, "3fe7b7f")
+func TestReleasedDataIsUpgradedInPlaceAndItsGenerationIdentifiesItsDirectory(t *testing.T) {
+	f := restoreReleasedData(t, "4aa021f")
 	clusterID, err := os.Readlink(filepath.Join(f.directory, "CLUSTER"))
 	require.NoError(t, err)
 	metadata := originalMetadata{f.dialZephyr(), clusterID}
+	_, err = catalog.Open(t.Context(), metadata, f.directory)
+	require.ErrorIs(t, err, catalog.ErrEarlierFormat)
+	require.NoError(t, catalog.Upgrade(t.Context(), metadata, f.directory, 0))
 	objects, err := catalog.Open(t.Context(), metadata, f.directory)
 	require.NoError(t, err)
 	require.NoError(t, objects.Close())
@@ -43,6 +59,9 @@ func TestGenerationOfFourthReleaseIdentifiesItsDirectory(t *testing.T) {
 	require.NoError(t, os.Remove(markers[0]))
 	_, err = catalog.Open(t.Context(), metadata, f.directory)
 	require.ErrorIs(t, err, catalog.ErrStaleDirectory)
+	_, err = catalog.AdoptDirectory(t.Context(), f.dialZephyr(), f.directory, catalog.Adoption{})
+	require.NoError(t, err)
+	f.requireReleasedData()
 }
 
 // restoreReleasedData unpacks an archive with the blob directory of a gateway of commit, and a backup of its records.
@@ -54,14 +73,8 @@ func restoreReleasedData(t *testing.T, commit string) *fixture {
 	return f
 }
 
-func testReleasedData(t *testing.T, commit string) {
-	f, ctx := restoreReleasedData(t, commit), t.Context()
-	// The directory names another cluster or none. Only one that was never restored binds the latter unasked, as in newFixture.
-	_, err := catalog.Open(ctx, f.dialZephyr(), f.directory)
-	require.ErrorIs(t, err, blobstore.ErrRestoredCluster)
-	unreferencedCount, err := catalog.AdoptDirectory(ctx, f.dialZephyr(), f.directory, catalog.Adoption{FreesUnreferenced: true})
-	require.NoError(t, err)
-	require.Zero(t, unreferencedCount)
+func (f *fixture) requireReleasedData() {
+	t, ctx := f.t, f.t.Context()
 	f.startGateways()
 
 	require.Len(t, f.listFiles(), 8)
@@ -86,4 +99,8 @@ func testReleasedData(t *testing.T, commit string) {
 		require.NoError(t, f.completeSinglePart(ctx, f.first, upload.Key, upload.UploadId, parts.Parts[0].ETag))
 		require.Equal(t, "part of "+*upload.Key, f.readObject(*upload.Key))
 	}
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	f.putObject("plain", "later")
+	require.Len(t, f.listBlobs(), 5)
+	require.Equal(t, "plain bytes", f.readVersion("plain", "null"))
 }

@@ -1,0 +1,169 @@
+package blobstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// ErrDamaged means that the size of a blob differs from that in its record, or that its manifest is invalid.
+var ErrDamaged = errors.New("damaged")
+
+// Blob is an open blob. It stays readable until Close, even if Remove is called meanwhile.
+type Blob struct {
+	// Parts is nil unless Concatenate has created the blob.
+	Parts []Part
+	// file is the blob's file, or its directory with a shared lock.
+	file *os.File
+	size uint64
+}
+
+// OpenBlob opens a blob, and fails unless it has expectedSize bytes.
+func (s *Store) OpenBlob(id ID, expectedSize uint64) (*Blob, error) {
+	file, err := os.Open(s.getPath(id))
+	if err != nil {
+		return nil, err
+	}
+	blob := &Blob{file: file}
+	if err = blob.readLayout(); err == nil {
+		err = checkSize(file, blob.size, expectedSize)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return blob, nil
+}
+
+func (b *Blob) readLayout() error {
+	info, err := b.file.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		b.size = uint64(info.Size())
+		return nil
+	}
+	// A blob can have more parts than a process has file descriptors, so a lock keeps them instead.
+	if err := lockFile(b.file, syscall.LOCK_SH); err != nil {
+		return err
+	}
+	manifest, err := os.ReadFile(filepath.Join(b.file.Name(), manifestName))
+	if err != nil {
+		return err
+	}
+	if b.Parts, err = decodeManifest(manifest); err != nil {
+		return fmt.Errorf("blob %s: %w", b.file.Name(), err)
+	}
+	for _, part := range b.Parts {
+		b.size += part.Size
+	}
+	return nil
+}
+
+func checkSize(file *os.File, actualSize, expectedSize uint64) error {
+	if actualSize != expectedSize {
+		return fmt.Errorf("blob %s is %w: it has %d bytes, expected %d", file.Name(), ErrDamaged, actualSize, expectedSize)
+	}
+	return nil
+}
+
+// openFile opens a file, and fails unless it has expectedSize bytes.
+func openFile(path string, expectedSize uint64) (*os.File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		err = checkSize(file, uint64(info.Size()), expectedSize)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// Close releases the blob.
+func (b *Blob) Close() error { return b.file.Close() }
+
+// VerifyParts checks the size of each part, which OpenBlob leaves to the reader of that part.
+func (b *Blob) VerifyParts() error {
+	for index, part := range b.Parts {
+		file, err := openFile(getPartPath(b.file.Name(), index), part.Size)
+		if err != nil {
+			return err
+		}
+		_ = file.Close() // The file was not read.
+	}
+	return nil
+}
+
+// Reader reads a byte range of a blob.
+type Reader struct {
+	blob *Blob
+	// file has the next byte, at fileOffset. It is the part with partIndex if the blob has parts.
+	file                 *os.File
+	partIndex            int
+	fileOffset, fileSize uint64
+	remainingBytes       uint64
+}
+
+// NewReader returns a reader of a range within the blob. Closing the reader closes the blob.
+func (b *Blob) NewReader(offset, length uint64) (*Reader, error) {
+	reader := &Reader{blob: b, file: b.file, fileOffset: offset, fileSize: b.size, remainingBytes: length}
+	if b.Parts == nil {
+		return reader, nil
+	}
+	for reader.partIndex < len(b.Parts)-1 && reader.fileOffset >= b.Parts[reader.partIndex].Size {
+		reader.fileOffset -= b.Parts[reader.partIndex].Size
+		reader.partIndex++
+	}
+	return reader, reader.openPart()
+}
+
+func (r *Reader) openPart() error {
+	size := r.blob.Parts[r.partIndex].Size
+	file, err := openFile(getPartPath(r.blob.file.Name(), r.partIndex), size)
+	if err == nil {
+		r.closePart()
+		r.file, r.fileSize = file, size
+	}
+	return err
+}
+
+func (r *Reader) closePart() {
+	if r.file != r.blob.file {
+		_ = r.file.Close() // The file was only read.
+	}
+}
+
+func (r *Reader) Read(buffer []byte) (int, error) {
+	if r.remainingBytes == 0 {
+		return 0, io.EOF
+	}
+	for r.fileOffset == r.fileSize {
+		r.partIndex, r.fileOffset = r.partIndex+1, 0
+		if err := r.openPart(); err != nil {
+			return 0, err
+		}
+	}
+	count, err := r.file.ReadAt(buffer[:min(uint64(len(buffer)), r.remainingBytes, r.fileSize-r.fileOffset)], int64(r.fileOffset))
+	r.fileOffset += uint64(count)
+	r.remainingBytes -= uint64(count)
+	if errors.Is(err, io.EOF) {
+		err = checkSize(r.file, r.fileOffset, r.fileSize)
+	}
+	return count, err
+}
+
+// WriteTo makes larger writes than io.Copy and the HTTP server do.
+func (r *Reader) WriteTo(destination io.Writer) (int64, error) { return copyBytes(destination, r) }
+
+// Close closes the reader and its blob.
+func (r *Reader) Close() error {
+	r.closePart()
+	return r.blob.Close()
+}

@@ -1,0 +1,212 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/lifecycle"
+)
+
+// lifecyclePassKey is the record of settingsNamespace whose time is the start of the latest pass of any gateway.
+const lifecyclePassKey = "lifecycle-pass"
+
+// maxExpiriesPerBatch keeps expiry from crowding out the bucket's own requests.
+const maxExpiriesPerBatch = 256
+
+// errRulesChanged ends the pass over a bucket, so that a rule has no effect long after its removal.
+var errRulesChanged = errors.New("the settings of the bucket have changed")
+
+// claimLifecyclePass reports whether no gateway has started a pass within interval. Concurrent passes are safe and
+// only wasteful, so it also does if a full store refuses the claim.
+func (c *Catalog) claimLifecyclePass(ctx context.Context, interval time.Duration) bool {
+	request := client.PutRequest{Bucket: settingsNamespace, Key: lifecyclePassKey, Account: collectorAccount}
+	if latest, err := c.metadata.Get(ctx, client.GetRequest{Bucket: request.Bucket, Key: request.Key, Account: request.Account}); err == nil {
+		if time.Since(latest.ModifiedAt).Abs() < interval {
+			return false
+		}
+		request.IfRevision = &latest.Revision
+	}
+	_, err := c.metadata.Put(ctx, request)
+	return !errors.Is(err, client.ErrFailedPrecondition)
+}
+
+// ApplyLifecycleRules makes one pass over the rules of all buckets. A bucket that fails does not delay the others.
+func (c *Catalog) ApplyLifecycleRules(ctx context.Context, clock lifecycle.Clock) error {
+	buckets, firstErr := c.ListBuckets(ctx)
+	for _, bucket := range buckets {
+		for rule, selector := range bucket.Lifecycle.GetEnabledRules() {
+			err := ruleExecution{bucket, rule, selector, clock}.execute(ctx)
+			if errors.Is(err, errRulesChanged) || errors.Is(err, ErrNoSuchBucket) {
+				break
+			}
+			if err != nil {
+				firstErr = cmp.Or(firstErr, fmt.Errorf("apply rule %q of bucket %s: %w", rule.ID, bucket.Name, err))
+			}
+		}
+	}
+	return firstErr
+}
+
+// ruleExecution is the pass over one rule.
+type ruleExecution struct {
+	bucket   *Bucket
+	rule     *lifecycle.Rule
+	selector lifecycle.Selector
+	clock    lifecycle.Clock
+}
+
+func (e ruleExecution) execute(ctx context.Context) error {
+	return errors.Join(e.expireCurrentObjects(ctx), e.expireNoncurrentVersions(ctx), e.expireDeleteMarkers(ctx), e.expireUploads(ctx))
+}
+
+func (e ruleExecution) expireCurrentObjects(ctx context.Context) error {
+	cutoff, isDue := e.rule.Expiration.GetObjectCutoff(e.clock)
+	if !isDue {
+		return nil
+	}
+	request := e.newScanRequest(false)
+	request.Filter.ModifiedBefore = cutoff
+	return e.deleteScanned(ctx, request, func(client.ScannedObject) (bool, error) { return true, nil })
+}
+
+func (e ruleExecution) expireNoncurrentVersions(ctx context.Context) error {
+	action := e.rule.NoncurrentVersionExpiration
+	if action == nil {
+		return nil
+	}
+	request := e.newScanRequest(true)
+	request.Filter.NoncurrentBefore = e.clock.GetCutoff(action.NoncurrentDays)
+	var kept []client.Object // The latest version of a key, and its noncurrent ones that the rule keeps.
+	return e.deleteScanned(ctx, request, func(scanned client.ScannedObject) (_ bool, err error) {
+		if action.NewerNoncurrentVersions == nil {
+			return true, nil
+		}
+		keptCount := 1 + int(*action.NewerNoncurrentVersions)
+		if len(kept) == 0 || kept[0].Key != scanned.Object.Key {
+			kept, err = e.bucket.listNewestVersions(ctx, scanned.Object.Key, keptCount)
+		}
+		return len(kept) == keptCount && scanned.Object.Version < kept[keptCount-1].Version, err
+	})
+}
+
+// expireDeleteMarkers removes those that are the only version of their key. A key gains no older version, so that stays true.
+func (e ruleExecution) expireDeleteMarkers(ctx context.Context) error {
+	cutoff, isDue := e.rule.Expiration.GetMarkerCutoff(e.clock)
+	if !isDue || e.bucket.Versioning == 0 || e.selector.MinSize > 0 {
+		return nil
+	}
+	request := e.newScanRequest(true)
+	request.Filter.ModifiedBefore, request.Filter.MaxSize = cutoff, new(uint64(0))
+	return e.deleteScanned(ctx, request, func(scanned client.ScannedObject) (bool, error) {
+		if !scanned.Object.IsDeleteMarker || !scanned.NoncurrentAt.IsZero() {
+			return false, nil
+		}
+		versions, err := e.bucket.listNewestVersions(ctx, scanned.Object.Key, 2)
+		return len(versions) == 1, err
+	})
+}
+
+func (e ruleExecution) expireUploads(ctx context.Context) error {
+	action := e.rule.AbortIncompleteMultipartUpload
+	if action == nil {
+		return nil
+	}
+	if err := e.requireUnchangedRules(ctx); err != nil {
+		return err
+	}
+	cutoff := e.clock.GetCutoff(action.DaysAfterInitiation)
+	return e.bucket.abortUploads(ctx, e.selector.Prefix, func(upload *Upload) bool { return upload.StartedAt.Before(cutoff) })
+}
+
+func (e ruleExecution) newScanRequest(includesHistory bool) client.ScanRequest {
+	return client.ScanRequest{
+		Bucket: e.bucket.namespace, Account: collectorAccount, Prefix: e.selector.Prefix, IncludesHistory: includesHistory,
+		SummaryOnly: true, MaxKeys: maxExpiriesPerBatch,
+		Filter: client.ScanFilter{MinSize: e.selector.MinSize, MaxSize: &e.selector.MaxSize, MetadataEquals: encodeTags(e.selector.Tags)},
+	}
+}
+
+// deleteScanned deletes as a request without a bypass does, and only what still has the scanned revision. So a
+// version stays if it has since got a lock or other tags, or has become current again.
+func (e ruleExecution) deleteScanned(ctx context.Context, request client.ScanRequest, isExpired func(client.ScannedObject) (bool, error)) error {
+	for items, err := range readPages(func(token string) ([]client.ScannedObject, string, error) {
+		request.PageToken = token
+		page, err := callWithTimeout(ctx, e.bucket.catalog.metadata.Scan, request)
+		if err != nil {
+			return nil, "", err
+		}
+		return page.Objects, page.NextPageToken, ctx.Err()
+	}) {
+		if err != nil {
+			return err
+		}
+		var deletions []Deletion
+		for _, scanned := range items {
+			switch isSelected, err := isExpired(scanned); {
+			case err != nil:
+				return err
+			case isSelected:
+				deletions = append(deletions, newExpiry(scanned.Object, request.IncludesHistory))
+			}
+		}
+		if err := e.executeDeletions(ctx, deletions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newExpiry(scanned client.Object, isPermanent bool) Deletion {
+	deletion := Deletion{Key: scanned.Key, Condition: func(object *Object) error {
+		if object.Record.Revision != scanned.Revision {
+			return ErrMismatch
+		}
+		return nil
+	}}
+	if isPermanent {
+		deletion.VersionID = GetVersionID(scanned)
+	}
+	return deletion
+}
+
+func (e ruleExecution) executeDeletions(ctx context.Context, deletions []Deletion) error {
+	if len(deletions) == 0 {
+		return nil
+	}
+	if err := e.requireUnchangedRules(ctx); err != nil {
+		return err
+	}
+	results := e.bucket.DeleteObjects(ctx, deletions)
+	index := slices.IndexFunc(results, func(result DeletionResult) bool {
+		return result.Err != nil && !errors.Is(result.Err, ErrMismatch) && !errors.Is(result.Err, ErrLocked)
+	})
+	if index < 0 {
+		return nil
+	}
+	return fmt.Errorf("delete %q: %w", deletions[index].Key, results[index].Err)
+}
+
+func (e ruleExecution) requireUnchangedRules(ctx context.Context) error {
+	current, err := e.bucket.readCurrent(ctx)
+	if err == nil && (current.Versioning != e.bucket.Versioning || !reflect.DeepEqual(current.Lifecycle, e.bucket.Lifecycle)) {
+		return errRulesChanged
+	}
+	return err
+}
+
+// listNewestVersions returns up to count versions and delete markers of key.
+func (b *Bucket) listNewestVersions(ctx context.Context, key string, count int) (versions []client.Object, err error) {
+	page, err := b.ListVersions(ctx, Query{Prefix: key, Limit: count})
+	for _, entry := range page.Entries {
+		if entry.Name == key {
+			versions = append(versions, entry.Item.Object)
+		}
+	}
+	return versions, err
+}
