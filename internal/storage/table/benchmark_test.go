@@ -33,8 +33,8 @@ func appendBenchmarkKey(buffer []byte, number int) []byte {
 }
 
 // writeBenchmarkFile writes every step-th key of [start, end).
-func writeBenchmarkFile(b *testing.B, store *Store, start, end, step int) *File {
-	writer, err := store.NewWriter(ID{Number: uint64(start + step)}, WriterOptions{HasFilter: step > 1})
+func writeBenchmarkFile(b *testing.B, store *Store, start, end, step, pageBytes int) *File {
+	writer, err := store.NewWriter(ID{Number: uint64(start + step)}, WriterOptions{HasFilter: step > 1, PageBytes: pageBytes})
 	require.NoError(b, err)
 	random, key, value := rand.NewChaCha8([32]byte{}), []byte(nil), make([]byte, 90)
 	for number := start; number < end && err == nil; number += step {
@@ -49,15 +49,15 @@ func writeBenchmarkFile(b *testing.B, store *Store, start, end, step int) *File 
 }
 
 // writeBenchmarkFiles returns, for each base file, three delta files with 1% of all keys each and that file.
-func writeBenchmarkFiles(b *testing.B, cacheBytes int64) (*Store, [][]*File) {
+func writeBenchmarkFiles(b *testing.B, cacheBytes int64, pageBytes int) (*Store, [][]*File) {
 	store := newStore(b, Options{FS: vfs.Default, Directory: b.TempDir(), CacheBytes: cacheBytes})
 	var deltas []*File
 	for _, step := range []int{97, 101, 103} {
-		deltas = append(deltas, writeBenchmarkFile(b, store, 0, benchmarkKeyCount, step))
+		deltas = append(deltas, writeBenchmarkFile(b, store, 0, benchmarkKeyCount, step, MaxPageBytes))
 	}
 	var candidates [][]*File
 	for start := 0; start < benchmarkKeyCount; start += benchmarkKeysPerFile {
-		candidates = append(candidates, append(deltas[:3:3], writeBenchmarkFile(b, store, start, start+benchmarkKeysPerFile, 1)))
+		candidates = append(candidates, append(deltas[:3:3], writeBenchmarkFile(b, store, start, start+benchmarkKeysPerFile, 1, pageBytes)))
 	}
 	return store, candidates
 }
@@ -73,9 +73,14 @@ func BenchmarkGet(b *testing.B) {
 	for _, setting := range []struct {
 		name       string
 		cacheBytes int64
-	}{{"memory", 2 * benchmarkDataBytes}, {"disk", benchmarkDataBytes / 100}} {
+		pageBytes  int
+	}{
+		{"memory", 2 * benchmarkDataBytes, MaxPageBytes}, {"disk", benchmarkDataBytes / 100, MaxPageBytes},
+		// The indexes of small pages exceed this cache. journal/filter-memory.md has the results.
+		{"tiny-cache", benchmarkDataBytes / 1100, MaxPageBytes}, {"large-pages", benchmarkDataBytes / 1100, 8*blockBytes - headerBytes},
+	} {
 		b.Run(setting.name, func(b *testing.B) {
-			store, candidates := writeBenchmarkFiles(b, setting.cacheBytes)
+			store, candidates := writeBenchmarkFiles(b, setting.cacheBytes, setting.pageBytes)
 			for _, deltaCount := range []int{0, 3} {
 				for _, batchSize := range []int{1, 8, 32, 128} {
 					b.Run(fmt.Sprintf("deltas=%d/batch=%d", deltaCount, batchSize), func(b *testing.B) {
@@ -110,7 +115,7 @@ func runGetBenchmark(b *testing.B, store *Store, candidates [][]*File, deltaCoun
 
 // BenchmarkScan reads runs of 16 cached pages from random keys. An operation is one page.
 func BenchmarkScan(b *testing.B) {
-	_, candidates := writeBenchmarkFiles(b, 2*benchmarkDataBytes)
+	_, candidates := writeBenchmarkFiles(b, 2*benchmarkDataBytes, MaxPageBytes)
 	var pages PageIterator
 	var key []byte
 	var err error
