@@ -28,6 +28,21 @@ func getPaddingBytes(encoded []byte) int {
 	return (table.MaxPageBytes - len(encoded)) & (pageBytes - 1)
 }
 
+// choosePage returns the current page of c and counts it, or returns nil if its records are to be packed anew.
+func (p *passingPolicy) choosePage(c *cursor) []byte {
+	// A record that exceeds a block shares its page with no other, so packing would only produce that page again.
+	if s := c.ordered[0]; !s.isMemTable && s.run.records.Len() == 1 && len(s.run.encoded) > table.MaxPageBytes {
+		p.hasOpenPage = false
+		return s.run.encoded
+	}
+	encoded := c.GetPage()
+	if encoded == nil || !p.shouldPassPage(c, encoded) {
+		return nil
+	}
+	p.countPage(encoded)
+	return encoded
+}
+
 // shouldPassPage is about encoded, the current page of c.
 func (p *passingPolicy) shouldPassPage(c *cursor, encoded []byte) bool {
 	if float64(p.paddingBytes+getPaddingBytes(encoded)) > maxPaddingShare*float64(p.outputBytes)+pageBytes {
@@ -70,11 +85,10 @@ func copyRecords(c *cursor, sink recordSink, pacer *pacer) (resumeKey []byte, er
 		if sink.isFull() {
 			return bytes.Clone(key), nil
 		}
-		if encoded := c.GetPage(); encoded != nil && policy.shouldPassPage(c, encoded) {
+		if encoded := policy.choosePage(c); encoded != nil {
 			if err = sink.addPage(key, encoded); err == nil {
 				err = pacer.reportWork(len(encoded) / 8)
 			}
-			policy.countPage(encoded)
 			key, value = c.SkipPage()
 			continue
 		}
