@@ -23,10 +23,12 @@ import (
 const (
 	// writeOverheadBytes covers two headers with their padding, and a share of half-full nodes.
 	writeOverheadBytes = 56
-	// Every write is charged at least minWriteBytes, so at most 80% of the hash slots are used.
+	// Every new key is charged at least minWriteBytes, so at most 80% of the hash slots are used.
 	minWriteBytes = 160
-	bytesPerSlot  = 128
-	slotBytes     = 8
+	// A further version of a key needs neither a slot nor a node. minVersionBytes bounds the versions that an old view passes.
+	minVersionBytes = 32
+	bytesPerSlot    = 128
+	slotBytes       = 8
 	// reservedBytes covers the first node of each height.
 	reservedBytes = 8 << 10
 
@@ -36,7 +38,7 @@ const (
 
 var hashSeed = maphash.MakeSeed()
 
-// GetBatchSize returns the capacity that b takes up in a table.
+// GetBatchSize returns the capacity that b needs in a table. It takes up less if the table has some of its keys.
 func GetBatchSize(b storage.Batch) int {
 	size := len(b.DeletedSpans) * minWriteBytes
 	for index := range b.Writes {
@@ -45,7 +47,7 @@ func GetBatchSize(b storage.Batch) int {
 	return size
 }
 
-// GetWriteSize returns the capacity that a write takes up whose key and value have byteCount together.
+// GetWriteSize returns the capacity that the write of a new key takes up, whose key and value have byteCount together.
 func GetWriteSize(byteCount int) int { return max(byteCount+writeOverheadBytes, minWriteBytes) }
 
 // deletedSpan hides its keys in older tables, and their versions below offset in its own.
@@ -70,7 +72,7 @@ type Table struct {
 	tree  tree
 	// insertions is memory for applyWrites.
 	insertions [writeGroupSize]insertion
-	// size is the sum of the sizes of all batches. GetSize reads it without the mutex.
+	// size is what all batches take up. GetSize reads it without the mutex.
 	size atomic.Int64
 }
 
@@ -131,13 +133,13 @@ func (t *Table) TryApply(batch storage.Batch) bool {
 	if t.GetSize()+size > t.capacity {
 		return false
 	}
-	t.size.Add(int64(size))
 	for _, span := range batch.DeletedSpans {
 		t.deleteSpan(span)
 	}
 	for group := range slices.Chunk(batch.Writes, writeGroupSize) {
-		t.applyWrites(group)
+		size -= t.applyWrites(group)
 	}
+	t.size.Add(int64(size))
 	t.region.MarkUsed(int(t.tree.usedBytes))
 	return true
 }
@@ -150,8 +152,9 @@ func (t *Table) deleteSpan(span storage.Span) {
 	t.deletedSpans.Store(new(append(spans, deletedSpan{storage.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}, t.tree.usedBytes})))
 }
 
-// applyWrites takes each step for all writes before the next, so that their cache misses overlap.
-func (t *Table) applyWrites(writes []storage.Write) {
+// applyWrites takes each step for all writes before the next, so that their cache misses overlap. It returns how much
+// less than GetWriteSize they take up.
+func (t *Table) applyWrites(writes []storage.Write) (savedBytes int) {
 	var hashes [writeGroupSize]uint64
 	dataBytes := 0
 	for index := range writes {
@@ -168,8 +171,9 @@ func (t *Table) applyWrites(writes []storage.Write) {
 	insertions := t.insertions[:0]
 	for index, hash := range hashes[:len(writes)] {
 		slot, record := t.findSlot(writes[index].Key, hash)
-		if record != 0 {
-			t.tree.addVersion(record, &writes[index])
+		if write := &writes[index]; record != 0 {
+			t.tree.addVersion(record, write)
+			savedBytes += GetWriteSize(len(write.Key)+len(write.Value)) - max(headerBytes+wordBytes+len(write.Value), minVersionBytes)
 			continue
 		}
 		record = t.tree.addRecord(writes[index].Key)
@@ -178,6 +182,7 @@ func (t *Table) applyWrites(writes []storage.Write) {
 		insertions = append(insertions, t.tree.newInsertion(record, &writes[index]))
 	}
 	t.tree.insertRecords(insertions)
+	return savedBytes
 }
 
 func (t *Table) getHomeSlot(hash uint64) int {

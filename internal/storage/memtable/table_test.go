@@ -120,6 +120,18 @@ func TestCapacitySufficesForAnyWriteSize(t *testing.T) {
 	}
 }
 
+func TestFurtherVersionsTakeUpOnlyTheirOwnBytes(t *testing.T) {
+	const capacity, keyCount = 1 << 20, 1000
+	for _, valueBytes := range []int{0, 16, 97} {
+		table, count := newTable(t, capacity), 0
+		for table.TryApply(storage.Batch{Writes: []storage.Write{{Key: fmt.Appendf(nil, "%09d", count%keyCount), Value: make([]byte, valueBytes)}}}) {
+			count++
+		}
+		require.Greater(t, count, capacity*3/4/max(valueBytes+12, minVersionBytes))
+		require.LessOrEqual(t, int(table.tree.usedBytes), len(table.region.Bytes))
+	}
+}
+
 func TestConcurrentViewsSeeWholeBatches(t *testing.T) {
 	const batchCount, writesPerBatch = 2000, 5
 	table := newTable(t, 4<<20)

@@ -22,6 +22,8 @@ type batchBuffers struct {
 	entry      writeEntry
 	// changes has the deleted spans and the records of changed descriptors. Commit adds the rest.
 	changes storage.Batch
+	// appliedRecords backs the applied records in changes.
+	appliedRecords []byte
 	// states has the newest state of each range that the batch changed and did not destroy.
 	states map[uint64]*wire.RangeState
 	// section collects the deduplication records of sectionRange, and blob the finished sections.
@@ -139,7 +141,7 @@ func (b *Batch) Commit() error {
 	}
 	// The keys are distinct, so the order of iteration has no effect.
 	for _, state := range b.states {
-		putAppliedRecord(&b.changes, state)
+		b.appliedRecords = putAppliedRecord(&b.changes, state, b.appliedRecords)
 	}
 	b.finishSections()
 	commit := b.machine.requests.commitBatch
@@ -171,6 +173,7 @@ func (b *Batch) endOnError(err error) {
 		clear(b.changes.Writes)
 		b.changes = storage.Batch{Writes: b.changes.Writes[:0]}
 		clear(b.states)
+		b.appliedRecords = b.appliedRecords[:0]
 		b.blob, b.groups, b.descriptorChanges = b.section.Finish(b.blob)[:0], b.groups[:0], nil
 		batchBufferPool.Put(b.batchBuffers)
 	}

@@ -166,3 +166,45 @@ func BenchmarkScanTombstones(b *testing.B) {
 		require.NotEmpty(b, page.ResumeKey)
 	}
 }
+
+// BenchmarkApplyAcrossRanges commits batches of 500 writes, with flushes and merges. An operation is one batch.
+func BenchmarkApplyAcrossRanges(b *testing.B) {
+	const writeCount = 500
+	for _, rangeCount := range []int{10, 500} {
+		b.Run(fmt.Sprintf("ranges=%d", rangeCount), func(b *testing.B) {
+			w := &workload{testStore: openStore(b, storage.Options{Directory: b.TempDir(), MemoryBytes: 1 << 30}), random: rand.NewChaCha8([32]byte{})}
+			defer func() { require.NoError(b, w.Close()) }()
+			commands, bucketsPerRange := make([]*wire.Command, rangeCount), benchmarkBucketCount/rangeCount
+			for index := range commands {
+				getBound := func(index int) string { return fmt.Sprintf("tenant-%05d", index*bucketsPerRange) }
+				w.createRange(newDescriptor(uint64(index+1), getBound(index), getBound(index+1)))
+				commands[index] = newCommand()
+				for range writeCount / rangeCount {
+					commands[index].Writes = append(commands[index].Writes, &wire.Write{Body: make([]byte, benchmarkBodyBytes), PayloadHashHigh: 1})
+				}
+			}
+			var applyTime time.Duration
+			for b.Loop() {
+				for index, command := range commands {
+					for _, write := range command.Writes {
+						bucket := index*bucketsPerRange + w.pickIndex(bucketsPerRange)
+						w.nextSequences[bucket]++
+						write.Key, write.RequestHashLow = w.formatKey(bucket, w.nextSequences[bucket]), w.random.Uint64()
+					}
+				}
+				start, batch := time.Now(), w.NewBatch()
+				for index, command := range commands {
+					outcome, err := batch.Apply(w.states[uint64(index+1)], 1, command, nil, false)
+					if err != nil || outcome.IsRejected {
+						b.Fatalf("the entry of range %d is rejected or has failed: %v", index+1, err)
+					}
+					w.states[uint64(index+1)] = outcome.State
+				}
+				require.NoError(b, batch.Commit())
+				applyTime += time.Since(start)
+			}
+			b.ReportMetric(float64(applyTime)/float64(b.N)/writeCount, "apply-ns/write")
+			b.ReportMetric(float64(w.engine.GetStatus().NewestMemTableNumber), "memtables")
+		})
+	}
+}

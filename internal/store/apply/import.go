@@ -168,7 +168,7 @@ func (m *StateMachine) installUpload(uploadID uint64, state *wire.RangeState) er
 		return ErrUploadMissing
 	}
 	var records storage.Batch
-	putAppliedRecord(&records, state)
+	putAppliedRecord(&records, state, nil)
 	if err := putDescriptorRecord(&records, state); err != nil {
 		return err
 	}

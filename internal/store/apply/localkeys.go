@@ -32,7 +32,11 @@ var localSpan = storage.Span{Start: []byte{keys.LocalPrefix}, End: []byte{keys.L
 
 // encodeLocalKey returns the key of the given kind that sorts by components.
 func encodeLocalKey(kind localKind, components ...uint64) []byte {
-	key := append(make([]byte, 0, localPrefixBytes+16), keys.LocalPrefix, byte(kind))
+	return appendLocalKey(make([]byte, 0, localPrefixBytes+16), kind, components...)
+}
+
+func appendLocalKey(key []byte, kind localKind, components ...uint64) []byte {
+	key = append(key, keys.LocalPrefix, byte(kind))
 	for _, component := range components {
 		key = binary.BigEndian.AppendUint64(key, component)
 	}

@@ -23,12 +23,16 @@ const (
 	importHistoryField, versionedBoundField = 1000, 1001
 )
 
-func putAppliedRecord(batch *storage.Batch, state *wire.RangeState) {
-	value := binary.BigEndian.AppendUint64(make([]byte, 0, appliedRecordBytes), state.AppliedPosition)
-	if value = binary.BigEndian.AppendUint64(value, state.LastVersion); state.LacksKeys {
-		value = append(value, lacksKeysSuffix...)
+// putAppliedRecord appends the record's key and value to memory, which may be nil, and returns that.
+func putAppliedRecord(batch *storage.Batch, state *wire.RangeState, memory []byte) []byte {
+	keyStart := len(memory)
+	memory = appendLocalKey(memory, kindApplied, state.Range.RangeId)
+	valueStart := len(memory)
+	if memory = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(memory, state.AppliedPosition), state.LastVersion); state.LacksKeys {
+		memory = append(memory, lacksKeysSuffix...)
 	}
-	batch.Set(encodeLocalKey(kindApplied, state.Range.RangeId), value)
+	batch.Set(memory[keyStart:valueStart], memory[valueStart:])
+	return memory
 }
 
 func putDescriptorRecord(batch *storage.Batch, state *wire.RangeState) error {

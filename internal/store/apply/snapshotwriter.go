@@ -120,7 +120,7 @@ func (w *SnapshotWriter) ingest(replaced []*wire.Descriptor) error {
 	d := w.state.Range
 	span := GetSpan(d)
 	var records storage.Batch
-	putAppliedRecord(&records, w.state)
+	putAppliedRecord(&records, w.state, nil)
 	for _, old := range replaced {
 		if !routing.IsOverlapping(old, d) {
 			return fmt.Errorf("the replaced range %d does not overlap the snapshot", old.RangeId)

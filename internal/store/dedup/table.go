@@ -11,6 +11,7 @@ package dedup
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -182,8 +183,9 @@ func (t *Table) LoadBlob(id BlobID, sections []byte) error {
 // Insert adds the records of blob, which a BlobReader can read by now.
 func (t *Table) Insert(blob Blob) error {
 	group, byteCount := make([]fingerprint, 0, insertionGroupSize), 0
+	times := timeSpan{math.MaxInt64, math.MinInt64}
 	err := visitSections(blob.Sections, func(s section) error {
-		t.extendOpenTimes(s.maxFirstSent)
+		times = timeSpan{min(times.first, s.maxFirstSent), max(times.last, s.maxFirstSent)}
 		return s.visitRecords(func(r record, previous []byte) {
 			if r.hash.isLegacy {
 				t.refuseUntil(s.maxFirstSent)
@@ -198,7 +200,9 @@ func (t *Table) Insert(blob Blob) error {
 			}
 		})
 	})
-	t.insertGroup(group, blob.sequence)
+	if t.insertGroup(group, blob.sequence); times.first <= times.last {
+		t.extendOpenTimes(times)
+	}
 	t.insertedBytes.Add(int64(byteCount))
 	return err
 }
@@ -210,13 +214,13 @@ func (t *Table) refuseUntil(sectionTime int64) {
 	}
 }
 
-func (t *Table) extendOpenTimes(sectionTime int64) {
+func (t *Table) extendOpenTimes(times timeSpan) {
 	t.openMutex.Lock()
 	defer t.openMutex.Unlock()
 	if t.openTimes == nil {
-		t.openTimes = &timeSpan{sectionTime, sectionTime}
+		t.openTimes = new(times)
 	}
-	*t.openTimes = timeSpan{min(t.openTimes.first, sectionTime), max(t.openTimes.last, sectionTime)}
+	*t.openTimes = timeSpan{min(t.openTimes.first, times.first), max(t.openTimes.last, times.last)}
 }
 
 func (t *Table) insertGroup(group []fingerprint, sequence uint64) {
