@@ -76,7 +76,8 @@ type applier struct {
 
 	trigger *event.Trigger
 	queue   []*localReplica
-	// delayed holds the followers that delayTrigger will queue.
+	// delayed holds the followers that the next write of the log will queue, or else delayTrigger. The loop would wait
+	// during that write, and at any other time a job would delay the round's entries.
 	delayed      []*localReplica
 	delayTrigger *event.Trigger
 	// blocked holds the replicas whose next entry waits: a merge for its right range, or an admin
@@ -101,6 +102,11 @@ func newApplier(shared *resources, log *logWriter, handlers applyHandlers) *appl
 	a.loopTokens.SetRate(maxLoopCostPerSecond, a.loop.Now())
 	a.trigger = event.NewTrigger(a.loop, a.startJobs)
 	a.delayTrigger = event.NewTrigger(a.loop, a.scheduleDelayed)
+	log.onWriteStarted = func() {
+		if len(a.delayed) > 0 && log.rounds.IsAligned() {
+			a.loop.Post(a.scheduleDelayed) // The iteration's messages leave first.
+		}
+	}
 	return a
 }
 

@@ -29,6 +29,7 @@ func (s *Store) newRecoveryManager() *recovery.Manager {
 		CountDownTicks:         s.peers.CountDownTicks,
 		IsWitnessRevoked:       s.peers.IsWitnessRevoked,
 		IsWitnessQuorum:        witness.IsQuorum,
+		TrySendToWitness:       s.announcer.TrySend,
 	})
 }
 

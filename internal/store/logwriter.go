@@ -24,8 +24,11 @@ type logWriter struct {
 	// rounds aligns the syncs with the rounds of proposals.
 	rounds *batching.Rounds
 
-	file    *raftlog.Log
-	trigger *event.Trigger
+	file *raftlog.Log
+	// trigger starts a write at the end of the iteration. timer does once the round's entries are overdue.
+	trigger, timer *event.Trigger
+	// onWriteStarted lets other work use the time of a sync.
+	onWriteStarted func()
 	// entryPool reuses no entry to which a batch may refer.
 	entryPool *replica.EntryPool
 
@@ -72,6 +75,11 @@ func newLogWriter(
 	w := &logWriter{resources: shared, peers: peers, rounds: rounds, file: file, durablePosition: bootPosition}
 	w.open, w.other = &logBatch{number: 1}, &logBatch{}
 	w.trigger = event.NewTrigger(w.loop, w.write)
+	w.timer = event.NewTrigger(w.loop, func() {
+		if w.open.isAwaited() {
+			w.write()
+		}
+	})
 	return w
 }
 
@@ -111,7 +119,23 @@ func (w *logWriter) deliverAfterSync(r *localReplica, message *raft.Message) {
 }
 
 func (w *logWriter) scheduleWrite() {
-	w.trigger.ScheduleAfter(w.rounds.GetSyncDelay(w.loop.WallTime()))
+	if delay := w.rounds.GetSyncDelay(w.loop.WallTime()); delay > 0 {
+		w.timer.ScheduleAfter(delay)
+	} else {
+		w.trigger.Schedule()
+	}
+}
+
+func (w *logWriter) scheduleAwaitedWrite() {
+	if w.open.isAwaited() {
+		w.scheduleWrite()
+	}
+}
+
+// finishEntriesOf follows the entries that the store with storeID, which may be this one, has added in a round.
+func (w *logWriter) finishEntriesOf(storeID uint32) {
+	w.rounds.RecordEntries(storeID, w.loop.WallTime())
+	w.scheduleAwaitedWrite()
 }
 
 func (w *logWriter) write() {
@@ -127,6 +151,7 @@ func (w *logWriter) write() {
 		w.saveSegmentHeader()
 	}
 	w.writeBatch(batch)
+	w.onWriteStarted()
 }
 
 // writeBatch may have to wait for disk space or file descriptors. Meanwhile the log is stalled, so
@@ -167,9 +192,7 @@ func (w *logWriter) finishWrite(batch *logBatch, durablePosition *wire.DurableLo
 	clear(batch.callbacks)
 	batch.messages = batch.messages[:0]
 	batch.callbacks, batch.advancesDurablePosition, batch.startsSegment = batch.callbacks[:0], false, false
-	if w.open.isAwaited() {
-		w.scheduleWrite()
-	}
+	w.scheduleAwaitedWrite()
 }
 
 // runAfterSync calls callback once all that has been saved is durable.

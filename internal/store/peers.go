@@ -33,9 +33,14 @@ func (s *Store) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 	if !s.adoptClusterVersion(clusterversion.Decode(batch.ClusterVersion)) {
 		return
 	}
+	hasEntries := false
 	for index, message := range s.peers.HandleBatch(conn, batch) {
 		prefetchReplicas(batch.Messages, index, func(message **wire.RaftMessage) *localReplica { return s.replicas.get((*message).RangeId) })
 		s.handleRaftMessage(batch.From.Id, message)
+		hasEntries = hasEntries || len(message.Entries) > 0
+	}
+	if hasEntries {
+		s.log.finishEntriesOf(batch.From.Id)
 	}
 }
 

@@ -30,6 +30,7 @@ type proposer struct {
 	disk      *diskMonitor
 	load      *loadMonitor
 	rounds    *batching.Rounds
+	log       *logWriter
 	isHealthy func() bool
 
 	// waiting holds the requests that are not admitted yet. server serves it in this iteration, and timer in a later one.
@@ -54,8 +55,8 @@ type proposer struct {
 	isLoadingRecords bool
 }
 
-func newProposer(shared *resources, disk *diskMonitor, load *loadMonitor, rounds *batching.Rounds, isHealthy func() bool) *proposer {
-	p := &proposer{resources: shared, disk: disk, load: load, rounds: rounds, isHealthy: isHealthy}
+func newProposer(shared *resources, disk *diskMonitor, load *loadMonitor, log *logWriter, isHealthy func() bool) *proposer {
+	p := &proposer{resources: shared, disk: disk, load: load, rounds: log.rounds, log: log, isHealthy: isHealthy}
 	p.maxRunningCost = int(getMaxWriteBytes(p.config.MemoryBytes) / admission.BytesPerCost / 2)
 	p.waiting = admission.NewQueue(p.maxRunningCost, admission.MaxStandingWait, p.shedWrites)
 	p.server, p.timer = event.NewTrigger(p.loop, p.serveWaiting), event.NewTrigger(p.loop, p.serveWaiting)

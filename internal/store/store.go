@@ -121,11 +121,10 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.reporter = newReporter(s.resources, s.link)
 
 	// The request path.
-	rounds := &batching.Rounds{}
 	s.disk = newDiskMonitor(s.resources, s.peers, func() int { return s.compactor.countTombstoneBytes() })
 	s.load = newLoadMonitor(s.resources, s.reporter, s.disk)
-	s.proposer = newProposer(s.resources, s.disk, s.load, rounds, s.isHealthy)
-	s.log = newLogWriter(s.resources, s.peers, rounds, data.Log, data.BootPosition)
+	s.log = newLogWriter(s.resources, s.peers, &batching.Rounds{}, data.Log, data.BootPosition)
+	s.proposer = newProposer(s.resources, s.disk, s.load, s.log, s.isHealthy)
 	s.applier = newApplier(s.resources, s.log, applyHandlers{
 		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot, onUnknownEntry: s.handleUnknownEntry,
 	})

@@ -66,6 +66,8 @@ func (p *proposer) continueRound() {
 	}
 	if p.round = slices.Delete(p.round, 0, count); len(p.round) > 0 {
 		p.loop.Post(p.continueRound)
+	} else {
+		p.log.finishEntriesOf(p.self.Id)
 	}
 }
 

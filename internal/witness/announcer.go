@@ -95,6 +95,17 @@ func (a *Announcer) sendHeld() {
 	}
 }
 
+// TrySend sends message over the connection for announcements to address, if that works. It then shares their packet.
+func (a *Announcer) TrySend(address string, message *wire.Message) (isSent bool) {
+	for _, s := range a.streams {
+		if s.peer.Address() == address && s.checkReachability() {
+			s.peer.Send(message)
+			return true
+		}
+	}
+	return false
+}
+
 // PrepareBaseline notes the current runs of witnesses. The leader then passes the last position of a
 // ReadIndex round that starts after this call to send, which is nil if no run is known.
 func (a *Announcer) PrepareBaseline(rangeID uint64, witnesses []*wire.Member) (send func(position routing.Position)) {

@@ -1,6 +1,9 @@
 package batching
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// MaxAnnouncementDelay bounds how long an aligned round's announcements wait for the leader's own sync.
@@ -8,8 +11,8 @@ const (
 	// MinEagerBytes of newly committed entries are worth a message to the followers, and a job there.
 	MinEagerBytes = 1 << 10
 
-	// roundSpread is how long the entries of an aligned round take to arrive from all stores.
-	roundSpread = time.Millisecond
+	// maxRoundSpread is how long the log waits for the entries of an aligned round to arrive from all stores.
+	maxRoundSpread = 2 * time.Millisecond
 	// writeLead is how long before an aligned round a cache sends its writes, so that the store has read them.
 	writeLead     = time.Millisecond
 	maxArrivalGap = time.Millisecond
@@ -34,6 +37,10 @@ type Rounds struct {
 	hasArrivalDuringLastRound bool
 	// The counts are of the writes since the last UpdateInterval.
 	admittedCount, appliedCount int
+	// punctualIDs has the stores whose entries have arrived within maxRoundSpread of the aligned round with
+	// roundNumber. awaitedIDs has the others for which that was true in the round before.
+	roundNumber             uint64
+	punctualIDs, awaitedIDs []uint32
 }
 
 // UpdateInterval is called periodically.
@@ -70,12 +77,27 @@ func (r *Rounds) GetNextStart() time.Duration {
 	return min(start, r.lastArrival+maxArrivalGap)
 }
 
-// GetSyncDelay returns how long the log should wait for the entries of other stores.
+// RecordEntries records that a store, which may be this one, has added entries to the log.
+func (r *Rounds) RecordEntries(storeID uint32, wallTime time.Time) {
+	if r.advanceRound(wallTime); getRoundPhase(wallTime) < maxRoundSpread && !slices.Contains(r.punctualIDs, storeID) {
+		r.punctualIDs = append(r.punctualIDs, storeID)
+		r.awaitedIDs = slices.DeleteFunc(r.awaitedIDs, func(id uint32) bool { return id == storeID })
+	}
+}
+
+func (r *Rounds) advanceRound(wallTime time.Time) {
+	if number := uint64(wallTime.UnixNano()) / uint64(proposalRounds.MaxInterval); number != r.roundNumber {
+		r.roundNumber, r.punctualIDs, r.awaitedIDs = number, r.awaitedIDs[:0], r.punctualIDs
+	}
+}
+
+// GetSyncDelay returns how long the log should wait for the entries of further stores, unless RecordEntries ends that
+// sooner. Entries that miss a sync need another, and then have their own acknowledgements, apply job and replies.
 func (r *Rounds) GetSyncDelay(wallTime time.Time) time.Duration {
-	if !r.IsAligned() {
+	if r.advanceRound(wallTime); !r.IsAligned() || len(r.awaitedIDs) == 0 {
 		return 0
 	}
-	return max(roundSpread-getRoundPhase(wallTime), 0)
+	return max(maxRoundSpread-getRoundPhase(wallTime), 0)
 }
 
 // IsAligned reports whether the store is busy enough to start its rounds by the wall clock.

@@ -19,12 +19,24 @@ func newBusyRounds() *Rounds {
 	return rounds
 }
 
-func TestBusyStoreAlignsRoundsAndSyncsWithTheWallClock(t *testing.T) {
+func TestBusyStoreAlignsRoundsWithTheWallClock(t *testing.T) {
 	rounds := newBusyRounds()
 	rounds.RecordArrival(time.Second, 1, true)
 	require.Equal(t, time.Second-2*time.Millisecond+proposalRounds.MaxInterval, rounds.GetNextStart())
-	require.Equal(t, roundSpread, rounds.GetSyncDelay(time.Unix(1000, 0)))
-	require.Zero(t, rounds.GetSyncDelay(time.Unix(1000, int64(2*roundSpread))))
+}
+
+func TestSyncWaitsForTheStoresThatWerePunctualInThePreviousRound(t *testing.T) {
+	rounds, previous := newBusyRounds(), time.Unix(1000, 0)
+	current := previous.Add(proposalRounds.MaxInterval)
+	rounds.RecordEntries(1, previous)
+	rounds.RecordEntries(2, previous.Add(maxRoundSpread/2))
+	rounds.RecordEntries(3, previous.Add(maxRoundSpread))
+
+	rounds.RecordEntries(2, current)
+	require.Equal(t, maxRoundSpread, rounds.GetSyncDelay(current))
+	require.Zero(t, rounds.GetSyncDelay(current.Add(maxRoundSpread)))
+	rounds.RecordEntries(1, current)
+	require.Zero(t, rounds.GetSyncDelay(current))
 }
 
 func TestPauseEndsEarlyIfAllCallersWaitedForTheLastRound(t *testing.T) {

@@ -63,7 +63,7 @@ func (n *Node) RaiseCommitLimit(index uint64) {
 }
 
 // AdvanceCommit commits what a quorum has. The host calls it when a member may no longer be ignored.
-// Followers learn of the commit with the next append or heartbeat, or from BroadcastCommit.
+// Followers learn of the commit with the next append or heartbeat, or from BroadcastCommit or SendCommitNotice.
 func (n *Node) AdvanceCommit() {
 	commit := n.log.Commit
 	for index := range n.members {
@@ -98,17 +98,25 @@ func (n *Node) DiscardAcknowledgements() {
 	}
 }
 
-// BroadcastCommit sends the commit index to the followers now.
+// BroadcastCommit sends the commit index to the followers now, which acknowledge it.
 func (n *Node) BroadcastCommit() {
 	for follower := range n.listFollowers {
 		n.sendEmptyAppend(follower)
 	}
 }
 
-// SendCommit is BroadcastCommit for one follower.
-func (n *Node) SendCommit(to uint32) {
-	if follower := n.members.find(to); follower != nil {
-		n.sendEmptyAppend(follower)
+// SendCommitNotice sends the commit index to one follower, or to all if to is 0. One that is up to date does not respond.
+func (n *Node) SendCommitNotice(to uint32) {
+	for follower := range n.listFollowers {
+		switch {
+		case to != 0 && follower.ID != to:
+		case follower.state != stateStreaming || follower.sentIndex < n.log.base.Index():
+			n.sendEmptyAppend(follower)
+		default:
+			message := n.newAppend(follower, nil)
+			message.IsCommitNotice = !message.NeedsProtection
+			n.host.Send(message)
+		}
 	}
 }
 

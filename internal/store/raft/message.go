@@ -46,6 +46,8 @@ type Message struct {
 	IsTransfer bool
 	// IsQuiescing marks the last MsgHeartbeat of an idle leader. It gets no response.
 	IsQuiescing bool
+	// IsCommitNotice marks a MsgAppend that only carries the commit index. It gets no response unless it is rejected.
+	IsCommitNotice bool
 	// NeedsProtection marks a MsgAppend whose sender does not expect every voter to acknowledge it, and then
 	// its response or MsgSynced. The host delivers those a second time once they are protected.
 	NeedsProtection bool

@@ -193,6 +193,9 @@ func (n *Node) handleAppend(m Message) {
 		}
 		n.appendEntries(entries)
 		n.commitTo(min(m.Commit, response.Index))
+		if m.IsCommitNotice {
+			return
+		}
 		response.Index = max(response.Index, n.log.Commit)
 	default:
 		response.IsRejection = true

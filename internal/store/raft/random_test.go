@@ -143,6 +143,8 @@ func (s *randomSchedule) runLeaderEvent(r *testReplica) {
 		r.Quiesce()
 	case choice == 95:
 		r.BroadcastCommit()
+	case choice == 97:
+		r.SendCommitNotice(0)
 	case choice == 96:
 		if id := s.chooseID(); id != r.id {
 			r.SendTimeoutNow(id)

@@ -21,7 +21,7 @@ func (n *Node) sendEntries(follower *progress) (isSent bool) {
 			break
 		}
 		entries := n.log.getBatch(follower.sentIndex, maxAppendBytes)
-		if !n.sendAppend(follower, entries) {
+		if !n.host.Send(n.newAppend(follower, entries)) {
 			break
 		}
 		follower.sentIndex, isSent = follower.sentIndex+uint64(len(entries)), true
@@ -44,15 +44,15 @@ func (n *Node) sendEmptyAppend(follower *progress) {
 	if base := n.log.base.Index(); follower.sentIndex < base {
 		follower.state, follower.sentIndex = stateProbing, base
 	}
-	n.sendAppend(follower, nil)
+	n.host.Send(n.newAppend(follower, nil))
 }
 
-func (n *Node) sendAppend(follower *progress, entries []Entry) (isSent bool) {
-	return n.host.Send(Message{
+func (n *Node) newAppend(follower *progress, entries []Entry) Message {
+	return Message{
 		Type: MsgAppend, From: n.id, To: follower.ID, Term: n.log.Term,
 		Position: n.log.GetPosition(follower.sentIndex), Entries: entries, Commit: n.log.Commit, ReadRound: uint64(n.appendRound),
 		NeedsProtection: n.needsProtection && follower.hasSentUnprotected,
-	})
+	}
 }
 
 func (n *Node) handleAppendResponse(follower *progress, m Message) {

@@ -46,6 +46,8 @@ type Config struct {
 	CountDownTicks func(storeID uint32) int
 	// IsWitnessRevoked reports whether the controller has ended a witness's ID.
 	IsWitnessRevoked func(witnessID uint32) bool
+	// TrySendToWitness sends message over another connection of the store, if one works.
+	TrySendToWitness func(address string, message *wire.Message) (isSent bool)
 	// IsWitnessQuorum reports whether an entry of a user range may commit with these counts of witnesses.
 	IsWitnessQuorum func(acknowledgedCount, revokedCount int) bool
 	// CheckDurablePosition receives a durable position of the store that the node at holderAddress has seen. It ends the

@@ -114,7 +114,7 @@ func (c *Manager) PublishDurablePosition() {
 	request := &wire.EvidenceRequest{From: &wire.Member{Id: c.config.GetIdentity().NodeId}, DurablePosition: c.config.GetDurablePosition()}
 	message := &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}
 	for _, address := range c.listDesignatedWitnesses() {
-		if s := c.findSource(&wire.Member{Address: address}); s != nil && !c.isClosed && c.canSendDurablePosition(s) {
+		if s := c.findSource(&wire.Member{Address: address}); s != nil && !c.isClosed && c.canSendDurablePosition(s) && !c.config.TrySendToWitness(address, message) {
 			s.peer.Send(message)
 		}
 	}

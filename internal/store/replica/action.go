@@ -40,6 +40,8 @@ type (
 		Message raft.Message
 		// ReplicatedIndex is set by a leader, and UnappliedCount by a follower.
 		ReplicatedIndex, UnappliedCount uint64
+		// PromisesCommitNotice is set by a leader.
+		PromisesCommitNotice bool
 	}
 	// SendNotice sends a message that is not one of Raft's. It may be lost.
 	SendNotice struct {

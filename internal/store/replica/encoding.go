@@ -19,6 +19,7 @@ func (s *Send) EncodeHeader(encoded *wire.RaftMessage, rangeID uint64) {
 	encoded.Commit, encoded.ReadRound = message.Commit, message.ReadRound
 	encoded.IsQuiescing, encoded.IsRejection, encoded.IsTransfer = message.IsQuiescing, message.IsRejection, message.IsTransfer
 	encoded.NeedsProtection, encoded.IsUnprotected = message.NeedsProtection && s.IsBulk(), message.IsUnprotected
+	encoded.IsCommitNotice, encoded.PromisesCommitNotice = message.IsCommitNotice, s.PromisesCommitNotice
 	encoded.ReplicatedIndex, encoded.UnappliedCount = s.ReplicatedIndex, s.UnappliedCount
 }
 
@@ -31,7 +32,7 @@ func decodeMessage(message *wire.RaftMessage, buffer []raft.Entry, pool *EntryPo
 		Type: raft.MessageType(message.Type), From: message.From, To: message.To, Term: message.Term,
 		Position: routing.Position(message.Position), Index: message.Index, Commit: message.Commit, ReadRound: message.ReadRound,
 		IsQuiescing: message.IsQuiescing, IsRejection: message.IsRejection, IsTransfer: message.IsTransfer, Entries: buffer,
-		NeedsProtection: message.NeedsProtection, IsUnprotected: message.IsUnprotected,
+		NeedsProtection: message.NeedsProtection, IsUnprotected: message.IsUnprotected, IsCommitNotice: message.IsCommitNotice,
 	}
 }
 

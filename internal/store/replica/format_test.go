@@ -82,7 +82,8 @@ func formatMessage(m *wire.RaftMessage) string {
 	return cmp.Or(messageNames[raft.MessageType(m.Type)], "notice") + formatFields(
 		"term", m.Term, "position", routing.Position(m.Position), "entries", len(m.Entries), "index", m.Index, "commit", m.Commit,
 		"read-round", m.ReadRound, "awaited-index", m.AwaitedIndex,
-		"quiescing", m.IsQuiescing, "rejection", m.IsRejection, "transfer", m.IsTransfer, "missing", m.IsMissing)
+		"quiescing", m.IsQuiescing, "rejection", m.IsRejection, "transfer", m.IsTransfer, "missing", m.IsMissing,
+		"commit-notice", m.IsCommitNotice, "promises-commit-notice", m.PromisesCommitNotice)
 }
 
 func formatCommand(command *wire.Command) (text string) {

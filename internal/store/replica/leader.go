@@ -27,13 +27,11 @@ type Leader struct {
 	phase   leaderPhase
 	// witnessedIndex ends the prefix of the log that is committed, or that witnesses have acknowledged in this term.
 	witnessedIndex uint64
-	// seenCommit is the commit index at the last call of broadcastUrgentCommit.
-	seenCommit uint64
-	idleTicks  int
+	notices        commitNotices
+	idleTicks      int
 
 	// readRound is the one in progress, or the zero value.
-	readRound     ReadRound
-	commitWaiters []commitWaiter
+	readRound ReadRound
 
 	// adminEntry is the one in flight. Nothing is proposed behind it.
 	adminEntry      *proposedAdminEntry
@@ -56,7 +54,7 @@ type Leader struct {
 
 func (r *Replica) startLeadership() {
 	l := &Leader{
-		replica: r, term: r.log.Term, witnessedIndex: r.log.Commit, seenCommit: r.log.Commit,
+		replica: r, term: r.log.Term, witnessedIndex: r.log.Commit, notices: commitNotices{seenIndex: r.log.Commit},
 		commitTimer: commitTimer{gateLimitTicks: blockedGateTicks},
 	}
 	r.leader = l
@@ -111,7 +109,9 @@ func (l *Leader) Propose(command *wire.Command) Actions {
 func (l *Leader) appendCommand(command *wire.Command) {
 	r := l.replica
 	command.WitnessEpoch, command.UnixNanoseconds = r.GetSummary().WitnessEpoch, r.env.Clock.WallTime().UnixNano()
-	r.raft.Propose(encodeCommand(command, &r.env.EntryPool))
+	data := encodeCommand(command, &r.env.EntryPool)
+	l.promiseCommitNotice(len(data))
+	r.raft.Propose(data)
 	r.wake()
 }
 
@@ -148,16 +148,6 @@ func (l *Leader) HandleWitnessed(index uint64) Actions {
 		r.handleRaftChanges()
 	}
 	return r.getActions()
-}
-
-// broadcastUrgentCommit tells the followers at once of a commit that may change the descriptor, or for which
-// reads are likely to wait. For a few writes, the next append or heartbeat carries the commit index soon enough, and saves half the messages.
-func (l *Leader) broadcastUrgentCommit() {
-	r := l.replica
-	if r.log.Commit > l.seenCommit && (l.phase == phaseElected || l.adminEntry != nil || r.IsWorthApplyingAtOnce(r.log.CountCommittedBytes(l.seenCommit))) {
-		r.raft.BroadcastCommit()
-	}
-	l.seenCommit = r.log.Commit
 }
 
 func (l *Leader) handleApplied() {

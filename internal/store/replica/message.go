@@ -42,6 +42,7 @@ func (r *Replica) send(message *raft.Message) (isSent bool) {
 	action := r.outbox.addSend(storeID, message)
 	if r.leader != nil {
 		action.ReplicatedIndex = r.replicatedIndex
+		r.leader.markCommitNotices(action)
 	} else {
 		action.UnappliedCount = r.getReportedBacklog()
 	}
@@ -132,6 +133,9 @@ func (r *Replica) receiveFromMember(encoded *wire.RaftMessage) {
 	}
 	switch message.Type {
 	case raft.MsgAppend, raft.MsgHeartbeat:
+		if encoded.PromisesCommitNotice {
+			r.awaitedIndex = max(r.awaitedIndex, message.Position.Index()+uint64(len(message.Entries)))
+		}
 		r.receiveFromLeader(&message, encoded.ReplicatedIndex)
 	case raft.MsgPreVote, raft.MsgVote:
 		r.receiveVoteRequest(&message)

@@ -65,7 +65,6 @@ func (r *Replica) handleRaftChanges() {
 		r.updateRole()
 	}
 	if l := r.leader; l != nil {
-		l.broadcastUrgentCommit()
 		l.sendCommitNotices()
 		l.finishReadRound()
 		l.startProtectionTimer()

@@ -55,7 +55,7 @@ type Replica struct {
 	applicableIndex uint64
 	// replicatedIndex is the highest index that the leader knows all replicas to have.
 	replicatedIndex uint64
-	// awaitedIndex is the highest index for which the replica has requested a commit notice.
+	// awaitedIndex is the highest index for which the replica has requested, or been promised, a commit notice.
 	awaitedIndex uint64
 
 	// constraint covers what the replica may have forgotten, if the store's disk is an old one.

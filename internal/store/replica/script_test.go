@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
@@ -130,6 +131,8 @@ func (s *fakeStore) runCommand(c scriptCommand) {
 		s.expireElectionTimeout()
 	case "await-commit": // index=N
 		s.execute(s.AwaitCommit(uint64(c.getNumber("index"))))
+	case "finalize-upgrade":
+		s.env.ClusterVersion = clusterversion.V5
 	case "set-down", "set-up": // [long]
 		s.isDown, s.hasExceededAbsenceTimeout = c.Cmd == "set-down", c.HasArg("long")
 		for _, other := range g.listStores() {

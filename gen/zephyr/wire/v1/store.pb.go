@@ -459,8 +459,12 @@ type RaftMessage struct {
 	NeedsProtection bool `protobuf:"varint,20,opt,name=needs_protection,json=needsProtection,proto3" json:"needs_protection,omitempty"`
 	// Of a vote, or the response to an append: the sender's position holders may not know of the sync yet.
 	IsUnprotected bool `protobuf:"varint,21,opt,name=is_unprotected,json=isUnprotected,proto3" json:"is_unprotected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Of an append without entries: only a rejection needs a response. Requires cluster version 5.
+	IsCommitNotice bool `protobuf:"varint,22,opt,name=is_commit_notice,json=isCommitNotice,proto3" json:"is_commit_notice,omitempty"`
+	// Of an append: a commit notice follows once its entries are committed. Requires cluster version 5.
+	PromisesCommitNotice bool `protobuf:"varint,23,opt,name=promises_commit_notice,json=promisesCommitNotice,proto3" json:"promises_commit_notice,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -636,6 +640,20 @@ func (x *RaftMessage) GetNeedsProtection() bool {
 func (x *RaftMessage) GetIsUnprotected() bool {
 	if x != nil {
 		return x.IsUnprotected
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsCommitNotice() bool {
+	if x != nil {
+		return x.IsCommitNotice
+	}
+	return false
+}
+
+func (x *RaftMessage) GetPromisesCommitNotice() bool {
+	if x != nil {
+		return x.PromisesCommitNotice
 	}
 	return false
 }
@@ -2088,7 +2106,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x19_sync_latency_nanoseconds\"k\n" +
 	"\fDiskShortage\x128\n" +
 	"\bpressure\x18\x01 \x01(\x0e2\x1c.zephyr.wire.v1.DiskPressureR\bpressure\x12!\n" +
-	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\xc1\x05\n" +
+	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\xa1\x06\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -2115,7 +2133,9 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"removed_by\x18\x12 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tremovedBy\x12#\n" +
 	"\rawaited_index\x18\x13 \x01(\x04R\fawaitedIndex\x12)\n" +
 	"\x10needs_protection\x18\x14 \x01(\bR\x0fneedsProtection\x12%\n" +
-	"\x0eis_unprotected\x18\x15 \x01(\bR\risUnprotected\";\n" +
+	"\x0eis_unprotected\x18\x15 \x01(\bR\risUnprotected\x12(\n" +
+	"\x10is_commit_notice\x18\x16 \x01(\bR\x0eisCommitNotice\x124\n" +
+	"\x16promises_commit_notice\x18\x17 \x01(\bR\x14promisesCommitNotice\";\n" +
 	"\tRaftEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xb5\r\n" +
