@@ -30,6 +30,8 @@ const (
 	// Each move for balance doubles the delay before the range's next one, up to maxMoveBackoff,
 	// so load that shifts faster than data can follow causes few moves. A pause as long resets it.
 	maxMoveBackoff = 64 * time.Second
+	// Transfers for balance have such a delay too. It outlasts the rates that are held from the previous leader.
+	minTransferBackoff = rateHoldPeriod + balanceCooldown
 
 	offerTimeout = 2 * time.Second
 )
@@ -71,7 +73,7 @@ func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 		request := &wire.StoreRequest{RangeId: record.id, Operation: &wire.StoreRequest_Split{Split: &wire.Split{IsByLoad: action.Reason == placement.ForLoad}}}
 		o.cell.stores.callLeader(request, operationTimeout, func(reply *wire.Message) {
 			if action.Reason == placement.ForLoad && reply.GetError() != nil {
-				o.delayNextMove(record)
+				o.extendBackoff(&record.moveBackoff, balanceCooldown)
 			}
 			o.endOperation(record, "split", reply.GetError(), balanceCooldown)
 		})
@@ -149,7 +151,10 @@ func (o *operator) startReconfiguration(record *rangeRecord, action placement.Ac
 			c.events.add(kind, record.id, "from %s to %s (%s)", o.formatDifference(before, after), o.formatDifference(after, before), action.Reason)
 		}
 		if action.Kind == placement.Move && isOptional {
-			o.delayNextMove(record)
+			o.extendBackoff(&record.moveBackoff, balanceCooldown)
+		}
+		if action.Kind == placement.Transfer && action.Reason == placement.ForBalance {
+			o.extendBackoff(&record.transferBackoff, minTransferBackoff)
 		}
 		if action.Kind == placement.Move && reply.GetError() != nil && record.route.Range.NextReplicaId > d.NextReplicaId {
 			o.recordFailedTargets(record, action)
@@ -168,14 +173,17 @@ func (o *operator) recordFailedTargets(record *rangeRecord, action placement.Act
 	record.failedTargets = slices.Concat(record.failedTargets, added)
 }
 
-func (o *operator) delayNextMove(record *rangeRecord) {
+// backoff delays the next move, or the next transfer, of one range.
+type backoff struct{ delay, endsAt time.Duration }
+
+func (o *operator) extendBackoff(b *backoff, minDelay time.Duration) {
 	loop := o.cell.loop
-	if loop.Now()-record.movableAt > maxMoveBackoff {
-		record.moveBackoff = 0
+	if loop.Now()-b.endsAt > maxMoveBackoff {
+		b.delay = 0
 	}
-	record.moveBackoff = min(max(2*record.moveBackoff, balanceCooldown), maxMoveBackoff)
-	record.movableAt = loop.Now() + record.moveBackoff
-	loop.After(record.moveBackoff, o.cell.scheduler.requestPlan)
+	b.delay = min(max(2*b.delay, minDelay), maxMoveBackoff)
+	b.endsAt = loop.Now() + b.delay
+	loop.After(b.delay, o.cell.scheduler.requestPlan)
 }
 
 func newReconfigureRequest(rangeID uint64, change *wire.Reconfigure) *wire.StoreRequest {

@@ -33,9 +33,9 @@ type rangeRecord struct {
 
 	load loadEstimate
 	// busyBuckets is from the last report of load. It is replaced and never modified.
-	busyBuckets []string
-	// moveBackoff is the delay that set movableAt.
-	moveBackoff, movableAt, exportableAt time.Duration
+	busyBuckets                  []string
+	moveBackoff, transferBackoff backoff
+	exportableAt                 time.Duration
 
 	// operation is nil unless one is running or cooling down.
 	operation *operation
@@ -217,7 +217,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		return
 	}
 	summary := &placement.Range{
-		ID: record.id, MovableAt: record.movableAt, MigratableAt: record.exportableAt,
+		ID: record.id, MovableAt: record.moveBackoff.endsAt, TransferableAt: record.transferBackoff.endsAt, MigratableAt: record.exportableAt,
 		FailedTargets: record.failedTargets, TriedSuccessors: record.triedSuccessors,
 	}
 	record.load.fillSummary(summary, t.cell.loop.Now(), t.cell.config.MergeMaxRate, t.cell.scheduler.getTotalUsage())

@@ -171,7 +171,10 @@ func (s *cellSource) addShift(r *Range, to *bin, reason Reason) {
 func (p *planner) relieveCell() {
 	if len(p.LoadTargets) > 0 {
 		s := p.newCellSource()
-		p.relieveLoad(s, s.addTargets(p.LoadTargets, ForLoad), true)
+		targets, rest := s.addTargets(p.LoadTargets, ForLoad), newCellBin(p.total, p.policy)
+		// The targets are the idlest of many cells. The total may lag behind this cell's own figures.
+		rest.load, rest.loadCapacity = max(0, rest.load-s.from.load), max(0, rest.loadCapacity-s.from.loadCapacity)
+		p.relieveLoad(s, targets, s.from.isOutlierAmong(targets...) && s.from.isOutlierAmong(rest), true)
 	}
 }
 

@@ -34,14 +34,15 @@
 // CPU time, estimated from the ranges' rates. A store's capacity follows from its CPUs, or is its present load
 // while its writes wait. An uneven load is no reason to copy data.
 //
-// Data moves for load only from a bin near its capacity (relief.go). Only ranges with at least the bin's
+// Data moves for load only from a bin near its capacity (relief.go), which has been so for a while or has much
+// more load than the others. Only ranges with at least the bin's
 // average load per byte move, and only if the relief pays for the copy. Load that no split can divide does not
 // count. These moves have a copy budget of their own, so cold moves never delay them.
 //
 // Data moves for space only to a bin that is far below the mean, as a new one is, or from disks that are
 // much fuller (space.go). The bytes of the last minutes' writes do not count, so a flood displaces nobody.
 //
-// Each move must lower the higher of two levels by more than noise explains, and doubles the delay before
+// Each move or transfer must lower the higher of two levels by more than noise explains, and doubles the delay before
 // the range's next one. A range that has just become hot is left to its leader to split.
 //
 // # Between cells

@@ -28,10 +28,11 @@ func (p *planner) getLeaderLevel(store *node, delta usage) float64 {
 
 // balanceLeaders evens out the stores by transfers, which copy nothing, and reports whether it planned one.
 func (p *planner) balanceLeaders() (isPlanned bool) {
+	isEligible := func(r *Range) bool { return p.isTransferable(r) && p.Now >= r.TransferableAt }
 	for range maxTransfersPerStore {
 		actionCount := len(p.actions)
 		for _, from := range p.sortStores(func(b *bin) float64 { return p.getLeaderLevel(p.getNode(b.id), usage{}) }) {
-			if r, to := p.findTransfer(from, 1, p.isTransferable); r != nil {
+			if r, to := p.findTransfer(from, 1, isEligible); r != nil {
 				p.addAction(Transfer, ForBalance, r, Placement{Stores: r.Stores, Leader: to.ID, Witnesses: r.Witnesses})
 			}
 		}

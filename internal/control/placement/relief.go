@@ -15,6 +15,9 @@ const (
 	minReliefFraction = 0.005
 	// A range of at most smallRangeBytes is copied within about a second.
 	smallRangeBytes = 64 << 20
+	// A bin with outlierFactor times the mean utilization of the others has load of its own, such as a flood. Waiting
+	// writes alone show less: a peer's failure, a cold start and a busy host all cause them, and pass.
+	outlierFactor = 1.5
 	// splitFraction is the part of a range whose shift must be useful to justify a split: what two successive splits make available.
 	splitFraction = 0.25
 )
@@ -24,10 +27,13 @@ func (r *Range) isSmall() bool { return r.SizeBytes <= smallRangeBytes }
 // relieveLoad shifts ranges from a source that is near its capacity to the least utilized of targets.
 //
 // A saturated bin shows only the load that it serves, not what is offered. So its small ranges spread
-// until the bins are even. A large one moves only if includesLarge, if its load is steady, and
-// while the source is still near its capacity and has been for some time.
-func (p *planner) relieveLoad(s source, targets []*bin, includesLarge bool) {
+// until the bins are even: at once if it isOutlier, and otherwise once the overload has lasted. A large one moves only
+// if includesLarge, if its load is steady, and while the source is still near its capacity and has been for some time.
+func (p *planner) relieveLoad(s source, targets []*bin, isOutlier, includesLarge bool) {
 	from := s.getBin()
+	if !isOutlier && !from.isOverloadConfirmed {
+		return
+	}
 	for _, r := range p.listReliefCandidates(s) {
 		if !p.isMovable(r) || r.IsCooling || !r.isSmall() && (!includesLarge || !from.isNearCapacity() || !from.isOverloadConfirmed) {
 			continue
@@ -45,6 +51,17 @@ func (p *planner) relieveLoad(s source, targets []*bin, includesLarge bool) {
 			s.addShift(r, to, ForLoad)
 		}
 	}
+}
+
+// isOutlierAmong reports whether b has much more load for its capacity than the rest of bins, which may include it.
+func (b *bin) isOutlierAmong(bins ...*bin) bool {
+	var load, capacity float64
+	for _, other := range bins {
+		if other != b {
+			load, capacity = load+other.load, capacity+other.loadCapacity
+		}
+	}
+	return b.getUtilization()*capacity >= outlierFactor*load
 }
 
 // listReliefCandidates returns the ranges that are worth a copy, by descending load per byte, or none

@@ -75,14 +75,16 @@ func (p *planner) sortStores(getLevel func(*bin) float64) []*node {
 
 // relieveStores moves replicas off the stores that are near their capacity.
 func (p *planner) relieveStores(includesLarge bool) {
-	var overloadedIDs []uint32
+	var overloadedIDs, outlierIDs []uint32
 	for _, store := range p.sortStores((*bin).getUtilization) {
 		if store.isNearCapacity() {
-			overloadedIDs = append(overloadedIDs, store.ID)
+			if overloadedIDs = append(overloadedIDs, store.ID); store.isOutlierAmong(p.listStoreBins()...) {
+				outlierIDs = append(outlierIDs, store.ID)
+			}
 		}
 	}
 	for _, id := range overloadedIDs {
-		p.relieveLoad(storeSource{p, p.getNode(id), overloadedIDs}, p.listStoreBins(), includesLarge)
+		p.relieveLoad(storeSource{p, p.getNode(id), overloadedIDs}, p.listStoreBins(), slices.Contains(outlierIDs, id), includesLarge)
 	}
 }
 

@@ -132,6 +132,8 @@ type Range struct {
 	// MovableAt and MigratableAt are the earliest times at which balancing may move the range
 	// within the cell and out of it.
 	MovableAt, MigratableAt time.Duration
+	// TransferableAt is the same for a change of its leader.
+	TransferableAt time.Duration
 	// IsAboutToSplit means that the range has just become hot. Balancing leaves it alone, because
 	// a move would block its leader's split, and a transfer would discard the leader's samples.
 	IsAboutToSplit bool

@@ -107,7 +107,7 @@ func (l *Leader) advanceReconfiguration() {
 		return
 	}
 	next := l.newDescriptor()
-	if l.changeLearner(next) {
+	if l.changeLearners(next) {
 		l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
 		return
 	}
@@ -121,26 +121,26 @@ func (l *Leader) advanceReconfiguration() {
 	l.finishReconfiguration()
 }
 
-// changeLearner removes one learner that the target does not name, or adds one that it does.
-func (l *Leader) changeLearner(next *wire.Descriptor) (isChanged bool) {
+// changeLearners removes the learners that the target does not name, and adds those that it does. On a saturated store
+// each further entry would take as long as the copy of a small range.
+func (l *Leader) changeLearners(next *wire.Descriptor) (isChanged bool) {
 	var stores []*wire.Member
 	if l.reconfiguration != nil {
 		stores = l.reconfiguration.stores
 	}
-	for index, member := range next.Replicas {
-		if member.Role == roleLearner && !routing.ContainsMember(stores, member.Store.Id) {
-			next.Replicas = slices.Delete(next.Replicas, index, index+1)
-			return true
-		}
-	}
+	previousCount := len(next.Replicas)
+	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *wire.Replica) bool {
+		return member.Role == roleLearner && !routing.ContainsMember(stores, member.Store.Id)
+	})
+	isChanged = len(next.Replicas) < previousCount
 	for _, store := range stores {
 		if routing.FindReplicaOnStore(next, store.Id) == nil {
 			next.Replicas = append(next.Replicas, &wire.Replica{Id: next.NextReplicaId, Store: store, Role: roleLearner})
 			next.NextReplicaId++
-			return true
+			isChanged = true
 		}
 	}
-	return false
+	return isChanged
 }
 
 // applyPlacement changes voters, witnesses and cell in one step, so that a range which moves to
