@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/batching"
@@ -21,10 +22,12 @@ const (
 	// maxApplyTaskBytes is large because a range applies nothing between two tasks, while it waits
 	// for a busy loop.
 	maxApplyTaskBytes = 1 << 20
-	// With Config.AppliesOnLoop, a job of up to maxLoopJobBytes runs on the loop, which takes about a millisecond. At
-	// maxLoopCostPerSecond, in writes and kibibytes, that is under half of the loop's time. Workers do the rest in parallel.
-	maxLoopJobBytes      = 2 * maxSharedJobBytes
-	maxLoopCostPerSecond = 160_000
+	// With Config.AppliesOnLoop, each iteration runs one job, whose tasks end at maxSharedJobBytes. A job of maxLoopJobBytes
+	// takes under 2 ms. At maxLoopCostPerSecond, in writes and kibibytes, that is under half of the loop's time. Workers do the rest in parallel.
+	maxLoopJobBytes      = maxEntryBytes + 2*maxSharedJobBytes
+	maxLoopCostPerSecond = 320_000
+	// maxLoopBacklogTime is how long the queue may stay non-empty before workers relieve the loop.
+	maxLoopBacklogTime = 5 * time.Millisecond
 	// applyStallTicks without a finished job make the store report itself unhealthy.
 	applyStallTicks = 100
 )
@@ -76,6 +79,8 @@ type applier struct {
 
 	trigger *event.Trigger
 	queue   []*localReplica
+	// queuedSince is when the queue last became non-empty.
+	queuedSince time.Duration
 	// delayed holds the followers that the next write of the log will queue, or else delayTrigger. The loop would wait
 	// during that write, and at any other time a job would delay the round's entries.
 	delayed      []*localReplica
@@ -91,6 +96,9 @@ type applier struct {
 	workerJobCount int
 	// loopTokens limits the jobs that run on the loop.
 	loopTokens admission.TokenBucket
+	// loopJobTime is that of the iteration which has run the last such job, or 0 once resume has run.
+	loopJobTime time.Duration
+	resume      func()
 	// hasHadBacklog is set when a job takes a replica with a backlog, and reset by takeBacklogFlag.
 	hasHadBacklog bool
 	// retainedBytes is an upper bound of the memory that all replicas' logs hold.
@@ -101,6 +109,10 @@ func newApplier(shared *resources, log *logWriter, handlers applyHandlers) *appl
 	a := &applier{resources: shared, log: log, handlers: handlers}
 	a.loopTokens.SetRate(maxLoopCostPerSecond, a.loop.Now())
 	a.trigger = event.NewTrigger(a.loop, a.startJobs)
+	a.resume = func() {
+		a.loopJobTime = 0
+		a.trigger.Schedule()
+	}
 	a.delayTrigger = event.NewTrigger(a.loop, a.scheduleDelayed)
 	log.onWriteStarted = func() {
 		if len(a.delayed) > 0 && log.rounds.IsAligned() {
@@ -153,7 +165,9 @@ func (a *applier) scheduleDelayed() {
 
 func (a *applier) schedule(r *localReplica) {
 	if r.apply.byteCount > 0 && r.apply.phase < applyQueued {
-		r.apply.phase = applyQueued
+		if r.apply.phase = applyQueued; len(a.queue) == 0 {
+			a.queuedSince = a.loop.Now()
+		}
 		a.queue = append(a.queue, r)
 		a.trigger.Schedule()
 	}
@@ -162,7 +176,14 @@ func (a *applier) schedule(r *localReplica) {
 func (a *applier) startJobs() {
 	takenCount := 0
 	for takenCount < len(a.queue) && a.jobCount < min(a.config.WorkerCount, maxApplyJobs) {
-		job := a.takeJob()
+		if a.loopJobTime == a.loop.Now() { // The replies of that job leave, and a round may proceed.
+			a.loop.Post(a.resume)
+			break
+		}
+		job, isForLoop, maxTaskBytes := a.takeJob(), a.canUseLoop(), maxApplyTaskBytes
+		if isForLoop {
+			maxTaskBytes = maxSharedJobBytes
+		}
 		for byteCount := 0; takenCount < len(a.queue) && byteCount < maxSharedJobBytes; takenCount++ {
 			prefetchReplicas(a.queue, takenCount, getListedReplica)
 			r := a.queue[takenCount]
@@ -171,25 +192,25 @@ func (a *applier) startJobs() {
 			}
 			r.apply.phase = applyIdle
 			a.hasHadBacklog = a.hasHadBacklog || r.HasApplyBacklog()
-			byteCount += a.addTask(job, r)
+			byteCount += a.addTask(job, r, maxTaskBytes)
 		}
 		if len(job.tasks) == 0 {
 			a.idleJobs = append(a.idleJobs, job)
 			continue
 		}
-		a.startJob(job)
+		a.startJob(job, isForLoop)
 	}
 	a.queue = slices.Delete(a.queue, 0, takenCount)
 }
 
-func (a *applier) startJob(job *applyJob) {
+func (a *applier) startJob(job *applyJob, isForLoop bool) {
 	a.jobCount++
 	finish := func() {
 		a.jobCount, a.stallTicks = a.jobCount-1, 0
 		a.finishJob(job)
 	}
-	isApplied := a.config.AppliesOnLoop && a.tryRunOnLoop(job)
-	if isApplied {
+	if isApplied := isForLoop && a.tryRunOnLoop(job); isApplied {
+		a.loopJobTime = a.loop.Now()
 		a.loop.Defer(func() { // startJobs is still reading the queue.
 			if !a.workers.IsHalted() {
 				finish()
@@ -204,11 +225,17 @@ func (a *applier) startJob(job *applyJob) {
 	})
 }
 
+// canUseLoop is false while a worker has a job, because the loop would compete with it for the engine.
+func (a *applier) canUseLoop() bool {
+	return a.config.AppliesOnLoop && !a.workers.IsHalted() && a.workerJobCount == 0 && a.loopTokens.GetDelay(a.loop.Now()) <= 0 &&
+		a.loop.Now()-a.queuedSince < maxLoopBacklogTime && a.queue[0].apply.byteCount < maxApplyTaskBytes
+}
+
 // tryRunOnLoop returns false, without any effect, if job needs a worker. That includes every error, which the
-// worker then meets itself. While a worker has a job, the loop would compete with it for the engine.
+// worker then meets itself.
 func (a *applier) tryRunOnLoop(job *applyJob) bool {
 	byteCount := countJobEntryBytes(job.entries)
-	if a.workers.IsHalted() || a.workerJobCount > 0 || byteCount > maxLoopJobBytes || a.loopTokens.GetDelay(a.loop.Now()) > 0 || job.mayBlock() {
+	if byteCount > maxLoopJobBytes || job.mayBlock() {
 		return false
 	}
 	err := job.run(a.machine.NewNonBlockingBatch(), a.log.file)
@@ -229,7 +256,7 @@ func (a *applier) takeJob() (job *applyJob) {
 }
 
 // addTask adds the next entries of r to job, unless they must wait, and returns their size.
-func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
+func (a *applier) addTask(job *applyJob, r *localReplica, maxBytes int) (byteCount int) {
 	if r.IsStopped() {
 		return 0
 	}
@@ -255,7 +282,7 @@ func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
 		}
 		job.entries, task.entryCount = append(job.entries, jobEntry{Entry: entries[0], command: command}), 1
 	} else {
-		for dataBytes := 0; task.entryCount < len(entries) && dataBytes < maxApplyTaskBytes; task.entryCount++ {
+		for dataBytes := 0; task.entryCount < len(entries) && dataBytes < maxBytes; task.entryCount++ {
 			entry := entries[task.entryCount]
 			if replica.IsAdminEntry(entry) {
 				break
