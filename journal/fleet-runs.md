@@ -146,5 +146,48 @@ The monitor's echo sends each generator's 118 packets per second to random serve
 
 **Question.** Does a generator of eight cores carry 60,000 calls per second with its proxy, so that 100 suffice? Do two cells with the full size's 80 million keys each have no errors when a zone is cut off in the network, which loopback cannot do? Do the import, the partition and the transfer of results work as scripted?
 
+Two cells took 160 million keys in 135 s, and had eight generators. No run had a violation.
+
+| Run | Arrivals/s | Errors | Get p50 / p99, ms | Median generator's get p99, ms |
+| --- | --- | --- | --- | --- |
+| `main` | 480,000 | 9%, all of one generator | 24 / 2,621 | 88 |
+| `main` | 720,000 | 8%, all of that generator | 30 / 4,129 | 116 |
+| A kill, a restart and a zone cut off for 12 s | 288,000 | 0.01% | 19 / 250 | 102 |
+| A hot prefix, without that generator | 427,000 | 0.4%, refusals | 15 / 60 | 59 |
+
+That generator's host took 63% of its time throughout, so both loops of its proxy were saturated. The others lost 6 to 30%. Later runs therefore weight the generators by their steal. The errors among the faults were refused writes, 2 s after the store's return and 5 s after the cut, when [commits were slow](slow-commits.md). The tunnel is one thread, and took a whole core of each cache's machine.
+
+## Run 9: the layout, and held replies in the proxy
+
+**Question.** With the tunnel limited to one core per machine, do twelve machines serve 100 senders better as four cells with colocated caches than as two with separate ones, and with how many loops? Does a proxy save CPU by holding replies when calls take 20 ms, which they do not on loopback, and does it need four loops?
+
+Twelve machines had 20 million keys, and 2,000 clients on 100 generators of one core. Each row is one run of 6 to 10 s, without a violation. The script stopped the servers in the last moments of the rows with an asterisk, so their errors say nothing.
+
+| Layout | Arrivals/s | Errors | Get p50 / p99, ms | Median generator's get p99, ms | Server µs per op |
+| --- | --- | --- | --- | --- | --- |
+| Separate; twice | 480,000 | 0; 0 | 45 / 184; 43 / 143 | 160; 113 | 24; 25 |
+| Colocated, one loop; twice | 480,000 | 0; 0 | 31 / 131; 36 / 303 | 87; 180 | 27; 27 |
+| Colocated, two loops | 480,000 | 0 | 37 / 266 | 121 | 31 |
+| Colocated, two pinned loops that poll | 480,000 | * | 37 / 195 | 114 | 44 |
+| Separate | 720,000 | * | 49 / 180 | 127 | 19 |
+| Colocated, one loop | 720,000 | 0 | 45 / 315 | 107 | 20 |
+| Colocated, two loops | 720,000 | * | 43 / 279 | 162 | 22 |
+
+In every row the tunnel of each cache's machine took 1.0 to 1.25 cores, for 23,000 to 32,000 packets per second in both directions together. The packet budget holds it there, at any rate of requests. The colocated layout halves the requests of a cache but doubles a generator's packets, and its p99 came from generators without idle time.
+
+Four generators of eight cores then ran three proxies alternately, twice each, at 60,000 calls per second and a median latency of 10 ms:
+
+| Proxy | Proxy µs per call | Generator µs per call | Get p99, ms |
+| --- | --- | --- | --- |
+| Two loops | 19.6; 19.5 | 33.8; 33.7 | 31; 40 |
+| Two loops that hold a reply for an eighth of its latency | 18.3; 18.6 | 31.6; 32.5 | 54; 46 |
+| That with four loops | 24.6; 26.3 | 30.0; 31.6 | 51; 34 |
+
+Holding saves 5%, and was not kept. Further loops wake each other for fewer calls.
+
+## Run 10: the full size
+
+**Question.** Do 25 cells on 600 cores serve 6 million operations per second on 2 billion keys, with under 0.01% errors and a get p99 of at most 150 ms? Where does the time go? Do errors end within 2 s of each fault at 60% of that rate, what rate do 2,000 direct clients get, and at what rate does it break? No smaller cluster has both 100 senders per cache and 75 caches per sender, or a host as bad as the worst of 150.
+
 ## Not run
 25 cells on 2 billion keys, because the runs before it had not all passed. [The benchmarks' page](../benchmarks/README.md#several-machines) has its commands. No run cut a zone off in the network: a paused process still has a kernel that acknowledges packets.
