@@ -124,23 +124,36 @@ agree_on_time() {
   wait_until "$ZEPHYR" get "$key" --json "${connection[@]}" | sed -nE 's/.*"size": *"?([0-9]+).*/\1/p'
 }
 
-# The first machine of each cell creates the cell and imports its share of the keys.
-import_share() {
+# The machines without a store generate the imported keys, or all if there is none. A slow one then delays only its share.
+importers=()
+for index in "${!layout[@]}"; do [[ ${layout[index]} =~ store|colocated ]] || importers+=("$index"); done
+((${#importers[@]} > 0)) || importers=("${!layout[@]}")
+
+create_cell() {
   local join=()
   ((cell == 1)) || join=(--join "$(list_founders 1)")
   wait_until "$ZEPHYR" init --certs-dir "$CERTS_DIRECTORY" --stores "$(list_founders "$cell")" "${join[@]}"
+}
+
+# import_share INDEX FLAG... imports the share with INDEX of the cell's keys.
+import_share() {
+  local index=$(((cell - 1) * ${#importers[@]} + $1))
+  shift
   has_all_caches() { (($("$ZEPHYR" status "${connection[@]}" | grep -c '^ *cache-') >= $(tr ' +' '\n' <<<"$LAYOUT" | grep -cE 'cache|colocated') * cell_count)); }
   wait_until has_all_caches
   record_phase start "$command_start"
   local import_start=$EPOCHREALTIME
-  "${bench[@]}" --preload-only --import --settle-timeout 10s --generator-count "$cell_count" --generator-index $((cell - 1)) "$@"
+  "${bench[@]}" --preload-only --import --settle-timeout 10s --generator-count $((cell_count * ${#importers[@]})) --generator-index "$index" "$@"
   record_phase preload "$import_start"
 }
 
 preload_cells() {
   local index
-  ((server_index < 0 || server_index % cell_size > 0)) || import_share "$@"
-  for ((index = 0; generator_index <= 0 && index < cell_count; index++)); do
+  ((server_index < 0 || server_index % cell_size > 0)) || create_cell
+  for index in "${!importers[@]}"; do
+    ((server_index < 0 || server_index % cell_size != importers[index])) || import_share "$index" "$@"
+  done
+  for ((index = 0; generator_index == 0 && index < cell_count * ${#importers[@]}; index++)); do
     wait_until "$ZEPHYR" get "zephyr-bench/preload/$index" "${connection[@]}" >/dev/null
   done
 }

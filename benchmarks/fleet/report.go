@@ -49,7 +49,7 @@ func runReport(arguments []string, output io.Writer) error {
 	return errors.Join(failures...)
 }
 
-// writeSetupPhase describes a phase that the first machine of each cell records, and all machines until 90% had finished.
+// writeSetupPhase describes a phase that the importers record, and all machines until 90% had finished.
 func writeSetupPhase(output io.Writer, name string, machines []*machine) {
 	intervals, starts := map[*machine]interval{}, []float64{}
 	for _, m := range machines {
@@ -57,7 +57,7 @@ func writeSetupPhase(output io.Writer, name string, machines []*machine) {
 			intervals[m], starts = phase, append(starts, phase.start)
 		}
 	}
-	for _, ranking := range rankByEnd("cells", intervals) {
+	for _, ranking := range rankByEnd("importers", intervals) {
 		fmt.Fprintf(output, "%s:\n", name)
 		ranking.writeText(output)
 		writeUsages(output, measureUsageByRoles(interval{slices.Min(starts), slices.Min(starts) + ranking.Quantiles[1]}, machines))

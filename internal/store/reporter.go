@@ -70,6 +70,9 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 	}
 	r.wasReplaying = r.replicas.isReplaying()
 	report := &wire.StoreReport{IsFirst: isFirst, ShedPerSecond: r.measureShedRate(), CpuCount: uint32(r.config.CPUCount)}
+	if r.config.GetStealPercent != nil {
+		report.StealPercent = uint32(r.config.GetStealPercent())
+	}
 	report.WriteWaitMilliseconds = uint32(r.meanWriteWait.Milliseconds())
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
 	report.AwaitedRestoreVersion, r.awaitedRestoreVersion = r.awaitedRestoreVersion, 0

@@ -5,7 +5,10 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -24,7 +27,8 @@ const (
 	// complete. The checksum is the dataset's digest, and the size is the number of parts.
 	preloadMarker = "preload/"
 
-	markerPollInterval = 500 * time.Millisecond
+	markerPollInterval       = 500 * time.Millisecond
+	maxConcurrentMarkerReads = 32
 )
 
 // IsDirty reports whether an earlier run or another dataset has written to the cluster.
@@ -79,16 +83,24 @@ func (d *Driver) endPreload() error {
 // IsPreloaded reports whether every part of the workload's preload is complete.
 func (d *Driver) IsPreloaded() (bool, error) {
 	digest := d.config.Workload.GetDatasetDigest()
-	for index, partCount := 0, 1; index < partCount; index++ {
-		marker, err := d.readMarker(preloadMarker + strconv.Itoa(index))
-		if index == 0 {
-			partCount = int(marker.GetSize())
-		}
-		if marker == nil || !bytes.Equal(marker.Checksum, digest) || int(marker.Size) != partCount {
-			return false, err
-		}
+	first, err := d.readMarker(preloadMarker + "0")
+	if first == nil {
+		return false, err
 	}
-	return true, nil
+	var group errgroup.Group
+	var isMissing atomic.Bool
+	group.SetLimit(maxConcurrentMarkerReads)
+	for index := range int(first.Size) {
+		group.Go(func() error {
+			marker, err := d.readMarker(preloadMarker + strconv.Itoa(index))
+			if marker == nil || !bytes.Equal(marker.Checksum, digest) || marker.Size != first.Size {
+				isMissing.Store(true)
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return !isMissing.Load(), err
 }
 
 // readMarker returns nil if the marker does not exist.

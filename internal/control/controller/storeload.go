@@ -16,7 +16,7 @@ const (
 
 // storeLoad holds the fields of placement.Node that tell how near a store is to its capacity.
 type storeLoad struct {
-	cpuCount int
+	cpuCount, stealPercent int
 	// wait lasts while the store reports waiting writes, and overload while the assessments find it near its capacity.
 	wait, overload                 fault
 	isSaturated, isOverloadLasting bool
@@ -25,7 +25,7 @@ type storeLoad struct {
 func (t *livenessTracker) updateLoad(store *node, report *wire.StoreReport) {
 	c, load := t.cell, &store.load
 	wasSaturated, assessment := load.isSaturated, c.scheduler.assessment
-	load.cpuCount = int(report.CpuCount)
+	load.cpuCount, load.stealPercent = int(report.CpuCount), int(report.StealPercent)
 	load.wait.update(time.Duration(report.WriteWaitMilliseconds)*time.Millisecond >= splitpolicy.MinSaturatedWait, c.uptime)
 	load.overload.update(assessment != nil && assessment.Nodes[store.Id].IsNearCapacity, c.uptime)
 	load.isSaturated = load.wait.getDuration(c.uptime) >= minSaturatedPeriod

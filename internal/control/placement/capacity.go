@@ -17,6 +17,8 @@ const (
 	// roles. A store has one event loop, so CPUs beyond maxCPUCount add nothing.
 	defaultCPUCapacity = 400_000
 	maxCPUCount        = 4
+	// maxStealPercent keeps a capacity positive.
+	maxStealPercent = 90
 	// Waiting writes show saturation only from minSaturatedUtilization on, because a slow disk delays them at any load.
 	minSaturatedUtilization = 0.05
 	// unknownDiskBytes is the size of each disk if one is unknown. No cell fills it.
@@ -135,9 +137,10 @@ func (b *bin) getAdditionCost(delta usage, meanFill float64) float64 {
 	return after.getFill()/max(meanFill, replicaOverheadBytes/b.diskBytes) + utilization*utilization
 }
 
-// getLoadCapacity returns the load that the store's CPUs should be able to serve.
+// getLoadCapacity returns the load that the store's CPUs should be able to serve. Without its steal, a store on a busy
+// host would look idle because it serves little, and would get the load of others.
 func (n *Node) getLoadCapacity(policy Policy) float64 {
-	return policy.CPUCapacity * float64(min(cmp.Or(n.CPUCount, maxCPUCount), maxCPUCount))
+	return policy.CPUCapacity * float64(min(cmp.Or(n.CPUCount, maxCPUCount), maxCPUCount)) * float64(100-min(n.StealPercent, maxStealPercent)) / 100
 }
 
 // setLoadCapacities also decides from which load on the stores and the cell are near their capacity. A write waits

@@ -39,8 +39,8 @@ type Node struct {
 	// IsFull means that the available bytes are down to ReserveBytes, so that the store's ranges take no put.
 	IsFull       bool
 	ReserveBytes uint64
-	// CPUCount is 0 if unknown.
-	CPUCount int
+	// CPUCount is 0 if unknown. The host of a virtual machine takes StealPercent of them.
+	CPUCount, StealPercent int
 	// IsSaturated means that the store's writes wait, which can begin below the capacity of its CPUs.
 	IsSaturated bool
 	// IsOverloadLasting means that NodeUsage.IsNearCapacity has held for longer than a peak lasts.

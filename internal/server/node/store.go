@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/control/controller"
@@ -47,7 +48,7 @@ func openStoreService(env *environment) (service, error) {
 		JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID, CPUCount: usableCPUCount,
 		MemoryBytes: env.config.MemoryBytes, EngineBytes: env.config.getTableBytes(), OnBorrow: env.process.memoryLimiter.borrowedBytes.Store,
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, DeadTimeout: settings.DeadTimeout,
-		Credentials:   env.credentials,
+		Credentials: env.credentials, GetStealPercent: new(cpuset.StealMeter).GetPercent,
 		AppliesOnLoop: env.config.hasColocatedCache(),
 		StartController: controller.NewStarter(env.loops[0], controller.Config{
 			DeadTimeout: settings.DeadTimeout, LeaseDuration: settings.WitnessLease,

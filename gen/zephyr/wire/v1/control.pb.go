@@ -2245,6 +2245,8 @@ type StoreReport struct {
 	CpuCount uint32 `protobuf:"varint,100,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
 	// By how much the mean latency of the last half second's writes has exceeded the lowest recent one.
 	WriteWaitMilliseconds uint32 `protobuf:"varint,101,opt,name=write_wait_milliseconds,json=writeWaitMilliseconds,proto3" json:"write_wait_milliseconds,omitempty"`
+	// How much of cpu_count the host of a virtual machine has taken lately.
+	StealPercent uint32 `protobuf:"varint,102,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
 	// The store is about to stop and must not be given leaders or replicas.
 	IsStopping        bool     `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	PositionHolderIds []uint32 `protobuf:"varint,170,rep,packed,name=position_holder_ids,json=positionHolderIds,proto3" json:"position_holder_ids,omitempty"`
@@ -2385,6 +2387,13 @@ func (x *StoreReport) GetCpuCount() uint32 {
 func (x *StoreReport) GetWriteWaitMilliseconds() uint32 {
 	if x != nil {
 		return x.WriteWaitMilliseconds
+	}
+	return 0
+}
+
+func (x *StoreReport) GetStealPercent() uint32 {
+	if x != nil {
+		return x.StealPercent
 	}
 	return 0
 }
@@ -5121,7 +5130,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd6\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xfb\n" +
 	"\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
@@ -5134,7 +5143,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\a \x01(\x04R\x12diskAvailableBytes\x12&\n" +
 	"\x0fshed_per_second\x18\b \x01(\x01R\rshedPerSecond\x12\x1b\n" +
 	"\tcpu_count\x18d \x01(\rR\bcpuCount\x126\n" +
-	"\x17write_wait_milliseconds\x18e \x01(\rR\x15writeWaitMilliseconds\x12\x1f\n" +
+	"\x17write_wait_milliseconds\x18e \x01(\rR\x15writeWaitMilliseconds\x12#\n" +
+	"\rsteal_percent\x18f \x01(\rR\fstealPercent\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
 	"isStopping\x12/\n" +
 	"\x13position_holder_ids\x18\xaa\x01 \x03(\rR\x11positionHolderIds\x12+\n" +

@@ -1,0 +1,22 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Cell 1 serves less than cell 2, whose writes wait for a moment.
+func TestCellOnBusyHostsGivesLoadAwayInsteadOfTakingIt(t *testing.T) {
+	cells := []*modelCell{newModelCell(1, 3, 3), newModelCell(2, 3, 3)}
+	for index := range 30 {
+		cells[min(index/12, 1)].addRange(Load{Reads: 9000, Writes: 2000, SizeBytes: mebibyte}, uint32(1+index%3), uint32(1+(index+1)%3), uint32(1+(index+2)%3))
+	}
+	for index := range cells[0].Stores {
+		cells[0].Stores[index].StealPercent = 60
+	}
+	cells[0].IsOverloadLasting, cells[1].IsOverloadLasting, cells[1].Stores[0].IsSaturated = true, true, true
+	runFleetUntilStable(t, cells, 20)
+	require.Zero(t, cells[0].actionCounts[MigrateIn])
+	require.Positive(t, cells[1].actionCounts[MigrateIn])
+}
