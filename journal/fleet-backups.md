@@ -27,11 +27,12 @@ The command runs the same code itself where a store cannot: in a cluster of vers
 Any other failure in a store takes that path too, so the command reports its own error.
 
 **A wrong guess** was that the reading limited a restore. With the stores reading, 2.5 million keys per cell took 1.2, 4.3 and 7.1 s in 1, 2 and 4 cells, and the command that
-read everything took 1.5 and 3.2 s in the first two. The ranges were created one after another, each with a migration. They are now scattered in parallel.
+read everything took 1.5 and 3.2 s in the first two. The ranges were created one after another, each with a migration. A parallel scatter brought 4 million keys per cell to 1.7, 2.8 and 4.8 s.
+Marking the ranges in parallel too, each of which waits for its cell to publish the restore's version, gave 1.4, 2.2 and 3.2 s. Those are medians, and the versions did not alternate.
 
 ## What stands in the way
 
 - The command makes a call per part, also for an unchanged one, and the list of segments still grows by one entry per 16 ranges.
 - `salvage` holds the whole manifest of its URL, and `restore --bucket` the parts of its bucket.
-- A repeated restore verifies and reads every file again, although it loads only what is missing. A restore visits the ranges one at a time to mark them.
+- A repeated restore verifies and reads every file again, although it loads only what is missing. It reads the state of the ranges one at a time.
 - Each segment lists its ranges by asking every cell.

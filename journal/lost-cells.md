@@ -27,4 +27,5 @@ The controller of a replaced cell also stops its cleaner. It would otherwise del
 - A lost cell that boots without reaching any other cell, or resumes from suspension, serves its old data to the clients that reach it.
 - If the target cell is rebuilt between the root's decision and the creation of the ranges, it creates none, because it cannot know which exist.
 - If the only copy of a new range is lost before its followers have their snapshots, `recover` finds no survivor.
+- A range whose outgoing replicas are left in another cell must be recovered from those, although the backup may be newer. That is common within seconds of a migration, and the command refuses to choose.
 - The random simulation loses no whole cell. Scenarios and real processes cover the replacement.

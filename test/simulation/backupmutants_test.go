@@ -7,6 +7,9 @@ const backupPackage, exporterPackage = "internal/backup", "internal/store/export
 // backupMutants remove the rules of backups.
 var backupMutants = []mutant{
 	{"export-without-read-index", scenariosPackage, replace("store", "!round.isConfirmed() || ", "")},
+	{"replaced-cell-serves", scenariosPackage, replace("control/controller", "s.cell.directory.GetCell(cell).GetReplacement() != nil", "false")},
+	{"booted-cell-asks-no-other", scenariosPackage, replace("control/controller", "!c.term.IsAfterBoot || ", "true || ")},
+	{"closed-range-takes-writes", scenariosPackage, replace("store", "d.RestoringCell != 0 || write.Arguments", "write.Arguments")},
 	{"export-of-frozen-range", scenariosPackage, replace("store/exporter", "d.FrozenFor != nil || ", "")},
 	{"export-of-stopped-replica", exporterPackage, replace("store/exporter", "if source.IsStopped() {", "if false {")},
 	{"export-before-apply", scenariosPackage, replace("store", "r.GetApplied().Index() >= round.CommitIndex", "true")},

@@ -115,7 +115,7 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 		return err
 	}
 	r.run = state.newRun(computeInputID(r.manifest))
-	if err := r.Loader.UpdateRanges(ctx, userStart, userEnd, &wire.Import{Run: r.run, FencesEarlierRuns: true}); err != nil {
+	if err := r.updateAllRanges(ctx, &wire.Import{Run: r.run, FencesEarlierRuns: true}); err != nil {
 		return err
 	}
 	// Another run may have loaded objects, or ended, between the first check and the fence.
@@ -131,7 +131,7 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	// The ranges record the deletes in an open span, and the streams skip those keys. A truncated history has lost
 	// nothing of an interrupted restore, because later imports would have raised the version.
 	update := &wire.Import{Run: r.run, MaxVersion: marker.Version, Restore: marker, MarkedSpan: newUserSpan(importhistory.Open), IgnoresTruncation: true}
-	if err := r.Loader.UpdateRanges(ctx, userStart, userEnd, update); err != nil {
+	if err := r.updateAllRanges(ctx, update); err != nil {
 		return err
 	}
 	if err := r.loadParts(ctx); errors.Is(err, importer.ErrTooManyDeletes) {
@@ -142,7 +142,7 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	marker = marker.CloneVT()
 	marker.IsComplete = true
 	update = &wire.Import{Run: r.run, MaxVersion: marker.Version + 1, Restore: marker, MarkedSpan: newUserSpan(importhistory.Loaded)}
-	return r.Loader.UpdateRanges(ctx, userStart, userEnd, update)
+	return r.updateAllRanges(ctx, update)
 }
 
 // newUserSpan returns a wire.Import.MarkedSpan of kind with all user keys.
@@ -179,6 +179,13 @@ func (r *restorer) checkCluster(ctx context.Context, state clusterState) error {
 
 func (r *restorer) visitAllStreams(ctx context.Context, visit func(stream) error) error {
 	return r.visitStreams(ctx, userSpan, r.getStreamBytes(r.summary.TotalBytes), visit)
+}
+
+// updateAllRanges applies update to the ranges of several streams at a time.
+func (r *restorer) updateAllRanges(ctx context.Context, update *wire.Import) error {
+	return r.runStreams(ctx, r.visitAllStreams, func(ctx context.Context, s stream) error {
+		return r.Loader.UpdateRanges(ctx, s.span.Start, s.span.End, update)
+	})
 }
 
 func (r *restorer) verifyFiles(ctx context.Context) error {

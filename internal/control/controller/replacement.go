@@ -143,8 +143,10 @@ func (s *replacementSet) findObjection(lostCell uint32) (failure *wire.Message) 
 		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cell %d waits for the leases of cell %d to run out, and for the root range", c.term.Cell, lostCell)
 	}
 	c.ranges.routes.Ascend([]byte(keys.UserStart), func(route *wire.Route) bool {
-		d := route.Range
-		if c.ranges.find(d.RangeId) != nil && slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool { return span.Cell == lostCell }) {
+		// The table keeps a range's earlier descriptor for keys that were split off in another cell.
+		d, record := route.Range, c.ranges.find(route.Range.RangeId)
+		if record != nil && record.route.Range.Generation == d.Generation &&
+			slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool { return span.Cell == lostCell }) {
 			failure = rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
 				`range %d was migrating to cell %d, and has a replica in cell %d; run "zephyr recover %[1]d" first`, d.RangeId, lostCell, c.term.Cell)
 		}
