@@ -14,6 +14,9 @@ After `remove --cell`, the cell's keys refused every request and every backup fa
 The closed range also settles the fencing. Each import entry is conditional on the generation, and the opening ends that, so a stalled run cannot bring back a deleted key.
 Closed ranges do not merge, because the opening of one stream would otherwise open the keys of the next. They refuse backups, which would supersede the good one with an empty span.
 
+**A wrong guess** was that a stranded range in a controller's table has a replica. A source cell can keep the joint descriptor of a finished migration after its stores have
+deleted their copies. `restore` then asked for a `recover`, which found no survivor. That showed in 4 of 6 runs on real processes that lost a cell just after an import, and in no scenario.
+
 ## A cell that returns
 
 A lease from the root would fence it for certain, but then no cell could serve while the root is down. So the lost cell's witness leases are awaited first, and
@@ -27,5 +30,5 @@ The controller of a replaced cell also stops its cleaner. It would otherwise del
 - A lost cell that boots without reaching any other cell, or resumes from suspension, serves its old data to the clients that reach it.
 - If the target cell is rebuilt between the root's decision and the creation of the ranges, it creates none, because it cannot know which exist.
 - If the only copy of a new range is lost before its followers have their snapshots, `recover` finds no survivor.
-- A range whose outgoing replicas are left in another cell must be recovered from those, although the backup may be newer. That is common within seconds of a migration, and the command refuses to choose.
+- A range whose outgoing replicas are left in another cell must be recovered from those, although the backup may be newer. The command refuses to choose.
 - The random simulation loses no whole cell. Scenarios and real processes cover the replacement.
