@@ -186,6 +186,9 @@ type IteratorOptions struct {
 	MaxSkipCount int
 	// IsPaced makes Next yield and sleep, so that a long scan leaves the CPU and the disk to requests.
 	IsPaced bool
+	// MaxFieldBytes, unless it is 0, says that the caller reads values as protobuf messages and needs no longer field.
+	// The content of such a field may then be any bytes.
+	MaxFieldBytes int
 }
 
 // Iterator reads the existing keys of a span in ascending order. Its first move is a Seek.

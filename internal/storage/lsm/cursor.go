@@ -69,7 +69,7 @@ type cursor struct {
 	// remainingSkips bounds the deleted keys that the cursor passes, unless it is negative. It then also stops
 	// once it has loaded remainingSkipBytes of pages to pass them.
 	remainingSkips, remainingSkipBytes int
-	loadedBytes                        int
+	loadedBytes, maxFieldBytes         int
 	// watch, unless it is nil, was started together with the view, and covers span.
 	watch *spanWatch
 	// firstSkipped is the first of the deleted keys that the cursor is passing.
@@ -87,7 +87,7 @@ func (e *Engine) newCursor(memTables []memtable.View, t tree, span storage.Span,
 		c.valueBuffer = make([]byte, 0, 512) // An empty value is not nil.
 	}
 	*c = cursor{
-		damage: &e.damage, span: span, remainingSkips: cmp.Or(options.MaxSkipCount, -1),
+		damage: &e.damage, span: span, remainingSkips: cmp.Or(options.MaxSkipCount, -1), maxFieldBytes: options.MaxFieldBytes,
 		remainingSkipBytes: max(options.MaxSkipCount*skippedBytesPerCost, minSkipBytes),
 		sources:            c.sources[:0], ordered: c.ordered[:0], firstSkipped: c.firstSkipped, valueBuffer: c.valueBuffer, loader: c.loader,
 	}
@@ -263,7 +263,11 @@ func (c *cursor) getValue() []byte {
 	if records.IsDelete() {
 		return nil
 	}
-	c.valueBuffer = records.AppendValue(c.valueBuffer[:0])
+	if c.maxFieldBytes == 0 {
+		c.valueBuffer = records.AppendValue(c.valueBuffer[:0])
+	} else {
+		c.valueBuffer = records.AppendSparseValue(c.valueBuffer[:0], c.maxFieldBytes)
+	}
 	if err := records.Err(); err != nil {
 		c.fail(s, err)
 		return nil

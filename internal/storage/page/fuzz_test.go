@@ -38,6 +38,7 @@ func readEverything(t *testing.T, reader *page.Reader, encoded, key []byte) uint
 	count := 0
 	for ; reader.Next(); count++ {
 		reader.IsDelete()
+		reader.AppendSparseValue(nil, 4)
 		digest = xxh3.HashSeed(reader.Key(), xxh3.HashSeed(value, digest))
 		if value = reader.AppendValue(value[:0]); len(reader.Key())+len(value) > 16*len(encoded) {
 			t.Fatalf("record %d has %d bytes in a page of %d", count, len(reader.Key())+len(value), len(encoded))

@@ -19,6 +19,9 @@ const (
 	usageBucketField, attributeClassField, objectCountField, totalBytesField = 1, 2, 3, 4
 )
 
+// maxSummaryFieldBytes bounds every field of an object but its location and its entries of user_metadata.
+const maxSummaryFieldBytes = max(keys.MaxAttributesBytes, keys.MaxChecksumBytes, keys.MaxSourceVersionBytes)
+
 // filteredScanner builds one page for the call Scan.
 type filteredScanner struct {
 	scan      *wire.Scan
@@ -36,7 +39,11 @@ type filteredScanner struct {
 // scanFiltered answers a scan with wire.FilteredScan, from the range that ends at rangeEnd. It reads past the engine's cache.
 func (m *StateMachine) scanFiltered(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage, error) {
 	selection, maxItems := scan.Filtered, getMaxItems(scan)
-	c, err := m.openVersionCursor(selection.StartKey, storage.GetMinKey(keys.GetOwnerKey(selection.EndKey), rangeEnd), 0)
+	var options storage.IteratorOptions
+	if (selection.Aggregate || scan.SummaryOnly) && len(selection.Filter.GetMetadataEquals()) == 0 {
+		options.MaxFieldBytes = maxSummaryFieldBytes
+	}
+	c, err := m.openVersionCursor(selection.StartKey, storage.GetMinKey(keys.GetOwnerKey(selection.EndKey), rangeEnd), options)
 	if err != nil {
 		return nil, err
 	}

@@ -167,6 +167,34 @@ func TestFilteredScanMatchesModel(t *testing.T) {
 	}
 }
 
+func TestScanThatSkipsLongFieldsKeepsTheOthers(t *testing.T) {
+	s, random := newVersionedStore(t), rand.NewChaCha8([32]byte{})
+	drawText := func(length int) []byte {
+		text := make([]byte, length/2)
+		_, _ = random.Read(text) // It never fails.
+		return fmt.Appendf(nil, "%x", text)
+	}
+	var expected []*zephyrv1.Object
+	for index := range 60 {
+		put := &zephyrv1.PutRequest{
+			Size: uint64(index), Location: drawText(keys.MaxLocationBytes), Attributes: drawText(keys.MaxAttributesBytes), UserMetadata: map[string]string{},
+		}
+		for entryIndex := range []int{1, 100}[index/30] { // A value with that many fields is stored as one text.
+			put.UserMetadata[fmt.Sprint(entryIndex)] = string(drawText([]int{2000, 20}[index/30]))
+		}
+		s.applyWrites(1, encodeWrite(fmt.Sprintf("%02d", index), writeop.EncodePut, put))
+		expected = append(expected, &zephyrv1.Object{Size: put.Size, Attributes: put.Attributes, UserMetadata: put.UserMetadata})
+	}
+	require.NoError(t, s.Flush())
+	summaries, objects := s.scanAllPages(&zephyrv1.ScanRequest{SummaryOnly: true, MaxKeys: 1000}, nil).Objects, s.scanAllPages(&zephyrv1.ScanRequest{MaxKeys: 1000}, nil).Objects
+	for index, object := range expected {
+		require.Equal(t, []any{object.Size, object.Attributes, object.UserMetadata}, []any{summaries[index].Size, summaries[index].Attributes, objects[index].UserMetadata})
+		require.Zero(t, len(summaries[index].Location)+len(summaries[index].UserMetadata))
+	}
+	filter := &zephyrv1.ScanFilter{MetadataEquals: expected[7].UserMetadata}
+	require.Equal(t, uint64(7), s.scanAllPages(&zephyrv1.ScanRequest{Aggregate: true, Filter: filter, MaxKeys: 1000}, nil).Usage[0].TotalBytes)
+}
+
 func TestScanHasEachVersionOnceWhileOthersAreWritten(t *testing.T) {
 	for seed := range uint64(20) {
 		s, m := newVersionedStore(t), &scanModel{rand.New(rand.NewPCG(seed, 1)), map[string][]*zephyrv1.Object{}}

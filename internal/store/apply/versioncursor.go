@@ -57,7 +57,7 @@ type ownerState struct {
 
 // openVersionCursor returns a cursor before the first version at or after start, of the keys below end. It has the history
 // if start is a position in keys.History.
-func (m *StateMachine) openVersionCursor(start, end []byte, expectedKeyCount int) (*versionCursor, error) {
+func (m *StateMachine) openVersionCursor(start, end []byte, options storage.IteratorOptions) (*versionCursor, error) {
 	keyspace := keys.FindKeyspace(start)
 	owner, suffix := keyspace.DecodeKey(start)
 	owners := storage.Span{Start: owner, End: end}
@@ -65,7 +65,8 @@ func (m *StateMachine) openVersionCursor(start, end []byte, expectedKeyCount int
 	if err != nil {
 		return nil, err
 	}
-	c, options := &versionCursor{records: viewReader{Reader: reader}, end: end}, storage.IteratorOptions{ExpectedKeyCount: expectedKeyCount, MaxSkipCount: maxPageSteps}
+	c := &versionCursor{records: viewReader{Reader: reader}, end: end}
+	options.MaxSkipCount = maxPageSteps
 	c.objects.Iterator = reader.view.NewIterator(owners, options)
 	if c.objects.key, c.objects.value = c.objects.Seek(owner); keyspace != keys.History {
 		return c, nil

@@ -26,7 +26,7 @@ func (m *StateMachine) scanVersions(scan *wire.Scan, rangeEnd, buffer []byte) (*
 		return m.readVersion(scan.StartKey, scan.Versions.Selector, buffer)
 	}
 	maxItems := getMaxItems(scan)
-	c, err := m.openVersionCursor(scan.Versions.StartKey, storage.GetMinKey(keys.GetPrefixEnd(scan.Prefix), rangeEnd), maxItems+1)
+	c, err := m.openVersionCursor(scan.Versions.StartKey, storage.GetMinKey(keys.GetPrefixEnd(scan.Prefix), rangeEnd), storage.IteratorOptions{ExpectedKeyCount: maxItems + 1})
 	if err != nil {
 		return nil, err
 	}
