@@ -32,6 +32,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Version history](version-history.md)
 - [Writes without versioning to a key with versions](unversioned-writes.md)
 - [Attachments](attachments.md)
+- [Scans and the speed of an aggregate](scan.md)
 - [Batch as calls of their own](batch.md)
 - [The replica as a state machine](replica-state-machine.md)
 - [The Raft log: segments or a second Pebble instance](raft-log.md)

@@ -24,3 +24,17 @@ A whole restore takes the cluster back to a state that it had, and attachments n
 and its object was committed later. If the restore brings back the intent while that object lives, in the same bucket or under the original name, the next sweep frees the
 object's bytes without anyone having deleted it. So attachments are restored only into a bucket without objects, and those with a location only under its own name.
 For the same reason `import-unproven` does not repeat a logged `Put` that had attachments: the object would come back without the deletion of its intent.
+
+## Checks and cost
+
+The model of [version histories](version-history.md#checks) also has three attachments per key, so one linearizability check covers their atomicity with the object, in
+the simulation and the promise check, and in backups and salvages. At the end of a seed, each location that was put must be exactly once among the attachments and the garbage.
+
+A write without attachments passes two more checks for none. `BenchmarkEngine` took 1.90, 1.31 and 2.02 µs per write before the feature and 1.78, 1.76 and 1.54 after
+it, in alternating runs on a busy machine. The main workload was not compared, and writes with attachments have not been timed.
+
+## Next
+
+- An intent is deleted soon after it is put, so a busy bucket leaves two tombstones per PUT, with its head's. A listing of uploads passes them until a merge drops them. Its
+  pages stay bounded, but their number under such a load has not been measured.
+- `Batch` has no operation for `WriteAttachments`, which a sweeper in another language would want.

@@ -41,3 +41,10 @@ without having been read.
 An import creates any key that has no object, also above a delete marker, and a restore does not load the object of a key that a client has written meanwhile. Neither
 destroys a stored version. In the second case an index record can name a version that was not loaded. It has no effect, because a lookup through it finds no version and
 numbers are not reused.
+
+## Cost
+
+`BenchmarkEngine`, whose range has no versions, took 1.84, 1.52 and 2.00 µs per write before this change and 1.72, 1.82 and 1.62 after it, in alternating runs on a busy
+machine. A difference of a few percent would not show in that. A test requires that a plain Put beside a versioned bucket reads nothing.
+
+The simulation did not catch a split that drops the set in 100 seeds, because its next versioned write restores the set at once. A unit test does.

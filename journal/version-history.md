@@ -32,7 +32,7 @@ record, the order is that of arrival, and a repeated ID is refused with its own 
 
 ## Listing
 
-A view has one iterator at a time, so a page first copies up to 1,002 objects and then merges the history into them. An object's position is the key that it would have in
+A view had one iterator at a time, so a page first copied up to 1,002 objects and then merged the history into them. [One cursor](scan.md) has since replaced that. An object's position is the key that it would have in
 the history. A version thus keeps its position when it becomes noncurrent or is promoted between two pages, and is neither repeated nor skipped.
 
 ## Salvage
