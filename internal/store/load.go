@@ -169,6 +169,7 @@ func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	decision := l.load.tracker.Evaluate(elapsed, d, environment)
 	l.load.readsPerSecond, l.load.writesPerSecond, l.load.scanShare = decision.ReadsPerSecond, decision.WritesPerSecond, decision.ScanShare
 	m.reporter.markLoadChanged(d.RangeId)
+	l.execute(l.HandleRate(decision.ReadsPerSecond + decision.WritesPerSecond))
 	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 || l.load.halving != nil {
 		m.markActive(l)
 	}

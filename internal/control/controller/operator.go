@@ -124,6 +124,7 @@ func (o *operator) startReconfiguration(record *rangeRecord, action placement.Ac
 	switch action.Kind {
 	case placement.Move:
 		change.Stores, change.LeaderStoreId = o.resolveMembers(d, target.Stores), target.Leader
+		o.markReason(change, action.Reason)
 		before, after = o.resolveMembers(d, action.Range.Stores), change.Stores
 	case placement.ChangeWitnesses:
 		change.Witnesses = o.resolveMembers(d, target.Witnesses)
@@ -146,9 +147,11 @@ func (o *operator) startReconfiguration(record *rangeRecord, action placement.Ac
 		cooldown = balanceCooldown
 	}
 	o.beginOperation(record, target, action.Kind == placement.Move, action.Reason)
+	startedAt := c.loop.Now()
 	c.stores.callLeader(newReconfigureRequest(record.id, change), timeout, func(reply *wire.Message) {
 		if reply.GetError() == nil {
-			c.events.add(kind, record.id, "from %s to %s (%s)", o.formatDifference(before, after), o.formatDifference(after, before), action.Reason)
+			c.events.add(kind, record.id, "from %s to %s (%s) in %v", o.formatDifference(before, after), o.formatDifference(after, before), action.Reason,
+				(c.loop.Now() - startedAt).Round(time.Millisecond))
 		}
 		if action.Kind == placement.Move && isOptional {
 			o.extendBackoff(&record.moveBackoff, balanceCooldown)
@@ -161,6 +164,10 @@ func (o *operator) startReconfiguration(record *rangeRecord, action placement.Ac
 		}
 		o.endOperation(record, kind, reply.GetError(), cooldown)
 	})
+}
+
+func (o *operator) markReason(change *wire.Reconfigure, reason placement.Reason) {
+	change.IsForLoad = reason == placement.ForLoad && o.cell.getClusterVersion() >= clusterversion.V5
 }
 
 // recordFailedTargets notes the new stores of a move that has added a learner and failed. It starts
@@ -258,6 +265,7 @@ func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.
 		if change.Generation = d.Generation; routing.IsSystem(d) {
 			change.Witnesses = nil
 		}
+		o.markReason(change, reason)
 		c.migrations.add(d, cell)
 		c.storage.runAfterCommits(func() {
 			c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {

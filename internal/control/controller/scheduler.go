@@ -35,8 +35,8 @@ type scheduler struct {
 	// assessedMembershipVersion is the membership in that summary, or 0 if it may have lacked ranges.
 	assessedMembershipVersion uint64
 	// overload lasts while the assessments find the cell near its capacity.
-	overload fault
-	peakLoad recentMaximum
+	overload                fault
+	peakLoad, saturatedLoad recentMaximum
 }
 
 type pendingOffer struct {
@@ -134,7 +134,8 @@ func (s *scheduler) startPlan() {
 		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: c.getReplicaCount(),
 		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, MigrationTargets: c.uplink.migrationTargets,
 		LoadTargets: c.uplink.loadTargets, IsScattering: c.uptime < c.pins.scatterEndsAt,
-		PeakLoad: s.peakLoad.get(), IsOverloadLasting: s.overload.getDuration(c.uptime) >= lastingOverloadPeriod, IsDraining: !c.isInService(),
+		PeakLoad: s.peakLoad.get(), SaturatedLoad: s.saturatedLoad.get(),
+		IsOverloadLasting: s.overload.getDuration(c.uptime) >= lastingOverloadPeriod, IsDraining: !c.isInService(),
 	}
 	summary.Stores, summary.Witnesses = c.departures.summarizeWithDeparted()
 	offers, waiters := s.offers, s.waiters
@@ -151,7 +152,12 @@ func (s *scheduler) startPlan() {
 	var assessment *placement.Assessment
 	executePlan := func() {
 		s.assessment, s.assessedMembershipVersion = assessment, membershipVersion
-		s.peakLoad.add(assessment.Load, c.uptime)
+		s.peakLoad.add(assessment.Load, c.uptime, lastingOverloadPeriod)
+		saturatedLoad := 0.0
+		if assessment.IsSaturated {
+			saturatedLoad = assessment.Load
+		}
+		s.saturatedLoad.add(saturatedLoad, c.uptime, saturatedLoadPeriod)
 		s.overload.update(assessment.IsNearCapacity, c.uptime)
 		for _, action := range actions {
 			if action.Kind != placement.MigrateIn {

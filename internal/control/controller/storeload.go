@@ -12,6 +12,8 @@ const (
 	minSaturatedPeriod = 750 * time.Millisecond
 	// lastingOverloadPeriod is how long a store or cell must be near its capacity before large ranges leave it.
 	lastingOverloadPeriod = 10 * time.Second
+	// saturatedLoadPeriod is how long at least a cell accepts no more load than it has served while saturated.
+	saturatedLoadPeriod = 30 * time.Second
 )
 
 // storeLoad holds the fields of placement.Node that tell how near a store is to its capacity.
@@ -35,14 +37,14 @@ func (t *livenessTracker) updateLoad(store *node, report *wire.StoreReport) {
 	}
 }
 
-// recentMaximum is the highest value of the last one or two periods of lastingOverloadPeriod.
+// recentMaximum is the highest value of the last one or two periods.
 type recentMaximum struct {
 	current, previous float64
 	periodStartedAt   time.Duration
 }
 
-func (m *recentMaximum) add(value float64, now time.Duration) {
-	if now-m.periodStartedAt >= lastingOverloadPeriod {
+func (m *recentMaximum) add(value float64, now, period time.Duration) {
+	if now-m.periodStartedAt >= period {
 		m.current, m.previous, m.periodStartedAt = 0, m.current, now
 	}
 	m.current = max(m.current, value)

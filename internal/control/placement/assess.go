@@ -21,6 +21,8 @@ type Assessment struct {
 	// Load is the estimated CPU microseconds per second of all stores, and IsNearCapacity applies to it.
 	Load           float64
 	IsNearCapacity bool
+	// IsSaturated means that the writes of a store wait, under a load that can explain it.
+	IsSaturated bool
 	// Nodes counts, by node ID, the ranges that name the node or are moving to it.
 	Nodes map[uint32]NodeUsage
 	// Usage is the summary for the root controller. It is nil if the cell lacks the stores or
@@ -100,7 +102,7 @@ func Assess(summary *Summary) *Assessment {
 		a.Usage = p.usage
 	}
 	cell := p.newOwnBin()
-	a.Load, a.IsNearCapacity = cell.load, cell.isNearCapacity()
+	a.Load, a.IsNearCapacity, a.IsSaturated = cell.load, cell.isNearCapacity(), p.isSaturated
 	countIf := func(count *int, condition bool) {
 		if condition {
 			*count++

@@ -150,6 +150,7 @@ func (p *planner) setLoadCapacities() {
 	for _, store := range p.stores.live {
 		store.loadCapacity = store.getLoadCapacity(p.policy)
 		if store.IsSaturated && store.getUtilization() >= minSaturatedUtilization {
+			p.isSaturated = true
 			capacityFraction = min(capacityFraction, store.getUtilization())
 		}
 	}

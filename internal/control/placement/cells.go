@@ -228,8 +228,8 @@ func (p *planner) isOfferUseful(offer *wire.OfferRange, load Load) bool {
 	if load.SizeBytes > smallRangeBytes { // The cell may only be the first to see a pause in the load.
 		to.load = max(to.load, p.PeakLoad)
 	}
-	if offer.IsForLoad {
-		return isLoadShiftUseful(from, to, delta.load)
+	if offer.IsForLoad { // A slow cell serves little, so it looks idle to the others.
+		return isLoadShiftUseful(from, to, delta.load) && (p.SaturatedLoad == 0 || to.load+delta.load <= p.SaturatedLoad)
 	}
 	return !p.usage.IsBulkLoading && getSpaceNeed(from, to, newCellBin(offer.Total, p.policy).getFill()) != needsNoRange && isSpaceShiftUseful(from, to, delta)
 }

@@ -73,3 +73,19 @@ func TestLeaderIsNotTransferredDuringItsBackoff(t *testing.T) {
 	require.False(t, slices.ContainsFunc(c.runPlan(t), isTransfer))
 	require.True(t, slices.ContainsFunc(c.runPlan(t), isTransfer))
 }
+
+func TestCellAcceptsNoMoreLoadThanItServedWhileSaturated(t *testing.T) {
+	isAccepted := func(saturatedWrites float64) bool {
+		c := newModelCell(1, 3, 3)
+		c.addRange(Load{Writes: 5000}, 1, 2, 3)
+		c.SaturatedLoad = Load{Writes: saturatedWrites}.getCellUsage(1).load
+		c.Offers = []*wire.OfferRange{{
+			Load: &wire.RangeLoad{RangeId: 100, WritesPerSecond: 2000}, IsForLoad: true,
+			Source: &wire.CellUsage{Cell: 2, StoreCount: 3, WritesPerSecond: 100_000}, Total: &wire.CellUsage{},
+		}}
+		return slices.ContainsFunc(Plan(&c.Summary), func(action Action) bool { return action.Kind == MigrateIn })
+	}
+	require.True(t, isAccepted(0))
+	require.False(t, isAccepted(6000))
+	require.True(t, isAccepted(8000))
+}

@@ -53,6 +53,7 @@ type planner struct {
 	total *wire.CellUsage
 	// utilizationLimit is that of the cell's bin and of all its stores.
 	utilizationLimit float64
+	isSaturated      bool
 	// meanFill is that of the live stores together. isLoadNegligible means that together they are below idleUtilization.
 	meanFill         float64
 	isLoadNegligible bool

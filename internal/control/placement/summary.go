@@ -183,6 +183,8 @@ type Summary struct {
 	IsOverloadLasting bool
 	// PeakLoad is the highest recent Assessment.Load.
 	PeakLoad float64
+	// SaturatedLoad is the highest of the last minute or so with Assessment.IsSaturated, or 0.
+	SaturatedLoad float64
 	// IsScattering means that an operator is assigning ranges to cells, as before a bulk load.
 	IsScattering bool
 	// IsDraining means that all ranges go to MigrationTargets, and that nothing is balanced or migrates in.

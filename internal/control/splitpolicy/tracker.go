@@ -26,6 +26,8 @@ const (
 	// MinHotWriteRate on. The rates above assume a fast machine, and a slow one never serves as much.
 	DominantWriteFraction = 0.5
 	MinHotWriteRate       = 5000
+	// That requires minSaturatedExcess times the writes that a store applies on average.
+	minSaturatedExcess, typicalReplicaCount = 1.5, 3
 	// minHotDuration is how long a range must be continuously hot before it splits. It is slightly less
 	// than two evaluation intervals.
 	minHotDuration = 900 * time.Millisecond
@@ -62,6 +64,13 @@ type Environment struct {
 	SaturatedWriteRate float64
 }
 
+// hasIdlerStores reports whether the store is saturated, and others could take parts of its ranges. The parts of
+// a flood that has spread would otherwise split again, since each dominates its stores.
+func (e Environment) hasIdlerStores() bool {
+	meanRate := e.Total.GetWritesPerSecond() * typicalReplicaCount / float64(max(1, e.Total.GetStoreCount()))
+	return e.SaturatedWriteRate > minSaturatedExcess*meanRate
+}
+
 // getLoads converts the rates of a range to fractions of the load at which it is hot.
 func getLoads(readsPerSecond, writesPerSecond float64, environment Environment) (readLoad, writeLoad float64) {
 	readLoad, writeLoad = readsPerSecond/hotReadsPerSecond, writesPerSecond/hotWritesPerSecond
@@ -71,7 +80,7 @@ func getLoads(readsPerSecond, writesPerSecond float64, environment Environment) 
 		totalLoad := max(total.ReadsPerSecond/hotReadsPerSecond+total.WritesPerSecond/hotWritesPerSecond, readLoad+writeLoad)
 		threshold = max(threshold, totalLoad/float64(storeCount)/partLoad)
 	}
-	if environment.SaturatedWriteRate > 0 && writesPerSecond >= MinHotWriteRate {
+	if environment.hasIdlerStores() && writesPerSecond >= MinHotWriteRate {
 		threshold = min(threshold, DominantWriteFraction*max(environment.SaturatedWriteRate, writesPerSecond)/hotWritesPerSecond)
 	}
 	return readLoad / threshold, writeLoad / threshold

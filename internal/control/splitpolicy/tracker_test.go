@@ -389,3 +389,14 @@ func TestSurgeThatSaturatesItsStoreSplitsAfterOneInterval(t *testing.T) {
 	s.runFor(evaluationInterval, s.newTenants(20_000, false))
 	require.Empty(t, s.splitTimes, "a pause under steady load is no surge")
 }
+
+func TestSaturationSplitsNothingIfAllStoresAreAsBusy(t *testing.T) {
+	s := newSimulation(t)
+	flood := s.newRandomFlood(func(float64) string { return "2027/01/07/" })
+	flood.ratePerSecond, s.saturatedWriteRate, s.total = 12_000, 12_000, &wire.CellUsage{StoreCount: 12, WritesPerSecond: 48_000}
+	s.runFor(3*time.Second, flood)
+	require.Empty(t, s.splitTimes)
+	s.total.WritesPerSecond = 24_000
+	s.runFor(2*time.Second, flood)
+	require.Len(t, s.splitTimes, 1)
+}

@@ -9,6 +9,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
+// A range's load has ended below endedLoadFraction of it. Saturation alone does not lower a rate that far.
+const endedLoadFraction = 0.125
+
 // reconfiguration is a move that the leader carries out. It lives only in the leader's memory:
 // a leader without one leaves a joint configuration and removes learners, which brings the range
 // to a settled state from anywhere, and the controller asks again.
@@ -18,14 +21,20 @@ type reconfiguration struct {
 	witnesses     []*wire.Member
 	cell          uint32
 	leaderStoreID uint32
+	// minRate is the operations per second below which the move would relieve nothing, or 0.
+	minRate float64
 }
 
 // Reconfigure starts to move the range to the stores, witnesses and leader of request. It requires CanPropose.
-func (l *Leader) Reconfigure(call rpc.IncomingCall, request *wire.Reconfigure) Actions {
+// rate is the range's operations per second.
+func (l *Leader) Reconfigure(call rpc.IncomingCall, request *wire.Reconfigure, rate float64) Actions {
 	r, d := l.replica, l.replica.GetDescriptor()
 	target := &reconfiguration{
 		call: call, stores: request.GetStores(), witnesses: request.GetWitnesses(),
 		cell: cmp.Or(request.GetCell(), d.Cell), leaderStoreID: request.GetLeaderStoreId(),
+	}
+	if request.GetIsForLoad() {
+		target.minRate = rate * endedLoadFraction
 	}
 	if len(target.stores) == 0 {
 		for _, member := range d.Replicas {
@@ -55,6 +64,14 @@ func (l *Leader) Reconfigure(call rpc.IncomingCall, request *wire.Reconfigure) A
 func (l *Leader) AbandonMove(reason string) Actions {
 	if l.reconfiguration != nil && !l.IsRepairing() {
 		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, reason)
+	}
+	return l.replica.getActions()
+}
+
+// HandleRate takes the range's operations per second. The copy of a flood's previous prefix would compete with its next.
+func (l *Leader) HandleRate(rate float64) Actions {
+	if l.reconfiguration != nil && rate < l.reconfiguration.minRate && !isJoint(l.replica.GetDescriptor()) && l.adminEntry == nil {
+		return l.AbandonMove("its load has ended")
 	}
 	return l.replica.getActions()
 }

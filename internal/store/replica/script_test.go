@@ -165,11 +165,13 @@ func (s *fakeStore) runLeaderCommand(c scriptCommand) Actions {
 		return l.TransferTo(routing.FindReplica(d, c.getNumber("to")))
 	case "verify":
 		return l.Verify(call)
-	case "reconfigure": // [stores=(...)] [witnesses=(...)] [leader=STORE]
+	case "reconfigure": // [stores=(...)] [witnesses=(...)] [leader=STORE] [rate=N]
 		return l.Reconfigure(call, &wire.Reconfigure{
-			Generation: d.Generation, LeaderStoreId: c.getNumber("leader"),
+			Generation: d.Generation, LeaderStoreId: c.getNumber("leader"), IsForLoad: c.HasArg("rate"),
 			Stores: newMembers(c.getNumbers("stores")...), Witnesses: newMembers(c.getNumbers("witnesses")...),
-		})
+		}, float64(c.getNumber("rate")))
+	case "set-rate": // rate=N
+		return l.HandleRate(float64(c.getNumber("rate")))
 	case "split": // [keys=(...)]
 		var splitKeys [][]byte
 		for _, key := range c.getStrings("keys") {

@@ -1201,6 +1201,8 @@ type Reconfigure struct {
 	Cell uint32 `protobuf:"varint,4,opt,name=cell,proto3" json:"cell,omitempty"`
 	// 0 means no preference.
 	LeaderStoreId uint32 `protobuf:"varint,5,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
+	// The leader abandons the copy if the range's load ends. Requires cluster version 5.
+	IsForLoad     bool `protobuf:"varint,6,opt,name=is_for_load,json=isForLoad,proto3" json:"is_for_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1270,13 @@ func (x *Reconfigure) GetLeaderStoreId() uint32 {
 		return x.LeaderStoreId
 	}
 	return 0
+}
+
+func (x *Reconfigure) GetIsForLoad() bool {
+	if x != nil {
+		return x.IsForLoad
+	}
+	return false
 }
 
 type Split struct {
@@ -2171,7 +2180,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x13create_system_range\x18I \x01(\v2!.zephyr.wire.v1.CreateSystemRangeH\x00R\x11createSystemRange\x12;\n" +
 	"\n" +
 	"load_parts\x18\xb4\x01 \x01(\v2\x19.zephyr.wire.v1.LoadPartsH\x00R\tloadPartsB\v\n" +
-	"\toperation\"\xcf\x01\n" +
+	"\toperation\"\xef\x01\n" +
 	"\vReconfigure\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2179,7 +2188,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x06stores\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x124\n" +
 	"\twitnesses\x18\x03 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\x12\x12\n" +
 	"\x04cell\x18\x04 \x01(\rR\x04cell\x12&\n" +
-	"\x0fleader_store_id\x18\x05 \x01(\rR\rleaderStoreId\"9\n" +
+	"\x0fleader_store_id\x18\x05 \x01(\rR\rleaderStoreId\x12\x1e\n" +
+	"\vis_for_load\x18\x06 \x01(\bR\tisForLoad\"9\n" +
 	"\x05Split\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1c\n" +
 	"\n" +

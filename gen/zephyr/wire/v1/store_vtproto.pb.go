@@ -455,6 +455,7 @@ func (m *Reconfigure) CloneVT() *Reconfigure {
 	r.Generation = m.Generation
 	r.Cell = m.Cell
 	r.LeaderStoreId = m.LeaderStoreId
+	r.IsForLoad = m.IsForLoad
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -1768,6 +1769,9 @@ func (this *Reconfigure) EqualVT(that *Reconfigure) bool {
 		return false
 	}
 	if this.LeaderStoreId != that.LeaderStoreId {
+		return false
+	}
+	if this.IsForLoad != that.IsForLoad {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3387,6 +3391,16 @@ func (m *Reconfigure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsForLoad {
+		i--
+		if m.IsForLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LeaderStoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderStoreId))
 		i--
@@ -4801,6 +4815,9 @@ func (m *Reconfigure) SizeVT() (n int) {
 	}
 	if m.LeaderStoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderStoreId))
+	}
+	if m.IsForLoad {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7897,6 +7914,26 @@ func (m *Reconfigure) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12313,6 +12350,26 @@ func (m *Reconfigure) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
