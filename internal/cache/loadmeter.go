@@ -123,6 +123,7 @@ func (m *loadMeter) finishWindow(now, pacingInterval time.Duration) {
 	m.loadWindowState = loadWindowState{windowStart: now, cheapShare: m.cheapShare, senderRate: m.senderRate}
 	m.isCrowded = rate >= minRate && pacingInterval >= batching.CacheIntake.MaxInterval/2
 	m.isDense = m.isCrowded && isDense
+	m.packets.HasBusySenders = m.isDense
 	if m.isCrowded && m.cheapShare >= minShare {
 		m.affinityRate = uint32(rate)
 	}

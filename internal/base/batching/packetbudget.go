@@ -11,6 +11,8 @@ const (
 	// A period in which all calls are late raises the interval by maxIntervalRise, and one without any lowers it by
 	// about maxIntervalFall. Larger steps make it oscillate.
 	maxIntervalRise, maxIntervalFall = 0.2, 0.08
+	// maxPause covers a garbage collection and the backlog that it leaves. An interval would outlast those by a second.
+	maxPause = 500 * time.Millisecond
 	// maxSendInterval lets a client average less than one packet per second.
 	maxSendInterval = 1500 * time.Millisecond
 	// The delays of replies and of the intake are fractions of the send interval, up to a maximum.
@@ -30,7 +32,13 @@ const (
 // journal/packet-budget.md has the measurements.
 // The zero value is ready for use.
 type PacketBudget struct {
+	// HasBusySenders means that the clients form batches by themselves. Their packets are then unlikely to be why calls
+	// are late, so an interval begins only after maxPause.
+	HasBusySenders bool
+
 	interval time.Duration
+	// timelyAt is the end of the last period in which most calls were not late.
+	timelyAt time.Duration
 	// lateWait is the wait from which a call of this period is late. It is 0 in the first period, when none is.
 	lateWait               time.Duration
 	periodStart, periodEnd time.Duration
@@ -78,7 +86,12 @@ func (b *PacketBudget) RecordWait(wait time.Duration) {
 func (b *PacketBudget) finishPeriod(now time.Duration) {
 	packetGap, interval := (now-b.periodStart)/time.Duration(b.packetCount), b.interval
 	// excess is 1 if all calls were late, and -1 if none was.
-	switch excess := 2*float64(b.lateCount)/float64(max(1, b.callCount)) - 1; {
+	excess := 2*float64(b.lateCount)/float64(max(1, b.callCount)) - 1
+	if excess <= 0 {
+		b.timelyAt = now
+	}
+	switch {
+	case interval == 0 && b.HasBusySenders && now-b.timelyAt < maxPause:
 	case excess > 0:
 		interval = min(max(time.Duration(float64(interval)*(1+maxIntervalRise*excess)), b.shortestLateWait), maxSendInterval)
 	case b.lateCount == 0 && packetGap*lateArrivalCount > 2*interval: // Too few clients are left to need it.
@@ -90,6 +103,7 @@ func (b *PacketBudget) finishPeriod(now time.Duration) {
 		interval = 0
 	}
 	*b = PacketBudget{
+		HasBusySenders: b.HasBusySenders, timelyAt: b.timelyAt,
 		interval: interval, lateWait: minLateWait + lateArrivalCount*packetGap + interval/intervalPerWait,
 		periodStart: now, periodEnd: now + min(max(interval/2, minBudgetPeriod), maxBudgetPeriod), shortestLateWait: maxSendInterval,
 	}

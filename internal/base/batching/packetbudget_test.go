@@ -76,3 +76,13 @@ func TestSendIntervalEndsInAPauseOfAllClients(t *testing.T) {
 	f.budget.RecordPacket(f.now + time.Minute)
 	assert.Zero(t, f.budget.GetSendInterval())
 }
+
+func TestBusySendersGetAnIntervalOnlyAfterMoreThanAPause(t *testing.T) {
+	f := &budgetFixture{budget: PacketBudget{HasBusySenders: true}, senderCount: 40, minGap: time.Millisecond, getWait: newQueue(100_000)}
+	f.runFor(time.Second)
+	f.getWait = newQueue(10_000)
+	_, longest := f.runFor(maxPause / 2)
+	assert.Zero(t, longest)
+	_, longest = f.runFor(maxPause)
+	assert.Positive(t, longest)
+}
