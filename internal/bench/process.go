@@ -24,14 +24,14 @@ func readMachineCPUSeconds() (busy, steal float64) {
 }
 
 const (
-	// headroomBytesPerOperation spaces collections about 30 seconds apart. A mark phase takes tens of
+	// headroomBytesPerOperation spaces collections about 40 seconds apart. A mark phase takes tens of
 	// milliseconds at high rates, and must stay well under 1% of the time to stay out of the p99.
-	headroomBytesPerOperation = 4 << 10
+	headroomBytesPerOperation = 8 << 10
 	// The other interfaces decode each object, and so allocate at least this many times as much.
 	blockingGarbageFactor = 4
 	minHeadroomBytes      = 64 << 20
 	// The headroom is at most the usable memory divided by headroomMemoryDivisor.
-	headroomMemoryDivisor = 32
+	headroomMemoryDivisor = 24
 	// The heap, with the checker's table, is expected to stay within heapHeadroomFactor times the headroom.
 	heapHeadroomFactor = 4
 )

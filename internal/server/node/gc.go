@@ -3,7 +3,7 @@ package node
 const (
 	// 1/headroomDivisor of a store's memory is reserved for the garbage between two collections.
 	headroomDivisor  = 8
-	maxHeadroomBytes = 1 << 30
+	maxHeadroomBytes = 2 << 30
 	// Garbage may reach 1/garbageDivisor of a node's memory while the budgets leave that unused. See memoryLimiter.
 	garbageDivisor = 4
 	// The heap is expected to stay within heapHeadroomFactor times the headroom.
