@@ -7,6 +7,8 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/batching"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/readpath"
@@ -30,6 +32,9 @@ type localReader struct {
 	reader *readpath.Reader
 	// postponed holds the reads that start after the checks of their iteration have left.
 	postponed []*readpath.Read
+	// scans wait for others to share a worker's job with, until scanStarter fires.
+	scans       []*readpath.Read
+	scanStarter *event.Trigger
 	// request is memory for newRead. The functions are methods, bound once.
 	request          wire.ReadRequest
 	onDone           func(*readpath.Read)
@@ -42,6 +47,7 @@ func (c *Cache) AttachStore(source *readpath.Source) {
 		w.loop.Post(func() {
 			l := &w.fetcher.local
 			l.fetcher, l.reader, l.onDone, l.onIterationStart = w.fetcher, source.NewReader(w.loop), l.finishRead, l.startPostponed
+			l.scanStarter = event.NewTrigger(w.loop, l.startScans)
 		})
 	}
 }
@@ -51,6 +57,7 @@ func (c *Cache) DetachStore(done func()) {
 	runOnWorkers(c.workers, func(w *worker, finish func()) {
 		l := &w.fetcher.local
 		l.startPostponed()
+		l.startScans()
 		closing := l.reader
 		l.reader = nil
 		closing.Close(finish)
@@ -76,14 +83,18 @@ func (l *localReader) tryStart(r *read, minPosition routing.Position) bool {
 	started.callCount++
 	item := l.newRead(replica, started, now)
 	item.NeedsDisk = r.hasMissedMemory && minPosition == 0
-	if minPosition != 0 {
+	switch {
+	case r.scan != nil && f.worker.load.isDense:
+		l.scans = append(l.scans, item)
+		l.scanStarter.ScheduleAfter(batching.DenseScanDelay)
+	case minPosition != 0:
 		l.reader.Start(item)
-		return true
+	default:
+		if len(l.postponed) == 0 {
+			f.worker.loop.Post(l.onIterationStart)
+		}
+		l.postponed = append(l.postponed, item)
 	}
-	if len(l.postponed) == 0 {
-		f.worker.loop.Post(l.onIterationStart)
-	}
-	l.postponed = append(l.postponed, item)
 	return true
 }
 
@@ -131,11 +142,15 @@ func (l *localReader) newRead(replica *readpath.Replica, pending *fetch, now tim
 	return item
 }
 
-func (l *localReader) startPostponed() {
-	for _, item := range l.postponed {
+func (l *localReader) startPostponed() { l.startReads(&l.postponed) }
+
+func (l *localReader) startScans() { l.startReads(&l.scans) }
+
+func (l *localReader) startReads(items *[]*readpath.Read) {
+	for _, item := range *items {
 		l.reader.Start(item)
 	}
-	l.postponed = resetSlice(l.postponed)
+	*items = resetSlice(*items)
 }
 
 func (l *localReader) finishRead(item *readpath.Read) {

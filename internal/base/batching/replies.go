@@ -9,7 +9,10 @@ import "time"
 const (
 	// DenseIntakeInterval still lets dozens of gets share a check.
 	DenseIntakeInterval = 750 * time.Microsecond
-	denseReplyAge       = 2 * time.Millisecond
+	// DenseScanDelay is how long a scan of the local replica waits for others. A dense loop would otherwise wake two
+	// workers for nearly every page.
+	DenseScanDelay = 2 * time.Millisecond
+	denseReplyAge  = 2 * time.Millisecond
 	// replySlot aligns the replies of different clients, which then share a system call.
 	replySlot = 100 * time.Microsecond
 )
