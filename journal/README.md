@@ -109,6 +109,8 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Packets, peers and timers in the shapes of real fleets](fleet-shapes.md)
 - [The packet budget](packet-budget.md)
 - [Commits that slow down without a queue](slow-commits.md)
+- [Machines that their hosts slow down](slow-hosts.md)
+- [Where the time goes at the full size](fleet-time-budget.md)
 - [Runs of the fourth version between machines](fleet-runs.md)
 - [Where a get waits between machines](fleet-hops.md)
 - [Two billion keys](two-billion-keys.md)

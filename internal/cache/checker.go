@@ -21,6 +21,8 @@ type witnessClient struct {
 	remote
 	grant     *cellGrant  // from the cell that issued the ID
 	openBatch *checkBatch // the batch that this iteration is filling, or nil
+	// A witness that is slower than the others of a set is its spare until probeAt.
+	probeAt time.Duration
 }
 
 func (c *witnessClient) checkAvailability(now time.Duration) bool {
@@ -72,6 +74,14 @@ func (c *checker) pickSpareWitness(witnesses []*witnessClient) int {
 			return index
 		}
 	}
+	for index, witness := range witnesses {
+		if latency := witness.health.Latency.GetMean(); latency > rpc.SlowMargin && now < witness.probeAt {
+			first, second := witnesses[(index+1)%len(witnesses)], witnesses[(index+2)%len(witnesses)]
+			if rpc.IsSlowerThanPeers(latency, max(first.health.Latency.GetMean(), second.health.Latency.GetMean())) {
+				return index
+			}
+		}
+	}
 	return int(now / rotationInterval % routing.WitnessCount)
 }
 
@@ -109,7 +119,7 @@ func (c *checker) flushBatches() {
 	now := c.loop.Now()
 	sinceBoot, wallTime := c.loop.ReadClocks()
 	for _, batch := range c.open {
-		batch.witness.openBatch, batch.sentAt = nil, now
+		batch.witness.openBatch, batch.witness.probeAt, batch.sentAt = nil, now+rpc.SlowProbeInterval, now
 		granted := &batch.witness.grant.grant
 		if !granted.lease.IsValid(sinceBoot, wallTime) {
 			*granted = grant{}

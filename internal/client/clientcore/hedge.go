@@ -34,6 +34,7 @@ func (c *Client) hedgeOverdueAttempts() {
 		for kind := range cache.unhedged {
 			c.hedgeOldestAttempts(&cache.unhedged[kind])
 		}
+		c.router.avoidIfSlow(cache)
 		// One call stands for the backlog, which can be too long to test in every check. It is tested as a get, which leaves first.
 		if !cache.sender.IsEmpty() && c.shouldLeaveQueue(cache, cache.sender.Peek(), method.KindLookup) {
 			cache.redirectWaitingAttempts(func(o *Operation) bool { return c.shouldLeaveQueue(cache, o, o.method.Kind) })

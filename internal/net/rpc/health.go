@@ -16,6 +16,12 @@ const (
 	penaltyDecay = 16
 
 	minFailurePenalty, maxFailurePenalty = 250 * time.Millisecond, 1500 * time.Millisecond
+
+	slowPercent = 120
+	// SlowMargin is the latency below which IsSlowerThanPeers never holds.
+	SlowMargin = 8 * time.Millisecond
+	// SlowProbeInterval lets the mean latency of a node that has recovered fall within a few seconds.
+	SlowProbeInterval = 250 * time.Millisecond
 )
 
 // HedgePolicy says when a call is overdue, so that a copy of it should go to a second node.
@@ -71,9 +77,10 @@ type HealthTracker struct {
 	// Latency is that of the calls that wait for no commit.
 	Latency LatencyEstimator
 
-	peer       *Peer
-	penalty    time.Duration // the length of the last one, less its decay
-	penaltyEnd time.Duration
+	peer         *Peer
+	penalty      time.Duration // the length of the last one, less its decay
+	penaltyEnd   time.Duration
+	avoidedUntil time.Duration
 }
 
 // NewHealthTracker returns the tracker of a node that is healthy.
@@ -83,7 +90,7 @@ func NewHealthTracker(peer *Peer, policy *HedgePolicy) HealthTracker {
 
 // CheckHealth reports whether the node is responsive and has no penalty. It may probe the node.
 func (h *HealthTracker) CheckHealth(now time.Duration) bool {
-	return now >= max(h.penaltyEnd, h.peer.failurePenaltyEnd) && h.peer.CheckResponsiveness()
+	return now >= max(h.penaltyEnd, h.avoidedUntil, h.peer.failurePenaltyEnd) && h.peer.CheckResponsiveness()
 }
 
 // RecordReply adds a sample to Latency.
@@ -101,6 +108,16 @@ func (h *HealthTracker) Penalize(sentAt, now time.Duration) {
 		h.penaltyEnd = now + h.penalty
 	}
 }
+
+// IsSlowerThanPeers reports whether a node with latency should get only a probe per SlowProbeInterval, while peers whose
+// mean is peerLatency can take its calls. Hedges alone do not find a node whose host takes half of its time, because most
+// of its calls end before the hedge delay. journal/slow-hosts.md has the measurements.
+func IsSlowerThanPeers(latency, peerLatency time.Duration) bool {
+	return latency > peerLatency*slowPercent/100+SlowMargin
+}
+
+// AvoidUntil makes the node unhealthy until end, for a caller that has found it slower than others. It is no penalty.
+func (h *HealthTracker) AvoidUntil(end time.Duration) { h.avoidedUntil = end }
 
 // drawFailurePenalty returns the penalty for a failed connection. It is random, so that a node that
 // returns gets its callers' handshakes and calls gradually.

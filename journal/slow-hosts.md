@@ -1,0 +1,24 @@
+# Machines that their hosts slow down
+
+## Problem
+In [the first run at the full size](fleet-time-budget.md), hosts took over 35% of the time of about one server in seven, and up to 67%. Nearly all errors and the slowest calls came from those machines, in three ways:
+
+- Placement estimated a load from rates, and a capacity from the number of CPUs. The slowest cell served the least, so it got the ranges of others: 46 of 480 moves in 200 s went there, and most came back.
+- A client avoided a cache only after a hedge had won. A slow cache asks for a send interval of 50 to 150 ms, and a call that waits for it has no attempt to hedge.
+- Checks rotated over all three witnesses, so a slow one delayed two thirds of its cell's gets. It also made the other caches' calls late, and so raised their send intervals.
+
+## Placement
+A store reports its steal, and its capacity shrinks by that share. The mean rises within 10 s and falls within a minute, because a host takes little from a machine that has just been relieved. Steal is the only such cause that it measures: a slower processor still counts as a whole one.
+
+## Caches and witnesses
+The model of one cell behind proxies, at an eighth of the size. Its get p99 is 55 to 90 ms. Then a host takes 55% of one cache's and its witness's machine, in slices of 3, 10 or 25 ms. The table has the get p99 in ms of those three, with two seeds.
+
+| Rule, with those above it unless it says otherwise | Seed 1 | Seed 2 | Mean |
+| --- | --- | --- | --- |
+| Only hedges | 144, 281, 209 | 151, 162, 511 | 243 |
+| A penalty for a cache with 140% of the others' latency plus 10 ms | 91, 129, 182 | 113, 154, 135 | 134 |
+| Instead, one probe every 250 ms | 151, 120, 161 | 86, 128, 104 | 125 |
+| From 120% plus 8 ms on | 89, 101, 133 | 95, 130, 141 | 115 |
+| **The slow witness is the spare, with the same probes** | 79, 93, 119 | 87, 93, 107 | 96 |
+
+After each penalty, the cache got its whole share for one round trip. A client avoids a cache only while two others are healthy, so a cell of three never loses more than one this way. The keys of an avoided cache miss in the others at first.
