@@ -189,5 +189,4 @@ Holding saves 5%, and was not kept. Further loops wake each other for fewer call
 
 **Question.** Do 25 cells on 600 cores serve 6 million operations per second on 2 billion keys, with under 0.01% errors and a get p99 of at most 150 ms? Where does the time go? Do errors end within 2 s of each fault at 60% of that rate, what rate do 2,000 direct clients get, and at what rate does it break? No smaller cluster has both 100 senders per cache and 75 caches per sender, or a host as bad as the worst of 150.
 
-## Not run
-25 cells on 2 billion keys, because the runs before it had not all passed. [The benchmarks' page](../benchmarks/README.md#several-machines) has its commands. No run cut a zone off in the network: a paused process still has a kernel that acknowledges packets.
+[The time budget](fleet-time-budget.md#first-run) has the results.

@@ -21,4 +21,6 @@ The model of one cell behind proxies, at an eighth of the size. Its get p99 is 5
 | From 120% plus 8 ms on | 89, 101, 133 | 95, 130, 141 | 115 |
 | **The slow witness is the spare, with the same probes** | 79, 93, 119 | 87, 93, 107 | 96 |
 
+A client compares only means of 64 replies or more, of which the last is under 0.5 s old. Without that, a handshake in the first sample moved the keys of idle clients. With it, three seeds gave 99 to 119 ms for slices of 10 ms, and a client with few calls per cache gains nothing.
+
 After each penalty, the cache got its whole share for one round trip. A client avoids a cache only while two others are healthy, so a cell of three never loses more than one this way. The keys of an avoided cache miss in the others at first.

@@ -10,9 +10,9 @@ import (
 // minRemainingCaches must be healthy besides a slow one, because they get its load.
 const minRemainingCaches = 2
 
-// getExpectedLatency returns the mean latency of a get with its wait for a packet, or 0 before the first reply.
+// getExpectedLatency returns the mean latency of a get with its wait for a packet, or 0 if that is unknown.
 func (c *cacheConn) getExpectedLatency() time.Duration {
-	if mean := c.health.Latency.GetMean(); mean > 0 {
+	if mean := c.health.GetCurrentLatency(c.loop.Now()); mean > 0 {
 		return mean + c.sender.GetSendInterval()/2
 	}
 	return 0

@@ -81,6 +81,9 @@ type HealthTracker struct {
 	penalty      time.Duration // the length of the last one, less its decay
 	penaltyEnd   time.Duration
 	avoidedUntil time.Duration
+	// repliedAt is the time of the latest of replyCount samples.
+	repliedAt  time.Duration
+	replyCount int
 }
 
 // NewHealthTracker returns the tracker of a node that is healthy.
@@ -99,6 +102,15 @@ func (h *HealthTracker) RecordReply(sentAt, now time.Duration) {
 		h.penalty -= h.penalty / penaltyDecay
 	}
 	h.Latency.Record(now - sentAt)
+	h.repliedAt, h.replyCount = now, h.replyCount+1
+}
+
+// GetCurrentLatency returns the mean latency, or 0 if that is stale or still shows the first samples.
+func (h *HealthTracker) GetCurrentLatency(now time.Duration) time.Duration {
+	if h.replyCount < 4*latencySmoothing || now-h.repliedAt > 2*SlowProbeInterval {
+		return 0
+	}
+	return h.Latency.mean
 }
 
 // Penalize blames the node for a call. The calls from before the end of a penalty do not add to it.
