@@ -31,10 +31,17 @@ The model of [version histories](version-history.md#checks) also has three attac
 the simulation and the promise check, and in backups and salvages. At the end of a seed, each location that was put must be exactly once among the attachments and the garbage.
 
 A write without attachments passes two more checks for none. `BenchmarkEngine` took 1.90, 1.31 and 2.02 µs per write before the feature and 1.78, 1.76 and 1.54 after
-it, in alternating runs on a busy machine. The main workload was not compared, and writes with attachments have not been timed.
+it, in alternating runs on a busy machine. The main workload was not compared.
+
+One run had a `zephyr dev` cluster and a Go client with 128 callers on the same two CPUs. It added 10,000 parts to one upload at 14,600 per second, listed them in 29 ms, and listed
+the bucket's uploads beside them in 2 ms. In three alternating phases, an intent and its Put ran at 7,200 to 7,900 pairs per second, against 14,200 to 17,300 for a Put with
+`enqueue_previous` alone.
+
+That run also showed a page that was too cheap. After 100,000 intents had been put and deleted, an empty listing took 40 ms in one page of many scans, and the stores reported
+no cost for passing tombstones. They now do, and such a page ends after the work of one full scan.
 
 ## Next
 
-- An intent is deleted soon after it is put, so a busy bucket leaves two tombstones per PUT, with its head's. A listing of uploads passes them until a merge drops them. Its
-  pages stay bounded, but their number under such a load has not been measured.
+- An intent is deleted soon after it is put, so a busy bucket leaves two tombstones per PUT, with its head's. A listing of uploads passes them until a merge drops them. In the
+  run above it took 1 ms again 10 s after the load. It has not been measured under a lasting load.
 - `Batch` has no operation for `WriteAttachments`, which a sweeper in another language would want.

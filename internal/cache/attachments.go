@@ -41,7 +41,7 @@ func (w *worker) startListAttachments(r request, body *zephyrv1.ListAttachmentsR
 // continueScan continues within a range only while the page is empty, so that all attachments of a key in one page are
 // from one moment.
 func (l attachmentListing) continueScan(r *pagedRead, page *wire.ScanPage) *wire.Scan {
-	if r.itemCount > 0 && !r.continuesInNextRange(page) {
+	if r.storeCost >= maxFilteredPageCost || r.itemCount > 0 && !r.continuesInNextRange(page) {
 		return nil
 	}
 	next := r.scan.CloneVT()

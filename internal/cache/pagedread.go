@@ -18,6 +18,9 @@ const (
 	maxScansPerPage = 16
 	// A page that is maxPageAge old starts no further scan. Otherwise slow scans would add up to maxAge in every attempt.
 	maxPageAge = maxAge / 4
+	// A page that may pass many records without an item ends once the stores have done maxFilteredPageCost of work, in point
+	// lookups. That keeps the work of one admitted request close to that of a List, and lets it cross many small ranges.
+	maxFilteredPageCost = 512
 )
 
 // listing is the part of a paged read that depends on its call.
@@ -59,6 +62,7 @@ type pagedRead struct {
 	items                   []byte
 	decodedBytes, itemCount uint32
 	scanCount               int
+	storeCost               uint32
 
 	// The remaining fields are memory for finishPage.
 	reply     wire.Message
@@ -127,6 +131,7 @@ func (p *pagedRead) serveCandidate(routing.Position) {
 	page := p.candidate.page
 	p.appendItems(page.Items)
 	p.scanCount++
+	p.storeCost += page.Cost
 	p.itemCount, p.decodedBytes, p.resumeKey = p.itemCount+page.ItemCount, p.decodedBytes+page.DecodedBytes, page.ResumeKey
 	if len(page.ResumeKey) == 0 || bytes.Compare(page.ResumeKey, p.plan.endKey) >= 0 {
 		p.finishPage("")

@@ -8,15 +8,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
-// maxFilteredScanCost ends a page of Scan whose stores have done this much work, in point lookups. It keeps the work that one
-// admitted request buys close to that of a List, and still lets a page cross many small ranges.
-const maxFilteredScanCost = 512
-
 // filteredListing implements listing for the call Scan.
 type filteredListing struct {
-	request   *zephyrv1.ScanRequest
-	records   pagetoken.Records
-	totalCost uint32
+	request *zephyrv1.ScanRequest
+	records pagetoken.Records
 }
 
 func (w *worker) startScan(r request, body *zephyrv1.ScanRequest) {
@@ -40,7 +35,7 @@ func (w *worker) startScan(r request, body *zephyrv1.ScanRequest) {
 }
 
 func (l *filteredListing) continueScan(r *pagedRead, page *wire.ScanPage) *wire.Scan {
-	if l.totalCost += page.Cost; l.totalCost >= maxFilteredScanCost || !r.continuesInNextRange(page) {
+	if r.storeCost >= maxFilteredPageCost || !r.continuesInNextRange(page) {
 		return nil
 	}
 	next := r.scan.CloneVT()

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -290,6 +291,23 @@ func TestKeyAtItsLimitOfAttachmentsTakesOnlyReplacements(t *testing.T) {
 	}
 	require.Equal(t, []wire.Reason{wire.Reason_REASON_ATTACHMENT_LIMIT, 0, 0, wire.Reason_REASON_ATTACHMENT_LIMIT, 0}, reasons)
 	require.Nil(t, s.getValue(keys.Encode("bucket", "k")))
+}
+
+func TestListingIsChargedForDeletedAttachments(t *testing.T) {
+	s := openStore(t, storage.Options{FS: vfs.NewMem(), Directory: testDirectory, MemoryBytes: 1 << 30}) // The tombstones stay in its memtable.
+	defer func() { require.NoError(t, s.Close()) }()
+	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+	for _, action := range []zephyrv1.AttachmentAction{putAction, deleteAction} {
+		var writes []*wire.Write
+		for index := range maxPageSteps {
+			writes = append(writes, newAttachmentWrite(fmt.Sprint(index), &zephyrv1.AttachmentWrite{Name: "intent", Action: action}))
+		}
+		s.applyWrites(1, writes...)
+	}
+	selection := &wire.AttachmentScan{StartKey: keys.Attachments.GetBound([]byte(keys.UserStart)), EndKey: keys.Attachments.GetBound([]byte(keys.UserEnd))}
+	page, err := s.Scan(&wire.Scan{Attachments: selection}, []byte(keys.UserEnd), nil, nil)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, int(page.Cost), maxPageSteps/skippedKeysPerCost)
 }
 
 func TestListingOfUploadsSeeksPastTheirParts(t *testing.T) {

@@ -70,6 +70,8 @@ func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buf
 	}
 	if key == nil {
 		key = span.End
+	} else if value == nil { // The iterator has passed its limit of deleted keys.
+		omittedCount += maxPageSteps
 	}
 	page := &wire.ScanPage{
 		Items: items, ItemCount: uint32(itemCount), DecodedBytes: uint32(decodedBytes), ResumeKey: bytes.Clone(storage.GetMaxKey(key, scan.skipUntil)),
