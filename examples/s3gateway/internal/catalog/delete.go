@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ type DeletionResult struct {
 type deletionAttempt struct {
 	Deletion
 	result *DeletionResult
+	// conflictCount is the number of earlier attempts.
+	conflictCount int
 	// intent is set if the write may remove the null version without having read it.
 	intent    *intent
 	operation *client.BatchOperation
@@ -50,7 +53,7 @@ func (b *Bucket) DeleteObjects(ctx context.Context, deletions []Deletion) []Dele
 		b.executeDeletions(ctx, attempts, startedAt)
 		for _, attempt := range attempts {
 			if errors.Is(attempt.result.Err, client.ErrFailedPrecondition) {
-				remaining = append(remaining, &deletionAttempt{Deletion: attempt.Deletion, result: attempt.result})
+				remaining = append(remaining, &deletionAttempt{Deletion: attempt.Deletion, result: attempt.result, conflictCount: attempt.conflictCount + 1})
 			}
 		}
 	}
@@ -74,10 +77,13 @@ func splitBatch(attempts []*deletionAttempt) (selected, deferred []*deletionAtte
 
 func forEachAttempt(attempts []*deletionAttempt, work func(*deletionAttempt)) {
 	var workers sync.WaitGroup
-	for _, attempt := range attempts[1:] {
-		workers.Go(func() { work(attempt) })
+	for index, attempt := range attempts {
+		if index == len(attempts)-1 {
+			work(attempt)
+		} else {
+			workers.Go(func() { work(attempt) })
+		}
 	}
-	work(attempts[0])
 	workers.Wait()
 }
 
@@ -102,30 +108,28 @@ func (b *Bucket) executeDeletions(ctx context.Context, attempts []*deletionAttem
 			attempt.recordResult(results[index])
 		}
 	}
-	if b.Versioning == client.VersioningSuspended {
-		forEachAttempt(attempts, func(attempt *deletionAttempt) {
-			if attempt.intent != nil {
-				attempt.intent.release(ctx)
-			}
-		})
-	}
+	forEachAttempt(slices.DeleteFunc(slices.Clone(attempts), func(attempt *deletionAttempt) bool { return attempt.intent == nil }),
+		func(attempt *deletionAttempt) { attempt.intent.release(ctx) })
 }
 
 // prepare sets the operation. Object lock can be enabled at any moment, so whatever the settings of b say, each
 // write that removes a version either requires the revision whose lock it has checked, or has an intent.
 func (a *deletionAttempt) prepare(ctx context.Context, b *Bucket, startedAt time.Time) (err error) {
-	marking := &client.DeleteRequest{
+	// current is the write that deletes the current object.
+	current := &client.DeleteRequest{
 		Bucket: b.namespace, Key: a.Key, Account: b.Name, Versioning: b.Versioning, EnqueuePrevious: true, FirstSentAt: startedAt,
 	}
 	addsMarker := a.VersionID == "" && b.Versioning != 0
-	if addsMarker && b.Versioning == client.VersioningSuspended {
+	// Frequent overwrites would fail each write that requires a revision, so every second one has an intent instead.
+	needsNoRead := a.VersionID == "" && a.Condition == nil && (addsMarker || a.conflictCount%2 == 1)
+	if (addsMarker || needsNoRead) && b.Versioning != client.VersioningEnabled {
 		if a.intent, err = b.createObjectIntent(ctx, a.Key); err != nil {
 			return err
 		}
-		marking.Versioning, marking.Attachments = a.intent.bucket.Versioning, []client.AttachmentWrite{a.intent.newConsumption()}
+		current.Versioning, current.Attachments = a.intent.bucket.Versioning, []client.AttachmentWrite{a.intent.newConsumption()}
 	}
-	if addsMarker && a.Condition == nil {
-		a.operation = &client.BatchOperation{Delete: marking}
+	if needsNoRead {
+		a.operation = &client.BatchOperation{Delete: current}
 		return nil
 	}
 	object, err := b.readVersion(ctx, a.Key, a.VersionID)
@@ -145,12 +149,12 @@ func (a *deletionAttempt) prepare(ctx context.Context, b *Bucket, startedAt time
 	}
 	// Either shows that versioning has been enabled since b was read.
 	if a.VersionID == "" && b.Versioning == 0 && (object.Record.IsVersioned || object.Lock != Lock{}) {
-		addsMarker, marking.Versioning = true, client.VersioningEnabled
+		addsMarker, current.Versioning = true, client.VersioningEnabled
 	}
 	switch {
 	case addsMarker:
-		marking.IfRevision = &object.Record.Revision
-		a.operation = &client.BatchOperation{Delete: marking}
+		current.IfRevision = &object.Record.Revision
+		a.operation = &client.BatchOperation{Delete: current}
 	case object.Lock.permitsRemoval(a.BypassesGovernance):
 		a.operation = &client.BatchOperation{DeleteVersion: &client.DeleteVersionRequest{
 			Bucket: b.namespace, Key: a.Key, Account: b.Name, Version: &object.Record.Version, IfRevision: &object.Record.Revision,
@@ -168,9 +172,9 @@ func (a *deletionAttempt) recordResult(result client.BatchResult) {
 	}
 	switch {
 	case result.Err != nil:
-	case result.Delete != nil:
+	case result.Delete != nil && result.Delete.DeleteMarker != nil:
 		a.result.MarkerVersionID = GetVersionID(*result.Delete.DeleteMarker)
-	case result.DeleteVersion.Previous.IsDeleteMarker:
+	case result.DeleteVersion != nil && result.DeleteVersion.Previous.IsDeleteMarker:
 		a.result.MarkerVersionID = a.VersionID
 	}
 }

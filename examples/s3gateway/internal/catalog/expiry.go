@@ -137,11 +137,11 @@ func (e ruleExecution) newScanRequest(includesHistory bool) client.ScanRequest {
 func (e ruleExecution) deleteScanned(ctx context.Context, request client.ScanRequest, isExpired func(client.ScannedObject) (bool, error)) error {
 	for items, err := range readPages(func(token string) ([]client.ScannedObject, string, error) {
 		request.PageToken = token
-		page, err := callWithTimeout(ctx, e.bucket.catalog.metadata.Scan, request)
+		page, err := e.bucket.catalog.scanPage(ctx, request)
 		if err != nil {
 			return nil, "", err
 		}
-		return page.Objects, page.NextPageToken, ctx.Err()
+		return page.Objects, page.NextPageToken, nil
 	}) {
 		if err != nil {
 			return err
@@ -160,6 +160,20 @@ func (e ruleExecution) deleteScanned(ctx context.Context, request client.ScanReq
 		}
 	}
 	return nil
+}
+
+// scanPage repeats a page that a busy store has shed. Otherwise no pass would reach the end of a large bucket.
+func (c *Catalog) scanPage(ctx context.Context, request client.ScanRequest) (*client.ScanPage, error) {
+	const minRetryDelay, maxRetryDelay = 10 * time.Millisecond, time.Minute
+	for delay := minRetryDelay; ; delay *= 2 {
+		page, err := c.metadata.Scan(ctx, request)
+		if !errors.Is(err, client.ErrResourceExhausted) && !errors.Is(err, client.ErrDeadlineExceeded) || delay > maxRetryDelay {
+			return page, err
+		}
+		if err := sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func newExpiry(scanned client.Object, isPermanent bool) Deletion {

@@ -39,13 +39,9 @@ func (c *Catalog) RunMaintenance(ctx context.Context, config Maintenance) {
 	var jobs sync.WaitGroup
 	startJob := func(name string, pause time.Duration, runPass func() error) {
 		jobs.Go(func() {
-			for ctx.Err() == nil {
+			for isRunning := true; isRunning; isRunning = sleep(ctx, pause) == nil {
 				if err := runPass(); err != nil && ctx.Err() == nil {
 					slog.Warn("a maintenance pass has failed", "job", name, "error", err)
-				}
-				select {
-				case <-ctx.Done():
-				case <-time.After(pause):
 				}
 			}
 		})

@@ -25,6 +25,16 @@ func callWithTimeout[Request, Result any](
 	return call(ctx, request)
 }
 
+// sleep returns the error of ctx if that ends first.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
+
 // errConflict means that a concurrent request has changed a record since it was read. Nothing was written.
 var errConflict = errors.New("a concurrent request has changed the record")
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +11,10 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zephyrline/zephyr/client"
 )
@@ -62,7 +66,10 @@ func (c *Catalog) upgradeRecords(ctx context.Context, owner ownerRecord, settleD
 	if _, err := c.metadata.Put(ctx, newOwnerRequest(owner.getID(), "")); err != nil {
 		return err
 	}
-	u := &upgrade{catalog: c, settleDelay: settleDelay}
+	u := &upgrade{catalog: c, waitUntilSettled: sync.OnceValue(func() error {
+		slog.Info("an earlier gateway has left unfinished writes; waiting until none can be accepted", "delay", settleDelay)
+		return sleep(ctx, settleDelay)
+	})}
 	if err := u.resolveIntents(ctx); err != nil {
 		return fmt.Errorf("upgrade the intents: %w", err)
 	}
@@ -75,21 +82,22 @@ func (c *Catalog) upgradeRecords(ctx context.Context, owner ownerRecord, settleD
 
 // upgrade is one run of upgradeRecords. No gateway runs meanwhile.
 type upgrade struct {
-	catalog *Catalog
-	// settleDelay becomes 0 once it has passed.
-	settleDelay time.Duration
+	catalog          *Catalog
+	waitUntilSettled func() error
 }
 
+// visitRecords visits several records at once, because the upgrade is an outage.
 func (u *upgrade) visitRecords(ctx context.Context, namespace, prefix string, visit func(*client.Object) error) error {
-	for item, err := range u.catalog.metadata.ListAll(ctx, client.ListRequest{Bucket: namespace, Prefix: prefix}) {
-		if err == nil {
-			err = visit(item.Object)
+	const maxConcurrentVisits = 16
+	visits, listingCtx := errgroup.WithContext(ctx)
+	visits.SetLimit(maxConcurrentVisits)
+	for item, err := range u.catalog.metadata.ListAll(listingCtx, client.ListRequest{Bucket: namespace, Prefix: prefix}) {
+		if err = cmp.Or(err, listingCtx.Err()); err != nil {
+			return cmp.Or(visits.Wait(), err)
 		}
-		if err != nil {
-			return err
-		}
+		visits.Go(func() error { return visit(item.Object) })
 	}
-	return nil
+	return visits.Wait()
 }
 
 func (u *upgrade) deleteRecord(ctx context.Context, namespace, key string, enqueuesBlob bool) error {
@@ -99,14 +107,8 @@ func (u *upgrade) deleteRecord(ctx context.Context, namespace, key string, enque
 
 // checkReference reports whether key refers to location. If not, no write of an earlier gateway can change that.
 func (u *upgrade) checkReference(ctx context.Context, namespace, key string, location []byte) (bool, error) {
-	if u.settleDelay > 0 {
-		slog.Info("an earlier gateway has left unfinished writes; waiting until none can be accepted", "delay", u.settleDelay)
-		select {
-		case <-ctx.Done():
-			return false, ctx.Err()
-		case <-time.After(u.settleDelay):
-			u.settleDelay = 0
-		}
+	if err := u.waitUntilSettled(); err != nil {
+		return false, err
 	}
 	// A write can wait in the log of a leader that is cut off, but not beyond a later write. This one changes nothing.
 	_, err := u.catalog.metadata.Delete(ctx, client.DeleteRequest{Bucket: namespace, Key: key, IfVersion: new(uint64(math.MaxUint64))})

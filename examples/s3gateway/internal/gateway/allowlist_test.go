@@ -119,6 +119,8 @@ func TestUnsupportedOptionsAreNotImplemented(t *testing.T) {
 		require.Equal(t, "NotImplemented", getErrorCode(idle.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("key")}, option)), name)
 		require.Equal(t, "NotImplemented", getErrorCode(idle.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket}, option)), name)
 	}
+	misspellLock := withRequestEdit(func(request *http.Request) { request.Header.Set("X-Amz-Bucket-Object-Lock-Enabled", "yes") })
+	require.Equal(t, "NotImplemented", getErrorCode(idle.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("locked")}, misspellLock)))
 	addVersionID := withRequestEdit(func(request *http.Request) { request.URL.RawQuery = "versionId=null" })
 	require.Equal(t, "NotImplemented", getErrorCode(idle.PutObject(ctx, f.newPutInput("key", "body"), addVersionID)))
 	require.Equal(t, "NotImplemented", getErrorCode(idle.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{

@@ -62,7 +62,11 @@ func TestDeleteObjectsDatesAllWritesAtItsStart(t *testing.T) {
 	gateway := f.startGateway(runBefore(func(operations []client.BatchOperation) {
 		overwrite() // This causes a second batch.
 		for _, operation := range operations {
-			dates <- operation.DeleteVersion.FirstSentAt
+			if operation.Delete != nil {
+				dates <- operation.Delete.FirstSentAt
+			} else {
+				dates <- operation.DeleteVersion.FirstSentAt
+			}
 		}
 	}))
 	output, err := gateway.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{Objects: objects}})

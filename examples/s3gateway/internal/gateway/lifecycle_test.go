@@ -164,6 +164,20 @@ func TestExpiryKeepsALaterObjectAndEndsWithItsRule(t *testing.T) {
 	require.Equal(t, "new", f.readObject("key"))
 }
 
+func TestPassRepeatsAScanThatWasShed(t *testing.T) {
+	f, scanCount := newFixture(t), 0
+	f.putObject("key", "body")
+	require.Empty(t, f.putRules(types.LifecycleRule{Expiration: expiryAfterOneDay}))
+	f.applyRules(f.openCatalog(interceptedMetadata{afterCall: func(request any, err error) error {
+		if _, isScan := request.(client.ScanRequest); isScan && scanCount < 2 {
+			scanCount++
+			return client.ErrResourceExhausted
+		}
+		return err
+	}}), 2)
+	f.requireMissingObject("key")
+}
+
 func TestRefusedRulesLeaveTheEarlierOnes(t *testing.T) {
 	f := newFixture(t)
 	oversized := make([]types.LifecycleRule, 1000)

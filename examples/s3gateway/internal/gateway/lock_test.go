@@ -155,8 +155,8 @@ func TestConcurrentUpdateShortensNoRetention(t *testing.T) {
 	}
 }
 
-// A request that has begun before versioning and object lock were enabled would replace the null version. The call
-// that enables versioning crashes right after its write, so it fences nothing.
+// A request that has begun before versioning and object lock were enabled would replace the null version. The calls
+// that enable them crash right after their writes, so no fence follows those.
 func TestWriteFromBeforeObjectLockRemovesNoLockedVersion(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	gateway := f.startInterruptibleGateway()
@@ -169,8 +169,22 @@ func TestWriteFromBeforeObjectLockRemovesNoLockedVersion(t *testing.T) {
 	deleteOperation := uploadOperation{name: "delete", call: func(ctx context.Context, gateway *s3.Client, input s3.CompleteMultipartUploadInput) string {
 		return getErrorCode(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: input.Bucket, Key: input.Key}))
 	}}
+	// Its first write has a conflict, so it goes on without a read.
+	var overwrite func()
+	hooks := gateway.getHooks()
+	hooks.afterCall = func(request any, err error) error {
+		if get, isGet := request.(client.GetRequest); isGet && get.Key == "key" {
+			overwrite()
+		}
+		return err
+	}
+	contendedGateway := f.startGateway(hooks)
+	contendedDeletion := uploadOperation{name: "contended delete", call: func(ctx context.Context, _ *s3.Client, input s3.CompleteMultipartUploadInput) string {
+		overwrite = f.newInterleavedPut("key", "overwritten")
+		return deleteOperation.call(ctx, contendedGateway, input)
+	}}
 	for _, isSuspended := range []bool{false, true} {
-		for _, operation := range []uploadOperation{putOperation, completeOperation, deleteOperation} {
+		for _, operation := range []uploadOperation{putOperation, completeOperation, deleteOperation, contendedDeletion} {
 			for callIndex := int64(0); ; callIndex++ {
 				if f.createBucket(false); isSuspended {
 					f.setVersioning(types.BucketVersioningStatusSuspended)
@@ -181,7 +195,8 @@ func TestWriteFromBeforeObjectLockRemovesNoLockedVersion(t *testing.T) {
 					assert.Equal(t, unknownOutcome, getErrorCode(enabler.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
 						Bucket: f.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
 					})))
-					assert.Empty(t, f.configureLock(f.first, nil)+f.setLegalHold(f.first, "null", "ON"))
+					assert.Equal(t, unknownOutcome, f.configureLock(enabler, nil))
+					assert.Empty(t, f.setLegalHold(f.first, "null", "ON"))
 					lockedBody = f.readVersion("key", "null")
 				})
 				require.Empty(t, operation.call(ctx, gateway.Client, *input))

@@ -32,7 +32,11 @@ type operation struct {
 	controller controller
 }
 
-const copySourceHeader, bypassHeader = "x-amz-copy-source", "x-amz-bypass-governance-retention"
+const (
+	copySourceHeader  = "x-amz-copy-source"
+	bypassHeader      = "x-amz-bypass-governance-retention"
+	lockEnabledHeader = "x-amz-bucket-object-lock-enabled"
+)
 
 var (
 	// commonParameters are those of a presigned URL.
@@ -54,6 +58,10 @@ var (
 		userMetadataPrefix + "*", "x-amz-storage-class=", "x-amz-storage-class=STANDARD", "x-amz-tagging",
 		"x-amz-object-lock-mode", "x-amz-object-lock-retain-until-date", "x-amz-object-lock-legal-hold",
 	})
+	// versitygw would take any other value for false.
+	lockEnablingHeaders = []string{
+		lockEnabledHeader + "=true", lockEnabledHeader + "=True", lockEnabledHeader + "=false", lockEnabledHeader + "=False",
+	}
 	writeConditionHeaders = []string{"if-match", "if-none-match"}
 	copyHeaders           = []string{
 		copySourceHeader, "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
@@ -96,7 +104,7 @@ var operations = []operation{
 
 	{name: "CreateBucket", method: http.MethodPut, resource: bucketResource,
 		headers: slices.Concat(aclHeaders, bodyHeaders,
-			[]string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership=BucketOwnerEnforced"})},
+			lockEnablingHeaders, []string{"x-amz-object-ownership=BucketOwnerEnforced"})},
 	{name: "HeadBucket", method: http.MethodHead, resource: bucketResource},
 	{name: "DeleteBucket", method: http.MethodDelete, resource: bucketResource},
 	{name: "DeleteObjects", method: http.MethodPost, resource: bucketResource, selectors: []string{"delete"},

@@ -50,6 +50,15 @@ func TestExactlyOneConditionalWriteSucceeds(t *testing.T) {
 	}
 }
 
+func TestDeleteSucceedsAlthoughItsKeyChangesBeforeEachWrite(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "body")
+	gateway := f.startGateway(runBefore(func([]client.BatchOperation) { f.newInterleavedPut("key", "later")() }))
+	require.Empty(t, getErrorCode(gateway.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("key")})))
+	require.Empty(t, f.listVersions(1000))
+	require.Empty(t, f.listBlobs())
+}
+
 func TestGetSurvivesOverwriteBeforeOpen(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("key", "old")
