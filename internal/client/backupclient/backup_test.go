@@ -110,6 +110,28 @@ func (*listingsAdmin) ExportPart(ctx context.Context, request *connect.Request[z
 	return connect.NewResponse(response), err
 }
 
+// restartingAdmin refuses the first connection.
+type restartingAdmin struct {
+	listingsAdmin
+	hasRefused bool
+}
+
+func (a *restartingAdmin) ListRanges(ctx context.Context, request *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+	if !a.hasRefused {
+		a.hasRefused = true
+		return nil, connect.NewError(connect.CodeUnavailable, syscall.ECONNREFUSED)
+	}
+	return a.listingsAdmin.ListRanges(ctx, request)
+}
+
+func TestSegmentListsItsRangesAcrossARestartOfTheEndpoint(t *testing.T) {
+	listing := []*zephyrv1.RangeStatus{{StartKey: userStart, EndKey: userEnd, State: "healthy"}}
+	source := Cluster{Admin: &restartingAdmin{listingsAdmin: listingsAdmin{listings: [][]*zephyrv1.RangeStatus{listing}}}, Timeout: time.Minute}
+	ranges, err := source.ListRanges(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, listing, ranges)
+}
+
 func TestPartialBackupSkipsOnlyTheKeysThatStayUnavailable(t *testing.T) {
 	newListing := func(leftState, rightState string) []*zephyrv1.RangeStatus {
 		return []*zephyrv1.RangeStatus{{StartKey: userStart, EndKey: []byte("m"), State: leftState}, {StartKey: []byte("m"), EndKey: userEnd, State: rightState}}

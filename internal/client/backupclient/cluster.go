@@ -87,7 +87,11 @@ func (c Cluster) ListRanges(ctx context.Context) (available []*zephyrv1.RangeSta
 		isLastListing := !time.Now().Before(deadline)
 		var err error
 		if ranges == nil {
-			_, err = visitRanges(ctx, c.Admin, c.Timeout, c.span, func(listed *zephyrv1.RangeStatus) { ranges = append(ranges, listed) })
+			err = adminclient.CallWithRetries(ctx, c.Timeout, func(ctx context.Context) (err error) {
+				ranges = nil
+				_, err = visitRanges(ctx, c.Admin, c.Timeout, c.span, func(listed *zephyrv1.RangeStatus) { ranges = append(ranges, listed) })
+				return err
+			})
 		}
 		if err != nil || !c.SkipsOutages {
 			return ranges, err
