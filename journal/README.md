@@ -334,6 +334,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A repair waited out its timeout for a dead target](bugs/repair-waits-for-dead-target.md)
 - [A repeated `remove NAME` informed no store](bugs/repeated-remove-informs-no-store.md)
 - [Two replicas could split the vote several times in a row](bugs/repeated-split-votes.md)
+- [The ranges that replaced a lost cell issued lower versions](bugs/replacement-misses-restore-version.md)
 - [A store discarded its intact disk during a replay](bugs/replay-discards-disk.md)
 - [A store that restarted with less memory exceeded it](bugs/replay-exceeds-memory.md)
 - [Replayed ClientHellos kept nodes from connecting](bugs/replayed-client-hello.md)
@@ -369,6 +370,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage skipped conditional writes and imports if range records were damaged](bugs/salvage-skips-writes-without-range-records.md)
 - [An old damaged disk undid the deletes of an intact one](bugs/salvage-undoes-deletes-of-intact-disk.md)
 - [Caches without enough CPU served almost nothing](bugs/saturated-caches.md)
+- [A restart of the endpoint failed a backup in segments](bugs/segment-listing-is-not-retried.md)
 - [One account's writes filled a Go client's window for all](bugs/shared-client-window.md)
 - [A restarted cache delayed the revocation of witnesses](bugs/restarted-cache-delays-revocation.md)
 - [A cache exited before its load balancer noticed](bugs/cache-exits-before-health-checks-fail.md)

@@ -23,7 +23,8 @@ type lostCell struct {
 	lostObject *zephyrv1.Object
 }
 
-func newLostCell(t *testing.T) *lostCell {
+// newLostCell gives restoreVersion only to cell 2.
+func newLostCell(t *testing.T, restoreVersion uint64) *lostCell {
 	l := &lostCell{scenario: newScenario(t, simulation.Options{CellCount: 2, StoreCount: 4})}
 	l.splitRange(splitKey)
 	placement := &wire.Reconfigure{Cell: 2}
@@ -33,6 +34,7 @@ func newLostCell(t *testing.T) *lostCell {
 	}
 	placement.LeaderStoreId = placement.Stores[0].Id
 	l.requireSuccess(l.startReconfiguration(l.getRoute(rightKey), placement, waitTimeout))
+	require.Nil(t, l.callController(&wire.Control{Cell: 2, Body: &wire.Control_RaiseRestoreVersion{RaiseRestoreVersion: restoreVersion}}).GetError())
 	l.RunFor(5 * time.Second)
 	l.cache = l.GetNodes(2, simulation.RoleCache)[0]
 	l.putObject(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})
@@ -90,7 +92,7 @@ func newGetOfRightKey() *wire.Message {
 func TestReplacedCellServesNothingWhenItReturns(t *testing.T) {
 	for _, isRootSilent := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRootSilent=", isRootSilent), func(t *testing.T) {
-			l := newLostCell(t)
+			l := newLostCell(t, 0)
 			l.orderReplacement()
 			version := l.finishReplacement()
 			if isRootSilent {
@@ -119,7 +121,7 @@ func TestReplacedCellServesNothingWhenItReturns(t *testing.T) {
 }
 
 func TestReplacementOutlastsTheStoreThatWasToCreateTheRange(t *testing.T) {
-	l := newLostCell(t)
+	l := newLostCell(t, 0)
 	var creator *node
 	l.holdMessages(func(packet *simloop.Packet) bool {
 		request := packet.Message.GetStoreRequest().GetRecover()
@@ -137,4 +139,11 @@ func TestReplacementOutlastsTheStoreThatWasToCreateTheRange(t *testing.T) {
 	})
 	creator.Destroy()
 	l.finishReplacement()
+}
+
+func TestReplacementStartsAboveARestoreThatOnlyTheLostCellKnew(t *testing.T) {
+	const restoreVersion = 1 << 50
+	l := newLostCell(t, restoreVersion)
+	l.orderReplacement()
+	require.Greater(t, l.finishReplacement(), uint64(restoreVersion+1<<48))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/health"
 )
 
@@ -131,6 +132,9 @@ func (s *cacheSet) publishCell() {
 	record := &wire.Cell{Id: c.term.Cell, Version: s.published.Version, ControllerAddresses: c.getAddresses(), State: c.members.record.CellState}
 	if record.State != wire.CellState_CELL_STATE_REMOVED {
 		record.CacheAddresses = s.getServingAddresses()
+	}
+	if c.getClusterVersion() >= clusterversion.V5 {
+		record.RestoreVersion = c.members.record.RestoreVersion
 	}
 	if record.EqualVT(s.published) {
 		return

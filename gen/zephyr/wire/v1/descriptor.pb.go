@@ -708,9 +708,11 @@ type Cell struct {
 	CacheAddresses []string  `protobuf:"bytes,4,rep,name=cache_addresses,json=cacheAddresses,proto3" json:"cache_addresses,omitempty"`
 	State          CellState `protobuf:"varint,5,opt,name=state,proto3,enum=zephyr.wire.v1.CellState" json:"state,omitempty"`
 	// Set by the root, together with CELL_STATE_REMOVED, for a lost cell whose keys another cell has taken over.
-	Replacement   *CellReplacement `protobuf:"bytes,180,opt,name=replacement,proto3" json:"replacement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replacement *CellReplacement `protobuf:"bytes,180,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// The cell's MembershipRecord.restore_version, which must outlast it. Requires cluster version 5.
+	RestoreVersion uint64 `protobuf:"varint,181,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -785,6 +787,13 @@ func (x *Cell) GetReplacement() *CellReplacement {
 	return nil
 }
 
+func (x *Cell) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
+}
+
 type CellReplacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cell that creates empty ranges for the keys, and the epoch of its system range at that time.
@@ -792,7 +801,7 @@ type CellReplacement struct {
 	TargetEpoch uint32 `protobuf:"varint,2,opt,name=target_epoch,json=targetEpoch,proto3" json:"target_epoch,omitempty"`
 	// The generation of the reassigned spans. No other span or range has it.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The highest MembershipRecord.restore_version of the remaining cells.
+	// The highest MembershipRecord.restore_version of the lost cell and the remaining ones.
 	RestoreVersion uint64 `protobuf:"varint,4,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1134,14 +1143,15 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x81\x02\n" +
+	"generation\"\xab\x02\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
 	"\x14controller_addresses\x18\x03 \x03(\tR\x13controllerAddresses\x12'\n" +
 	"\x0fcache_addresses\x18\x04 \x03(\tR\x0ecacheAddresses\x12/\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\x05state\x12B\n" +
-	"\vreplacement\x18\xb4\x01 \x01(\v2\x1f.zephyr.wire.v1.CellReplacementR\vreplacement\"\x9e\x01\n" +
+	"\vreplacement\x18\xb4\x01 \x01(\v2\x1f.zephyr.wire.v1.CellReplacementR\vreplacement\x12(\n" +
+	"\x0frestore_version\x18\xb5\x01 \x01(\x04R\x0erestoreVersion\"\x9e\x01\n" +
 	"\x0fCellReplacement\x12\x1f\n" +
 	"\vtarget_cell\x18\x01 \x01(\rR\n" +
 	"targetCell\x12!\n" +

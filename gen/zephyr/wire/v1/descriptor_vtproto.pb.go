@@ -225,6 +225,7 @@ func (m *Cell) CloneVT() *Cell {
 	r.Version = m.Version
 	r.State = m.State
 	r.Replacement = m.Replacement.CloneVT()
+	r.RestoreVersion = m.RestoreVersion
 	if rhs := m.ControllerAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -676,6 +677,9 @@ func (this *Cell) EqualVT(that *Cell) bool {
 		return false
 	}
 	if !this.Replacement.EqualVT(that.Replacement) {
+		return false
+	}
+	if this.RestoreVersion != that.RestoreVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1380,6 +1384,13 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreVersion))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Replacement != nil {
 		size, err := m.Replacement.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1956,6 +1967,9 @@ func (m *Cell) SizeVT() (n int) {
 	if m.Replacement != nil {
 		l = m.Replacement.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestoreVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3490,6 +3504,25 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreVersion", wireType)
+			}
+			m.RestoreVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5721,6 +5754,25 @@ func (m *Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreVersion", wireType)
+			}
+			m.RestoreVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
