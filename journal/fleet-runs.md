@@ -190,3 +190,7 @@ Holding saves 5%, and was not kept. Further loops wake each other for fewer call
 **Question.** Do 25 cells on 600 cores serve 6 million operations per second on 2 billion keys, with under 0.01% errors and a get p99 of at most 150 ms? Where does the time go? Do errors end within 2 s of each fault at 60% of that rate, what rate do 2,000 direct clients get, and at what rate does it break? No smaller cluster has both 100 senders per cache and 75 caches per sender, or a host as bad as the worst of 150.
 
 [The time budget](fleet-time-budget.md#first-run) has the results.
+
+## Run 11: four cells with the changes for slow hosts
+
+**Question.** Do [the changes for slow hosts](slow-hosts.md) and the import from the caches' machines work on machines, before they cost a run at the full size? Does a generator with fewer loops lose less to its host? Do colocated caches, which no longer poll while the packet budget paces them, now cost what one unpinned loop does?

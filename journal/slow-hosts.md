@@ -24,3 +24,15 @@ The model of one cell behind proxies, at an eighth of the size. Its get p99 is 5
 A client compares only means of 64 replies or more, of which the last is under 0.5 s old. Without that, a handshake in the first sample moved the keys of idle clients. With it, three seeds gave 99 to 119 ms for slices of 10 ms, and a client with few calls per cache gains nothing.
 
 After each penalty, the cache got its whole share for one round trip. A client avoids a cache only while two others are healthy, so a cell of three never loses more than one this way. The keys of an avoided cache miss in the others at first.
+
+## Proxies
+A proxy's two loops were saturated at 60,000 calls per second once its host took 60%, and its goodput then fell to a quarter. Calls waited in its sockets for their whole timeout, which the proxy cannot see, so it served calls whose callers had given up. A client now refuses new calls while the replies show such a backlog, and a proxy has a loop for every two CPUs. On loopback, with 60,000 arrivals per second and a proxy that was stopped for 17 of every 20 ms, both together raised the goodput from 21,000 to 43,000 in single runs.
+
+More loops wake each other for fewer calls. These are single runs on loopback, with four cells:
+
+| Loops | Proxy µs per call | With polling at 0.5 ms | At 1 ms |
+| --- | --- | --- | --- |
+| 2 | 21 | 18 | |
+| 4 | 32 | 25 | 22 |
+
+Polling by the rate of input alone would slow a sequential caller down to one call per two polls. So a loop polls only with 64 calls in progress. Where calls take 3 ms, four loops therefore cost 31 µs, which is the price of their headroom.

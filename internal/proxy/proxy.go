@@ -28,8 +28,10 @@ const (
 	// which is fair only among connections. So it allows one call per budgetBytesPerCall.
 	budgetBytesPerCall = 4 * callBytes
 	// The default number of loops is one per cpusPerLoop, up to maxDefaultLoopCount. A loop carries about 50,000 calls per
-	// second, and each further one passes more of them between threads.
-	cpusPerLoop, maxDefaultLoopCount = 4, 4
+	// second, or 20,000 on a busy host, and each further one passes more of them between threads.
+	cpusPerLoop, maxDefaultLoopCount = 2, 4
+	// A loop with crowdedCallCount calls in progress reaches its capacity even if each takes a millisecond longer.
+	crowdedCallCount = 64
 
 	cutOffMessage = "the proxy has no connection to any cache"
 )
@@ -91,6 +93,11 @@ func (p *Proxy) GetClusterVersion() clusterversion.Version { return clusterversi
 
 // IsReady reports whether the proxy has the routing map. Until then, the caches at its endpoints forward its calls.
 func (p *Proxy) IsReady() bool { return p.group.Members[0].IsReady() }
+
+// IsCrowded reports whether the loop with index has so many calls that it may delay them to save wake-ups. It must be called on that loop.
+func (p *Proxy) IsCrowded(index int) bool {
+	return p.group.Members[index].GetOutstandingCount() >= crowdedCallCount
+}
 
 // Handlers returns the handler of native callers for each loop.
 func (p *Proxy) Handlers() (handlers []event.Handler) {

@@ -124,6 +124,9 @@ func (c *Client) AwaitReady(timeout time.Duration, done func(isReady bool)) {
 	c.watcher.readiness.Wait(c.loop.Now()+timeout, c.IsReady, done)
 }
 
+// GetOutstandingCount returns the number of unfinished operations.
+func (c *Client) GetOutstandingCount() int { return c.outstandingCount }
+
 // GetRoutingError returns why the last connection for routing updates failed, or nil.
 func (c *Client) GetRoutingError() error { return c.watcher.lastError }
 

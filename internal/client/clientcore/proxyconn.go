@@ -15,6 +15,9 @@ const (
 	proxyStartTimeout = 300 * time.Millisecond
 	// bypassCheckInterval is how often a client that bypasses its proxy checks whether it still has to.
 	bypassCheckInterval = time.Second
+	// A proxy has a backlog once all calls have waited for over maxProxyWait before it read them, for as long, and until
+	// proxyBacklogLifetime after the last such reply.
+	maxProxyWait, proxyBacklogLifetime = 500 * time.Millisecond, 100 * time.Millisecond
 )
 
 // proxyConn is the connection to the proxy of the client's machine.
@@ -31,6 +34,27 @@ type proxyConn struct {
 	inFlightCount int
 	// isBypassed is set while the client watches routing, and may have connections to caches.
 	isBypassed bool
+	// firstLateAt and lastLateAt are the ends of the current series of replies with more than maxProxyWait, or 0.
+	firstLateAt, lastLateAt time.Duration
+}
+
+var errProxyBacklog = newError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the proxy lacks CPU: calls wait for over %v before it reads them", maxProxyWait)
+
+// hasBacklog reports whether a new call must be refused. The proxy cannot see the wait in its sockets, so it would
+// otherwise spend all its time on calls whose callers have given up.
+func (p *proxyConn) hasBacklog(now time.Duration) bool {
+	return p.lastLateAt-p.firstLateAt >= maxProxyWait && now-p.lastLateAt < proxyBacklogLifetime
+}
+
+func (p *proxyConn) recordWait(wait, now time.Duration) {
+	switch {
+	case wait <= maxProxyWait:
+		p.firstLateAt, p.lastLateAt = 0, 0
+	case now-p.lastLateAt > maxProxyWait:
+		p.firstLateAt, p.lastLateAt = now, now
+	default:
+		p.lastLateAt = now
+	}
 }
 
 func startProxyConn(client *Client, address string, logger *slog.Logger) *proxyConn {
@@ -56,12 +80,16 @@ func (p *proxyConn) checkUsability() bool {
 	return p.health.CheckHealth(p.client.loop.Now()) && p.peer.GetVersion() >= clusterversion.V5
 }
 
-// tryCall sends o to the proxy, unless that has failed.
+// tryCall sends o to the proxy or refuses it, unless the proxy has failed.
 func (p *proxyConn) tryCall(o *Operation) bool {
 	now := p.client.loop.Now()
 	if !p.checkUsability() || o.minVersion > p.peer.GetVersion() {
 		p.startBypass()
 		return false
+	}
+	if p.hasBacklog(now) {
+		p.client.loop.Post(func() { p.client.finishOperation(o, nil, errProxyBacklog) })
+		return true
 	}
 	o.sentAt = now
 	p.inFlightCount++
@@ -73,6 +101,9 @@ func (p *proxyConn) handleReply(o *Operation, reply *wire.Message) {
 	c, failure := p.client, reply.GetError()
 	p.inFlightCount--
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-o.sentAt)
+	if reply.HeldMilliseconds > 0 {
+		p.recordWait(c.loop.Now()-o.sentAt-time.Duration(reply.HeldMilliseconds)*time.Millisecond, c.loop.Now())
+	}
 	switch {
 	case failure.GetCode() == wire.Code_CODE_UNAVAILABLE && reply.HeldMilliseconds == 0: // The connection has failed, or those of the proxy.
 		o.isOutcomeUnknown = o.isWrite()

@@ -138,7 +138,17 @@ func (r *reservation) recordIteration(start, end time.Duration) (hasChanged bool
 }
 
 func (l *Loop) updateReservation() {
-	if r := l.reservation; r != nil && r.recordIteration(l.now, time.Since(clockOrigin)) {
+	r := l.reservation
+	if r == nil {
+		return
+	}
+	end := time.Since(clockOrigin)
+	start := l.now
+	// While the packet budget paces the intake, packets wait for milliseconds and need the CPU that polling would take.
+	if l.intake.FixedInterval > l.intake.Stage.MaxInterval {
+		start = end
+	}
+	if r.recordIteration(start, end) {
 		l.updateBackgroundAffinity()
 	}
 }

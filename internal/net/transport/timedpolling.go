@@ -17,7 +17,12 @@ type TimedPolling struct {
 	Interval time.Duration
 	// The loop polls while the mean gap between the iterations that have input is below MaxInputGap.
 	MaxInputGap time.Duration
+	// IsUseful, unless it is nil, must hold too. It runs on the loop.
+	IsUseful func() bool
 }
+
+// SetPolling replaces LoopConfig.Polling. It must be called on the loop.
+func (l *Loop) SetPolling(config TimedPolling) { l.timedPoller = newTimedPoller(config) }
 
 // timedPoller decides when a loop follows its TimedPolling.
 type timedPoller struct {
@@ -37,5 +42,5 @@ func (p *timedPoller) recordInput(now time.Duration) {
 }
 
 func (p *timedPoller) isPolling(now time.Duration) bool {
-	return p.meanInputGap < p.MaxInputGap && now-p.lastInputAt < maxEmptyPollCount*p.Interval
+	return p.meanInputGap < p.MaxInputGap && now-p.lastInputAt < maxEmptyPollCount*p.Interval && (p.IsUseful == nil || p.IsUseful())
 }
