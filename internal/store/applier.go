@@ -129,7 +129,7 @@ func (a *applier) enqueue(r *localReplica) {
 	r.apply.queuedIndex += uint64(len(entries))
 	r.apply.byteCount += byteCount
 	a.retainedBytes += byteCount
-	if slices.ContainsFunc(entries, replica.IsAdminEntry) {
+	if slices.ContainsFunc(entries, r.IsAdminEntry) {
 		r.apply.commitWrite = a.log.open.number
 		a.log.runAfterSync(a.unblock)
 	} else if r.leader == nil && !r.published.HasWaitingReads() && !r.IsWorthApplyingAtOnce(r.apply.byteCount) {
@@ -262,7 +262,7 @@ func (a *applier) addTask(job *applyJob, r *localReplica, maxBytes int) (byteCou
 	}
 	task := applyTask{replica: r, leader: r.leader, initial: r.GetState()}
 	entries := r.GetLog().GetEntries(r.GetApplied().Index(), r.apply.queuedIndex)
-	if replica.IsAdminEntry(entries[0]) {
+	if r.IsAdminEntry(entries[0]) {
 		if r.apply.commitWrite > a.log.syncedNumber {
 			a.blocked = append(a.blocked, r)
 			return 0
@@ -284,7 +284,7 @@ func (a *applier) addTask(job *applyJob, r *localReplica, maxBytes int) (byteCou
 	} else {
 		for dataBytes := 0; task.entryCount < len(entries) && dataBytes < maxBytes; task.entryCount++ {
 			entry := entries[task.entryCount]
-			if replica.IsAdminEntry(entry) {
+			if r.IsAdminEntry(entry) {
 				break
 			}
 			added := jobEntry{Entry: entry}

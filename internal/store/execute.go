@@ -29,7 +29,7 @@ func (s *Store) execute(r *localReplica, actions replica.Actions) {
 		switch action := actions.Next().(type) {
 		case nil:
 			if !r.leader.waiveWitnesses() {
-				r.published.SetReadable(r.CanRead() && !r.lacksKeys)
+				r.setReadable(r.CanRead() && !r.lacksKeys)
 				return
 			}
 			actions = r.leader.HandleWitnessed(r.leader.gate.GetWitnessedIndex())
@@ -112,7 +112,7 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 	case replica.StartTicks:
 		s.scheduler.add(r)
 	case replica.StopServing:
-		r.published.SetReadable(false)
+		r.setReadable(false)
 		s.recovery.Stop(r.GetRangeID())
 		s.reporter.markChanged(r.GetRangeID())
 		s.replicas.changed.Signal()

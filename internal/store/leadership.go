@@ -10,8 +10,10 @@ import (
 // leadership is a term in which a local replica leads, together with the requests that wait for it.
 type leadership struct {
 	*replica.Leader
-	replica     *localReplica
+	replica *localReplica
+	// gate points to gateStorage, which a prefetch of the leadership includes.
 	gate        *witness.Gate
+	gateStorage witness.Gate
 	gateMonitor witness.GateMonitor
 	writes      writeQueue
 	readIndex   readIndexQueue
@@ -23,7 +25,8 @@ type leadership struct {
 func (l *leadership) execute(actions replica.Actions) { l.replica.execute(actions) }
 
 func (s *Store) startLeadership(r *localReplica, action replica.StartLeadership) {
-	r.leader = &leadership{Leader: action.Leader, replica: r, gate: witness.NewGate(action.CommitIndex)}
+	r.leader = &leadership{Leader: action.Leader, replica: r}
+	r.leader.gate = r.leader.gateStorage.Start(action.CommitIndex)
 	r.leader.writes.releaseMemory()
 	s.metrics.leaders.Inc()
 	if action.IsFailover {

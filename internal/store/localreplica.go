@@ -24,6 +24,8 @@ type localReplica struct {
 	published    *readpath.Replica
 	checksum     *checksumResult
 	survivorScan *survivorScan
+	// isReadable repeats that of published, whose memory other CPUs hold.
+	isReadable bool
 	// isTicking records membership in the scheduler's list.
 	isTicking bool
 	// lacksKeys repeats that of the state. See discardOutdatedKeys.
@@ -35,6 +37,13 @@ type executor func(r *localReplica, actions replica.Actions)
 
 // execute carries out the result of an event of r.
 func (r *localReplica) execute(actions replica.Actions) { r.executor(r, actions) }
+
+func (r *localReplica) setReadable(isReadable bool) {
+	if isReadable != r.isReadable {
+		r.isReadable = isReadable
+		r.published.SetReadable(isReadable)
+	}
+}
 
 func (r *localReplica) stop() { r.execute(r.Stop()) }
 

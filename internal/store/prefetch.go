@@ -21,6 +21,7 @@ func prefetchReplicas[T any](items []T, index int, getReplica func(item *T) *loc
 		if r == nil {
 			continue
 		}
+		r.published.Prefetch()
 		if r.PrefetchIndirect(); r.leader != nil {
 			prefetch.ForWrite(r.leader)
 		}

@@ -167,7 +167,6 @@ func (p *proposer) prefetchWrites(leaders []*leadership) {
 	}
 	for _, l := range leaders {
 		l.replica.prefetch()
-		prefetch.ForWrite(l.gate)
 		for _, batch := range l.writes.pending[:min(len(l.writes.pending), maxWriteCount/len(leaders))] {
 			prefetch.ForWrite(batch)
 		}

@@ -133,11 +133,8 @@ func (a *Announcer) sendEntry(rangeID uint64, entry *gateEntry) {
 		return
 	}
 	gate, witnesses := entry.gate, entry.witnesses
-	// A list of witnesses is immutable. Comparing its address saves the CPU cache misses of reading it.
-	isSameList := gate.firstWitness == &witnesses[0]
-	gate.firstWitness = &witnesses[0]
 	for i := range witnesses {
-		if !isSameList || gate.streams[i].isClosed {
+		if gate.streams[i] == nil || gate.streams[i].isClosed {
 			gate.streams[i] = a.getStream(witnesses[i])
 		}
 		s := gate.streams[i]

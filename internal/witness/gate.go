@@ -20,8 +20,9 @@ type Gate struct {
 	isClosed bool
 	// entryStorage backs entries, if it is large enough.
 	entryStorage [2]*gateEntry
-	// streams lead to the witnesses of the last announcement, whose list starts at firstWitness.
+	// needsQuorum and streams are those of the last announcement, whose list of witnesses starts at firstWitness.
 	firstWitness **wire.Member
+	needsQuorum  bool
 	streams      [routing.WitnessCount]*stream
 }
 
@@ -39,8 +40,11 @@ type gateEntry struct {
 }
 
 // NewGate returns the gate of a term that starts with the given commit index.
-func NewGate(commitIndex uint64) *Gate {
-	g := &Gate{witnessed: commitIndex}
+func NewGate(commitIndex uint64) *Gate { return new(Gate).Start(commitIndex) }
+
+// Start is NewGate for the unused g, which it returns.
+func (g *Gate) Start(commitIndex uint64) *Gate {
+	g.witnessed = commitIndex
 	g.entries = g.entryStorage[:0]
 	return g
 }
@@ -106,7 +110,11 @@ func (g *Gate) appendEntry(index uint64, announcement *wire.Announcement, witnes
 	}
 	var entry *gateEntry
 	if announcement != nil && len(witnesses) > 0 {
-		entry = &gateEntry{gate: g, announcement: announcement, witnesses: witnesses, needsQuorum: witnesses[0].Id != 0}
+		// A list of witnesses is immutable. Comparing its address saves the CPU cache misses of reading it.
+		if g.firstWitness != &witnesses[0] {
+			g.firstWitness, g.needsQuorum, g.streams = &witnesses[0], witnesses[0].Id != 0, [routing.WitnessCount]*stream{}
+		}
+		entry = &gateEntry{gate: g, announcement: announcement, witnesses: witnesses, needsQuorum: g.needsQuorum}
 	}
 	g.entries = append(g.entries, entry)
 	g.advance()

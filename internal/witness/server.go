@@ -162,6 +162,9 @@ func (s *server) recordAnnouncements(conn event.Conn, request *wire.AnnounceRequ
 }
 
 func (s *server) prefetchAnnounced(announcements []*wire.Announcement) {
+	for _, announcement := range announcements {
+		s.tags.prefetchState(announcement.RangeId)
+	}
 	keys := s.keys[:0]
 	for _, announcement := range announcements {
 		state := s.tags.find(routing.Tag{RangeID: announcement.RangeId, WitnessEpoch: announcement.WitnessEpoch})
@@ -260,6 +263,9 @@ func (s *server) answerChecks() {
 func (s *server) readBounds(request *wire.CheckRequest, buffer []uint64) []uint64 {
 	keys, endedIndexes := s.keys[:0], request.EndedIndexes
 	sinceBoot, _ := s.loop.ReadClocks()
+	for _, rangeID := range request.RangeIds {
+		s.tags.prefetchState(rangeID)
+	}
 	for i, rangeID := range request.RangeIds {
 		tag, key := routing.Tag{RangeID: rangeID, WitnessEpoch: request.WitnessEpochs[i]}, tableKey{keyHash: request.KeyHashes[i]}
 		if key.isTagEnded = len(endedIndexes) > 0 && int(endedIndexes[0]) == i; key.isTagEnded {

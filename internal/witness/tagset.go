@@ -7,6 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/intmap"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -102,6 +103,17 @@ func (s *tagSet) find(tag routing.Tag) *tagState {
 		return state
 	}
 	return s.ended[tag]
+}
+
+// prefetchState does nothing if the tags are few enough to stay in the CPU's cache.
+func (s *tagSet) prefetchState(rangeID uint64) {
+	const maxCachedTagCount = 32
+	if len(s.list) <= maxCachedTagCount {
+		return
+	}
+	if state := s.byRange.Get(rangeID); state != nil {
+		prefetch.ForWrite(state)
+	}
 }
 
 // findOrCreate starts recording for a tag that has no state. It returns nil for a superseded tag.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
 // Group names the range of consecutive sections. It ends at the offset End in the sections of a batch.
@@ -34,6 +35,10 @@ type indexedBucket struct {
 type indexedRange struct {
 	keyBounds
 	blobNumbers []uint32
+	// lastNumber repeats the last of blobNumbers. The arrays back the slices, so that a section costs one CPU cache miss.
+	lastNumber             uint32
+	numberStorage          [16]uint32
+	minStorage, maxStorage [6 * boundBytesPerRecord]byte
 }
 
 // keyBounds has prefixes of a lowest and a highest key.
@@ -60,6 +65,13 @@ func (b *keyBounds) extend(other keyBounds) {
 func (x *SpanIndex) Add(blobs []Blob, groups []Group) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	if len(x.buckets) > 0 {
+		for _, group := range groups {
+			if r := x.buckets[len(x.buckets)-1].ranges[group.Range]; r != nil {
+				prefetch.ForWrite(r)
+			}
+		}
+	}
 	offset := 0
 	for _, blob := range blobs {
 		err := visitSections(blob.Sections, func(s section) error {
@@ -89,12 +101,14 @@ func (x *SpanIndex) addSection(id BlobID, d *wire.Descriptor, bounds keyBounds) 
 	ranges := x.buckets[len(x.buckets)-1].ranges
 	r := ranges[d]
 	if r == nil {
-		r = &indexedRange{keyBounds: keyBounds{bytes.Clone(bounds.minKeyPrefix), bytes.Clone(bounds.maxKeyPrefix)}}
+		r = &indexedRange{}
+		r.keyBounds = keyBounds{append(r.minStorage[:0], bounds.minKeyPrefix...), append(r.maxStorage[:0], bounds.maxKeyPrefix...)}
+		r.blobNumbers = r.numberStorage[:0]
 		ranges[d] = r
 	}
 	r.extend(bounds)
-	if count := len(r.blobNumbers); count == 0 || r.blobNumbers[count-1] != uint32(id.Number) {
-		r.blobNumbers = append(r.blobNumbers, uint32(id.Number))
+	if len(r.blobNumbers) == 0 || r.lastNumber != uint32(id.Number) {
+		r.blobNumbers, r.lastNumber = append(r.blobNumbers, uint32(id.Number)), uint32(id.Number)
 	}
 }
 

@@ -1,7 +1,6 @@
 package readpath
 
 import (
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -30,7 +29,7 @@ func (r *Reader) ReadFromMemory(reads []PointRead, buffer *PointBuffer) {
 		read := &reads[index]
 		read.Position = read.Replica.GetPosition(read.WitnessEpoch)
 		// A descriptor of a later epoch would fail the second check.
-		if r.isClosed || !servesKey(read.Replica.state.Load().descriptor, read.Key) {
+		if r.isClosed || !read.Replica.state.Load().servesKey(read.Key) {
 			read.Position = 0
 		}
 		batch.lookups = append(batch.lookups, storage.Lookup{Key: read.Key, IsDone: read.Position == 0})
@@ -48,9 +47,4 @@ func (r *Reader) ReadFromMemory(reads []PointRead, buffer *PointBuffer) {
 		r.load.recordInRange(read.Replica.rangeID, read.Key, 1, false)
 	}
 	r.source.config.Reads.Add(float64(resultCount))
-}
-
-// servesKey reports whether a replica with the applied descriptor d may return key.
-func servesKey(d *wire.Descriptor, key []byte) bool {
-	return d.FrozenFor == nil && d.RestoringCell == 0 && !routing.IsSystem(d) && routing.ContainsKey(d, key)
 }

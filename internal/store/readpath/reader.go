@@ -69,7 +69,7 @@ func (r *Reader) TryStart(item *Read) bool {
 		r.fail(item, ErrLagging)
 	case d.RestoringCell != 0:
 		r.fail(item, routing.ErrRestoring)
-	case slices.ContainsFunc(GetKeys(request), func(key []byte) bool { return !servesKey(d, key) }):
+	case slices.ContainsFunc(GetKeys(request), func(key []byte) bool { return !state.servesKey(key) }):
 		r.fail(item, ErrMismatch)
 	default:
 		item.Response.Position, item.rangeEnd = uint64(applied), d.EndKey

@@ -1,11 +1,14 @@
 package readpath
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -15,11 +18,14 @@ type Replica struct {
 	owner      Owner
 	state      atomic.Pointer[appliedState]
 	isReadable atomic.Bool
-
-	// mutex guards waitLists. waitListCount repeats its length.
-	mutex         sync.Mutex
-	waitLists     []*waitList
+	// waitListCount repeats the length of waitLists.
 	waitListCount atomic.Int32
+	// firstState backs state until the descriptor changes, which saves a CPU cache miss per read.
+	firstState appliedState
+
+	// mutex guards waitLists.
+	mutex     sync.Mutex
+	waitLists []*waitList
 }
 
 // Owner identifies the store of a replica.
@@ -35,6 +41,24 @@ func (r *Replica) GetOwner() Owner { return r.owner }
 type appliedState struct {
 	descriptor *wire.Descriptor
 	position   atomic.Uint64
+	// The other fields repeat descriptor, for the same reason.
+	witnessEpoch     uint32
+	servesKeys       bool
+	startKey, endKey []byte
+	keyStorage       [128]byte
+}
+
+func (s *appliedState) initialize(state *wire.RangeState) {
+	d := state.Range
+	bounds := append(append(s.keyStorage[:0], d.StartKey...), d.EndKey...)
+	s.descriptor, s.witnessEpoch, s.startKey, s.endKey = d, d.WitnessEpoch, bounds[:len(d.StartKey)], bounds[len(d.StartKey):]
+	s.servesKeys = d.FrozenFor == nil && d.RestoringCell == 0 && !routing.IsSystem(d)
+	s.position.Store(state.AppliedPosition)
+}
+
+// servesKey reports whether the replica may return key.
+func (s *appliedState) servesKey(key []byte) bool {
+	return s.servesKeys && bytes.Compare(s.startKey, key) <= 0 && bytes.Compare(key, s.endKey) < 0
 }
 
 func (s *appliedState) getPosition() routing.Position { return routing.Position(s.position.Load()) }
@@ -42,11 +66,15 @@ func (s *appliedState) getPosition() routing.Position { return routing.Position(
 // PublishApplied requires that the engine has the effects of state. After a split, it must precede the start
 // of the new replicas, which may delete their keys.
 func (r *Replica) PublishApplied(state *wire.RangeState) {
-	if current := r.state.Load(); current != nil && current.descriptor == state.Range {
+	switch current := r.state.Load(); {
+	case current == nil:
+		r.firstState.initialize(state)
+		r.state.Store(&r.firstState)
+	case current.descriptor == state.Range:
 		current.position.Store(state.AppliedPosition)
-	} else {
-		next := &appliedState{descriptor: state.Range}
-		next.position.Store(state.AppliedPosition)
+	default:
+		next := &appliedState{}
+		next.initialize(state)
 		r.state.Store(next)
 	}
 	r.wakeWaitLists()
@@ -66,10 +94,15 @@ func (r *Replica) GetPosition(witnessEpoch uint32) routing.Position {
 	if r == nil {
 		return 0
 	}
-	if state := r.state.Load(); r.isReadable.Load() && state.descriptor.WitnessEpoch == witnessEpoch {
+	if state := r.state.Load(); r.isReadable.Load() && state.witnessEpoch == witnessEpoch {
 		return state.getPosition()
 	}
 	return 0
+}
+
+// Prefetch starts loading what PublishApplied and HasWaitingReads need into the CPU's cache.
+func (r *Replica) Prefetch() {
+	prefetch.BytesForRead(r, int(unsafe.Offsetof(r.firstState)+unsafe.Offsetof(r.firstState.witnessEpoch)))
 }
 
 // HasWaitingReads reports whether a read on any loop waits for the replica to apply more entries.

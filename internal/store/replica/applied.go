@@ -55,7 +55,7 @@ func (r *Replica) HandleAdminEntryApplied(state *wire.RangeState) Actions {
 }
 
 func (r *Replica) setState(state *wire.RangeState) {
-	r.state, r.applied = state, routing.Position(state.AppliedPosition)
+	r.state, r.applied, r.lacksKeys = state, routing.Position(state.AppliedPosition), state.LacksKeys
 }
 
 func (r *Replica) adoptDescriptor(previous *wire.Descriptor) {

@@ -14,8 +14,10 @@ import (
 // descriptorIndex repeats parts of the applied descriptor. The next change overwrites it.
 type descriptorIndex struct {
 	// summary has only RangeId, WitnessEpoch, StartKey, EndKey, FrozenFor, RestoringCell, Witnesses and StateMachineVersion.
-	summary        wire.Descriptor
-	addresses      []memberAddress
+	summary   wire.Descriptor
+	addresses []memberAddress
+	// firstWitnessID is 0 without witnesses.
+	firstWitnessID uint32
 	hasAbsentVoter bool
 	isSettled      bool
 	// These back addresses and the keys, if they are large enough.
@@ -32,7 +34,9 @@ func (x *descriptorIndex) update(d *wire.Descriptor) {
 		FrozenFor: d.FrozenFor, RestoringCell: d.RestoringCell, Witnesses: d.Witnesses, StateMachineVersion: d.StateMachineVersion,
 	}
 	x.addresses, x.hasAbsentVoter = x.addressStorage[:0], slices.ContainsFunc(d.Replicas, (*wire.Replica).GetIsAbsent)
-	x.isSettled = routing.IsSettled(d)
+	if x.isSettled, x.firstWitnessID = routing.IsSettled(d), 0; len(d.Witnesses) > 0 {
+		x.firstWitnessID = d.Witnesses[0].GetId()
+	}
 	for _, member := range d.Replicas {
 		x.addresses = append(x.addresses, memberAddress{member.Id, member.GetStore().GetId()})
 	}

@@ -35,6 +35,11 @@ func IsAdminEntry(entry raft.Entry) bool {
 	return len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
 }
 
+// IsAdminEntry is the function of that name for an entry of the log. It rarely reads the data, which has left the CPU's cache.
+func (r *Replica) IsAdminEntry(entry raft.Entry) bool {
+	return entry.Position.Index() <= r.log.maxAdminIndex && IsAdminEntry(entry)
+}
+
 func hasUnknownKind(entry raft.Entry) bool {
 	return len(entry.Data) > 0 && entry.Data[0] != writeEntryKind && entry.Data[0] != adminEntryKind
 }

@@ -1,6 +1,11 @@
 package replica
 
-import "math/bits"
+import (
+	"math/bits"
+	"unsafe"
+
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
+)
 
 const (
 	// Buffers have classesPerDoubling sizes between two powers of two, so at most an eighth of one is unused.
@@ -9,6 +14,8 @@ const (
 	minBufferBits      = 6
 	maxBufferBits      = 19
 	classCount         = (maxBufferBits-minBufferBits)*classesPerDoubling + 1
+	// The CPU prefetches the rest of a longer buffer by itself.
+	maxPrefetchedBytes = 512
 )
 
 // EntryPool reuses the data of truncated entries, which would otherwise be most of a store's garbage. Each cycle of the
@@ -46,6 +53,9 @@ func (p *EntryPool) take(size int) []byte {
 	buffer := p.free[class][last]
 	p.free[class][last] = nil
 	p.free[class], p.byteCount = p.free[class][:last], p.byteCount-capacity
+	if last > 0 {
+		prefetch.BytesForWrite(unsafe.SliceData(p.free[class][last-1]), min(capacity, maxPrefetchedBytes))
+	}
 	return buffer[:size]
 }
 

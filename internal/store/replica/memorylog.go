@@ -22,6 +22,8 @@ type memoryLog struct {
 	lastUnloadedIndex uint64
 	// lastInheritedIndex is the last index at the start. The data of each entry above it is from the EntryPool.
 	lastInheritedIndex uint64
+	// maxAdminIndex is at least the index of each admin entry.
+	maxAdminIndex uint64
 }
 
 type loggedChange struct {
@@ -65,6 +67,7 @@ func (l *memoryLog) recordChanges(entries []raft.Entry) {
 		if !IsAdminEntry(entry) {
 			continue
 		}
+		l.maxAdminIndex = max(l.maxAdminIndex, index)
 		if change := MustDecodeCommand(entry).GetChange(); change != nil {
 			l.changes = append(l.changes, loggedChange{index, change})
 		}

@@ -166,7 +166,7 @@ func (r *Replica) receiveFromLeader(message *raft.Message, replicatedIndex uint6
 			r.GetRangeID(), message.Commit, r.log.GetLastPosition())})
 	case r.log.isCommitContradicted(message):
 		r.stopAsDiverged(message.Term)
-	case r.state.LacksKeys && len(message.Entries) > 0 && r.log.Contains(message.Position) && message.Commit > r.applied.Index():
+	case r.lacksKeys && len(message.Entries) > 0 && r.log.Contains(message.Position) && message.Commit > r.applied.Index():
 		// An acknowledgement would count as a copy of the range. Only a leader that has no later state to send needs it.
 	default:
 		r.omitInapplicableChange(message)

@@ -44,9 +44,10 @@ type Replica struct {
 
 	// state is the applied state. It is replaced and never modified, so workers may hold it.
 	state *wire.RangeState
-	// applied and index repeat parts of state.
-	applied routing.Position
-	index   descriptorIndex
+	// applied, lacksKeys and index repeat parts of state.
+	applied   routing.Position
+	lacksKeys bool
+	index     descriptorIndex
 
 	// Every call to raft that can change its role, log or commit index is followed by handleRaftChanges.
 	raft raft.Node

@@ -174,10 +174,12 @@ func (l *Leader) isCaughtUp(member *wire.Replica) bool {
 func (l *Leader) AppendLaggingStoreIDs(storeIDs []uint32) []uint32 {
 	const maxLagEntries = 1024
 	r := l.replica
+	isLagging := func(index uint64) bool { return index+maxLagEntries < r.log.Commit || index < r.log.GetBase().Index() }
+	if !isLagging(r.raft.GetReplicatedIndex()) { // This needs no descriptor.
+		return storeIDs
+	}
 	for _, member := range r.GetDescriptor().Replicas {
-		index := r.raft.GetMatchIndex(member.Id)
-		isLagging := index+maxLagEntries < r.log.Commit || index < r.log.GetBase().Index()
-		if isLagging && member.Id != r.id && member.Role != roleLearner && r.isLive(member) && !slices.Contains(storeIDs, member.Store.Id) {
+		if isLagging(r.raft.GetMatchIndex(member.Id)) && member.Id != r.id && member.Role != roleLearner && r.isLive(member) && !slices.Contains(storeIDs, member.Store.Id) {
 			storeIDs = append(storeIDs, member.Store.Id)
 		}
 	}

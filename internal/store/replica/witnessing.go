@@ -91,7 +91,8 @@ func (l *Leader) removeRevokedWitnesses() {
 
 func (r *Replica) hasOnlyRevokedWitnesses() bool {
 	witnesses := r.GetSummary().Witnesses
-	return len(witnesses) > 0 && !slices.ContainsFunc(witnesses, func(witness *wire.Member) bool { return !r.env.IsWitnessRevoked(witness.Id) })
+	return len(witnesses) > 0 && r.env.IsWitnessRevoked(r.index.firstWitnessID) &&
+		!slices.ContainsFunc(witnesses, func(witness *wire.Member) bool { return !r.env.IsWitnessRevoked(witness.Id) })
 }
 
 // needsDeadVoter reports whether an entry needs every voter under any leader, and no store reaches one of them.
