@@ -25,11 +25,11 @@ func (s *Store) isLeader() bool {
 	return slices.ContainsFunc(s.replicas.list(), func(r *localReplica) bool { return r.leader != nil })
 }
 
-// handOffLeaderships lets a store that is only slow finish its repairs, which a transfer would abandon.
+// handOffLeaderships lets a store that is only slow finish its repairs and paused moves, which a transfer would abandon.
 func (s *Store) handOffLeaderships(faults []wire.StoreFault) {
 	abandonsRepairs := slices.Contains(faults, wire.StoreFault_STORE_FAULT_WRONG_CLOCK) || slices.Contains(faults, wire.StoreFault_STORE_FAULT_CORRUPT_FILE)
 	rangeCount := s.transferLeaderships(func(l *leadership) *wire.Replica {
-		if l.IsRepairing() && !abandonsRepairs {
+		if (l.IsRepairing() || l.isPaused(s.loop.Now())) && !abandonsRepairs {
 			return nil
 		}
 		return l.ChooseHealthySuccessor()

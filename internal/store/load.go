@@ -151,7 +151,11 @@ func (m *loadMonitor) tick() {
 	active := m.active
 	m.active = nil
 	for _, l := range active {
-		if l.load.isActive = false; !l.HasEnded() {
+		switch l.load.isActive = false; {
+		case l.HasEnded():
+		case l.isPaused(m.loop.Now()): // Its rates stand for the writes that wait.
+			m.markActive(l)
+		default:
 			m.evaluate(l, elapsed)
 		}
 	}

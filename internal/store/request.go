@@ -134,7 +134,7 @@ func (s *Store) awaitLeader(c call, r *localReplica, done func(l *leadership)) {
 func (s *Store) handleLeaderRequest(c call, l *leadership, request *wire.StoreRequest) {
 	switch operation := request.Operation.(type) {
 	case *wire.StoreRequest_Reconfigure:
-		l.execute(l.Reconfigure(c, operation.Reconfigure, l.load.readsPerSecond+l.load.writesPerSecond))
+		s.startMove(l, c, operation.Reconfigure)
 	case *wire.StoreRequest_Split:
 		if operation.Split.GetIsByLoad() {
 			s.load.startHalving(l, c)

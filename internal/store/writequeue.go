@@ -17,6 +17,8 @@ type writeQueue struct {
 	// proposals is in log order.
 	proposals   []indexedProposal
 	isScheduled bool
+	// pauseEnd is set by startMove.
+	pauseEnd time.Duration
 	// pipeline bounds runningCost, the cost of pending and proposals, by the rate at which the quorum applies them.
 	pipeline    admission.CommitPipeline
 	runningCost int

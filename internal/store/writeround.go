@@ -73,7 +73,7 @@ func (p *proposer) continueRound() {
 
 func (p *proposer) proposeWrites(l *leadership) {
 	q, r := &l.writes, l.replica
-	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.CanPropose() {
+	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.CanPropose() && !l.isPaused(p.loop.Now()) {
 		wallTime := p.loop.WallTime()
 		if p.needsReservation(l, q.pending[0], wallTime) {
 			p.reservePosition(l, wallTime)

@@ -120,7 +120,8 @@ func (e *loadEstimate) getLoad(now time.Duration) placement.Load {
 func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration, coldRate float64, total *wire.CellUsage) {
 	load := e.getLoad(now)
 	if isCold := load.Reads+load.Writes <= coldRate; isCold != e.isCold {
-		if e.isCold && now-e.coldSince >= minSurgePause {
+		// The first report of a split's part can take that long.
+		if e.isCold && now-e.coldSince >= minSurgePause && e.reportCount > 1 {
 			e.surgeEndsAt = now + splitGracePeriod
 		}
 		e.isCold, e.coldSince = isCold, now

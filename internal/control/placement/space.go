@@ -82,6 +82,7 @@ func (p *planner) shiftSpace(s source, to *bin, meanFill float64) (isPlanned boo
 		switch {
 		case fits && score <= ready.score, !fits && size <= coarse.score:
 		case need == needsWrittenRanges && delta.writes < minWritesPerByte*size, p.reserved[r.ID], r.IsHot(p.total), !s.isPermitted(r, to):
+		case p.SaturatedLoad > 0 && r.isSmall() && !isMuchFuller(from, to): // The copy would cost more CPU than its bytes are worth.
 		case !fits:
 			coarse.keepBest(r, size)
 		default:

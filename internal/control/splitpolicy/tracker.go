@@ -35,6 +35,8 @@ const (
 	// A range whose writes have risen by surgeFactor, and that saturates its store, splits after one interval. Each
 	// further one would add as much to the copies of its parts.
 	surgeFactor = 3
+	// For surgeDuration, the usage of all stores may still show where the flood was before.
+	surgeDuration = 2 * time.Second
 
 	// minSampleCount is the fewest samples from which split keys are chosen.
 	minSampleCount = 64
@@ -80,7 +82,7 @@ func getLoads(readsPerSecond, writesPerSecond float64, environment Environment) 
 		totalLoad := max(total.ReadsPerSecond/hotReadsPerSecond+total.WritesPerSecond/hotWritesPerSecond, readLoad+writeLoad)
 		threshold = max(threshold, totalLoad/float64(storeCount)/partLoad)
 	}
-	if environment.hasIdlerStores() && writesPerSecond >= MinHotWriteRate {
+	if environment.SaturatedWriteRate > 0 && writesPerSecond >= MinHotWriteRate {
 		threshold = min(threshold, DominantWriteFraction*max(environment.SaturatedWriteRate, writesPerSecond)/hotWritesPerSecond)
 	}
 	return readLoad / threshold, writeLoad / threshold
@@ -109,7 +111,8 @@ type Tracker struct {
 	buckets bucketCounter
 	// hotDuration is how long the load has been at least 1. The samples cover that period and the
 	// current interval.
-	hotDuration time.Duration
+	hotDuration            time.Duration
+	remainingSurgeDuration time.Duration
 	// remainingHalvingDuration is positive from StartHalving to its decision. The samples then cover
 	// that period instead.
 	remainingHalvingDuration time.Duration
@@ -146,8 +149,15 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, environmen
 	if elapsed > 0 {
 		previousWriteRate := t.writes.smoothedRate
 		writeRate := t.writes.finishInterval(elapsed)
+		hasRisen := writeRate > surgeFactor*previousWriteRate
+		if t.remainingSurgeDuration = max(0, t.remainingSurgeDuration-elapsed); hasRisen {
+			t.remainingSurgeDuration = surgeDuration
+		}
+		if t.remainingSurgeDuration == 0 && !environment.hasIdlerStores() {
+			environment.SaturatedWriteRate = 0
+		}
 		readLoad, writeLoad := getLoads(t.reads.finishInterval(elapsed), writeRate, environment)
-		isSurge := environment.SaturatedWriteRate > 0 && writeRate > surgeFactor*previousWriteRate
+		isSurge := environment.SaturatedWriteRate > 0 && hasRisen
 		t.scans.finishInterval(elapsed)
 		t.buckets.finishInterval(t.reads.smoothedRate+t.writes.smoothedRate == 0)
 		var units []loadUnit

@@ -393,7 +393,9 @@ func TestSurgeThatSaturatesItsStoreSplitsAfterOneInterval(t *testing.T) {
 func TestSaturationSplitsNothingIfAllStoresAreAsBusy(t *testing.T) {
 	s := newSimulation(t)
 	flood := s.newRandomFlood(func(float64) string { return "2027/01/07/" })
-	flood.ratePerSecond, s.saturatedWriteRate, s.total = 12_000, 12_000, &wire.CellUsage{StoreCount: 12, WritesPerSecond: 48_000}
+	flood.ratePerSecond, s.total = 12_000, &wire.CellUsage{StoreCount: 12, WritesPerSecond: 48_000}
+	s.runFor(3*time.Second, flood)
+	s.saturatedWriteRate = 12_000
 	s.runFor(3*time.Second, flood)
 	require.Empty(t, s.splitTimes)
 	s.total.WritesPerSecond = 24_000

@@ -99,6 +99,9 @@ func areDistinct(members []*wire.Member) bool {
 	return true
 }
 
+// IsMoving reports whether a call of Reconfigure is in progress.
+func (l *Leader) IsMoving() bool { return l.reconfiguration != nil }
+
 // IsRepairing reports whether a move is in progress while one of the range's stores is down.
 func (l *Leader) IsRepairing() bool {
 	return l.reconfiguration != nil && !l.replica.areAllMembersLive()
