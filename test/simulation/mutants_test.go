@@ -84,18 +84,18 @@ var mutants = []mutant{
 	{"witness-change-keeps-epoch", simulationPackage, replace("store/replica:applyPlacement", "next.WitnessEpoch++", "")},
 	{"replica-serves-old-tag", simulationPackage, slices.Concat(
 		replace("store/readpath", " || d.WitnessEpoch > request.WitnessEpoch:", ":"),
-		replace("store/readpath", " && state.descriptor.WitnessEpoch == witnessEpoch", ""),
-		replace("store/readpath", " && routing.ContainsKey(d, key)", ""))},
+		replace("store/readpath", " && state.witnessEpoch == witnessEpoch", ""),
+		replace("store/readpath", " && bytes.Compare(s.startKey, key) <= 0 && bytes.Compare(key, s.endKey) < 0", " && bytes.Equal(key, key)"))},
 	{"merge-before-freeze-is-applied", simulationPackage, replace("store/replica", " && len(merge.unconfirmed) == 0", "")},
 	{"merge-without-freeze", simulationPackage, replace("store/replica", "case !isFrozenFor(right, left):", "case false:")},
 	{"unfreeze-while-merge-can-apply", simulationPackage, replace("store/replica", " || !routing.IsMergeAborted(d, evidence)", " || d.FrozenFor == nil")},
 
 	{"replica-ignores-min-position", scenariosPackage, replace("store/readpath", " || uint64(applied) < request.MinPosition", "")},
-	{"replica-serves-foreign-key", scenariosPackage, replace("store/readpath", " && routing.ContainsKey(d, key)", "")},
+	{"replica-serves-foreign-key", scenariosPackage, replace("store/readpath", " && bytes.Compare(s.startKey, key) <= 0 && bytes.Compare(key, s.endKey) < 0", " && bytes.Equal(key, key)")},
 	{"position-is-taken-after-read", scenariosPackage, replace("store/readpath", "\titem.Response.Values = item.memory.values",
 		"item.Response.Position, item.Response.Values = item.replica.state.Load().position.Load(), item.memory.values")},
-	{"second-check-ignores-stop", "internal/store/readpath", replace("store/readpath", "r.isReadable.Load() && state.descriptor", "state.descriptor")},
-	{"second-check-ignores-split", "internal/store/readpath", replace("store/readpath", " && state.descriptor.WitnessEpoch == witnessEpoch", "")},
+	{"second-check-ignores-stop", "internal/store/readpath", replace("store/readpath", "r.isReadable.Load() && state.witnessEpoch", "state.witnessEpoch")},
+	{"second-check-ignores-split", "internal/store/readpath", replace("store/readpath", " && state.witnessEpoch == witnessEpoch", "")},
 	{"unfreeze-keeps-epoch", scenariosPackage, replace("store/replica", "next.WitnessEpoch++\n\tnext.FrozenFor = nil", "next.FrozenFor = nil")},
 	{"frozen-range-takes-writes", scenariosPackage, slices.Concat(
 		replace("store:addToProposal", "d.FrozenFor != nil || ", ""), replace("store/apply", " d.FrozenFor != nil ||", ""))},
