@@ -57,3 +57,17 @@ The kill of a colocated node delays gets by about 40 ms, which is one hedge. Its
 ## Tests
 
 `TestLeaderWithSlowDiskHandsOffItsRanges`, `TestLeadersStayIfAllDisksAreSlow`, `TestStoreWithFlappingDiskIsExcludedForLongerEachTime` and those of package `health`. Scenarios that need a leader which stays with a slow disk now call `hideSyncLatencies`.
+
+## False alarms on real machines
+
+A run on 20 machines, with a zone cut off for 12 s, showed three.
+
+- **Liveness flapped three or four times per pair of stores, for 1.5 s after the partition.** A store closes a silent connection and dials
+  again, but the kernel keeps retransmitting the closed one. Its old heartbeats and its FIN then arrived after those of the new connection, and the
+  receiver took them for the current state. The controller suspected a witness in the same way. Numbering the connections would have needed a rule in each receiver.
+  Instead a dialer discards the output of a connection that it closes while TCP is retransmitting. The simulation still delivers such messages by default,
+  because no safety rule may depend on this. With that default `TestNoNodeIsSuspectedAfterAPartitionHasHealed` counts 16 false verdicts, and with the discarding none.
+- **A controller that was cut off or paused logged live nodes as suspect, and began revocations** that it could not commit. It now logs a silent node, and counts
+  a probe's ping, only after a ReadIndex round. In the simulation it had named all 11 other members.
+- **A lone sync of 200 to 250 ms handed off six leaderships.** One store of six had five such syncs in two minutes. No store can know how long a running sync
+  will take, so this is a trade: the threshold rose from 200–250 to 300–350 ms, and a disk that stays slow costs writes 0.1 s more, once. Applying before the leader's own sync would end the trade.

@@ -33,3 +33,9 @@ func (l *eventLog) add(kind string, rangeID uint64, format string, arguments ...
 	}
 	l.logger.Log(context.Background(), level, "cell event", "kind", kind, "range", rangeID, "description", description)
 }
+
+// addIfLeader records an event about a node's silence once a majority has confirmed the term. To a controller that is
+// cut off or was paused, all nodes look silent.
+func (l *eventLog) addIfLeader(kind string, format string, arguments ...any) {
+	l.term.Range.ConfirmLeadership(func() { l.add(kind, 0, format, arguments...) })
+}

@@ -168,9 +168,9 @@ func (t *livenessTracker) updateState(n *node) {
 	role := member.FormatRole(n.Node.Role)
 	switch {
 	case state == placement.Dead && !n.IsRevoking:
-		t.cell.events.add("dead", 0, "%s %s has been %s for %s", role, n.getName(), cmp.Or(n.describeFault(), "silent"), t.cell.config.DeadTimeout)
+		t.cell.events.addIfLeader("dead", "%s %s has been %s for %s", role, n.getName(), cmp.Or(n.describeFault(), "silent"), t.cell.config.DeadTimeout)
 	case state == placement.Suspect && n.isWorking():
-		t.cell.events.add("suspect", 0, "%s %s is %s", role, n.getName(), cmp.Or(n.describeFault(), "stopping or unreachable"))
+		t.cell.events.addIfLeader("suspect", "%s %s is %s", role, n.getName(), cmp.Or(n.describeFault(), "stopping or unreachable"))
 	}
 	n.state = state
 	t.cell.scheduler.requestPlan()

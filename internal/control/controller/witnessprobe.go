@@ -11,7 +11,8 @@ import (
 )
 
 // A probe sends probePingCount pings, probeInterval apart. It counts pings, not clock time, so that
-// a pause of this process is not held against the witness.
+// a pause of this process is not held against the witness. For the same reason each ping waits until the
+// system range's majority has answered since the last, which it does not if this controller is cut off.
 const (
 	probePingCount = 8
 	// longProbePingCount applies unless all caches answer too. The revocation would then wait for the
@@ -56,8 +57,11 @@ func (v *revoker) probeWitness(id uint32) {
 	for _, cache := range v.members.registry.registrations {
 		caches = append(caches, &probeTarget{peer: peers.Get(cache.Address)})
 	}
+	isLeaderConfirmed := false
 	sendPings := func() {
 		pingCount++
+		isLeaderConfirmed = false
+		v.cell.term.Range.ConfirmLeadership(func() { isLeaderConfirmed = true })
 		witness.sendPing()
 		for _, cache := range caches {
 			cache.sendPing()
@@ -69,6 +73,7 @@ func (v *revoker) probeWitness(id uint32) {
 		switch {
 		case witness.hasAnswered || n.IsRevoking:
 			n.isProbing = false
+		case !isLeaderConfirmed:
 		case pingCount >= probePingCount && len(caches) == 0 || pingCount == longProbePingCount:
 			n.isProbing, n.HasFailedProbe = false, v.cell.getClusterVersion() >= clusterversion.V5
 			v.members.retire(n, "it blocks writes and does not answer")

@@ -137,8 +137,12 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 	}
 }
 
-// Close sends as much of the pending output as the socket accepts at once.
+// Close sends as much of the pending output as the socket accepts at once. A dialer discards output that the network
+// is not delivering. The kernel would send it after a partition, when the peer already has the replacement of c.
 func (c *conn) Close() {
+	if !c.isInbound && c.socket != noSocket && c.socket.isRetransmitting() {
+		c.socket.discardOutputOnClose()
+	}
 	c.needsStream = true // A datagram would arrive after the peer has seen the end of the stream.
 	c.flush()
 	c.release()

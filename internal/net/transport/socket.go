@@ -87,6 +87,12 @@ func (s socket) getSegmentBytes() int {
 	return byteCount
 }
 
+// isRetransmitting reports whether the oldest segment in flight has exceeded the retransmission timeout.
+func (s socket) isRetransmitting() bool {
+	info, err := unix.GetsockoptTCPInfo(int(s), unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Retransmits > 0
+}
+
 // discardOutputOnClose makes close reset the connection, so that the kernel frees its unsent output.
 func (s socket) discardOutputOnClose() {
 	_ = unix.SetsockoptLinger(int(s), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})

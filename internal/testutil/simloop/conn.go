@@ -45,6 +45,8 @@ type conn struct {
 	// remote is the other end. It is nil until the connection has been accepted.
 	remote   *conn
 	isClosed bool
+	// isOutputDiscarded means that only the close arrives. See World.DiscardsBlockedOutput.
+	isOutputDiscarded bool
 	// closeError is the cause of an abort that the handler is yet to receive.
 	closeError error
 
@@ -140,6 +142,7 @@ func (c *conn) Role() event.Role { return event.RoleAny }
 func (c *conn) Close() {
 	c.closeError = nil
 	if !c.isClosed {
+		c.isOutputDiscarded = c.loop.process.world.DiscardsBlockedOutput && c.isDialer && c.link.isBlocked
 		c.sendHeldMessages()
 		c.appendSegment(segment{kind: segmentClose})
 		c.markClosed()
@@ -228,6 +231,7 @@ func (c *conn) deliverSegments() {
 
 func (c *conn) deliverSegment(s segment, target *Process) {
 	switch {
+	case c.isOutputDiscarded && s.kind != segmentClose:
 	case s.kind == segmentOpen:
 		c.connect(target)
 		if w := c.loop.process.world; c.remote != nil {

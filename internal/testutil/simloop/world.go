@@ -18,6 +18,9 @@ type Interval struct{ Min, Max time.Duration }
 
 // World is a set of processes, the network between them, and their shared time.
 type World struct {
+	// DiscardsBlockedOutput makes a dialer that closes during a partition drop its undelivered messages, as package transport
+	// does. By default they arrive after the partition, which is the harder case for safety.
+	DiscardsBlockedOutput bool
 	network
 
 	now    time.Duration
