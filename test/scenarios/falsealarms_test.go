@@ -11,8 +11,6 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-const firstCellSystemRangeID = 2
-
 // newLoggedScenario returns a cell of six machines, and the log of its nodes from now on.
 func newLoggedScenario(t *testing.T) (*scenario, *strings.Builder) {
 	log, options := &strings.Builder{}, sixMachines
@@ -34,7 +32,7 @@ func selectLines(log *strings.Builder, text string) (lines []string) {
 }
 
 func (s *scenario) getControllerStore() *node {
-	return s.FindNode(s.Ranges.FindByID(firstCellSystemRangeID).LeaderStoreId)
+	return s.FindNode(s.getSystemRoute().LeaderStoreId)
 }
 
 func TestNoNodeIsSuspectedAfterAPartitionHasHealed(t *testing.T) {
@@ -65,7 +63,7 @@ func TestDeposedControllerSuspectsAndRevokesNoNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, log := newLoggedScenario(t)
 			store := s.getControllerStore()
-			term := s.Ranges.FindByID(firstCellSystemRangeID).Term
+			term := s.getSystemRoute().Term
 			setFault(s, store, true)
 			s.measureWrites(20 * time.Second)
 			setFault(s, store, false)

@@ -98,6 +98,18 @@ func listStoreIDs(d *wire.Descriptor) (storeIDs []uint32) {
 	return storeIDs
 }
 
+// The first machine has the controller, so the second asks a new one, which has not ticked yet.
+func TestNewControllerAdmitsNoMaintenanceThatAnEarlierOneExcludes(t *testing.T) {
+	s := newMaintainedCell(t, 3, 1, 0)
+	previous := s.getControllerStore()
+	other := s.selectStores(func(store *node) bool { return store != previous })[0]
+	require.True(t, s.sendMaintenance(forMachine(previous.Machine)).IsActive)
+	for deadline := s.Now() + 2*time.Second; s.Now() < deadline; s.RunFor(time.Millisecond) {
+		s.requireRefusal(forMachine(other.Machine), ".")
+	}
+	require.NotSame(t, previous, s.getControllerStore())
+}
+
 func TestMaintenancesThatExcludeEachOtherRunInTurn(t *testing.T) {
 	s := newMaintainedCell(t, 3, 1, 0)
 	s.startMaintenance(forMachine("m1"))

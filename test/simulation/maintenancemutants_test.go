@@ -11,6 +11,7 @@ var maintenanceMutants = []mutant{
 	{"maintenance-ignores-holders", scenariosPackage, replace("control/controller", "2*n.countAvailableHolders(isAvailable) <= len(n.holderIDs)", "false")},
 	{"maintenance-ignores-caches", scenariosPackage, replace("control/controller", "!slices.ContainsFunc(c.caches.caches, remains)", "remains == nil")},
 	{"maintenance-is-not-persistent", scenariosPackage, replace("control/controller", "c.storage.commit(newRecord(maintenanceKey, record))", "")},
+	{"maintenance-is-unknown-until-a-tick", scenariosPackage, replace("control/controller", "c.maintenance.applyWindows()", "c.caches.publishCell()")},
 	{"maintenance-repairs", scenariosPackage, replace("control/controller", "n.repairHeldUntil = now + deadTimeout", "")},
 	{"maintenance-never-expires", scenariosPackage, replace("control/controller", "s.cell.uptime >= window.endsAt", "false")},
 	{"maintenance-ends-without-restart", scenariosPackage, replace("control/controller", "n.startedAt != window.Runs[index].StartedUnixNanoseconds", "true")},

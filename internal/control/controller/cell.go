@@ -81,7 +81,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.restores = &restoreVersionPublisher{cell: c}
 	c.replacements = newReplacementSet(c)
 	c.metrics.isLeader.Set(1)
-	c.caches.publishCell()
+	c.maintenance.applyWindows()
 	event.Every(c.loop, tickInterval, func() bool {
 		c.tick()
 		return true

@@ -157,10 +157,15 @@ func (s *maintenanceSet) save() {
 		record.Windows = append(record.Windows, window.MaintenanceWindow)
 	}
 	c.storage.commit(newRecord(maintenanceKey, record))
-	for _, n := range c.members.nodes {
-		c.liveness.updateRepairDelay(n)
+	s.applyWindows()
+}
+
+// applyWindows marks the nodes that are in maintenance, and publishes the caches that are not. A new controller must do so before it answers or plans.
+func (s *maintenanceSet) applyWindows() {
+	for _, n := range s.cell.members.nodes {
+		s.cell.liveness.updateRepairDelay(n)
 	}
-	c.caches.publishCell()
+	s.cell.caches.publishCell()
 }
 
 func (s *maintenanceSet) tick() {
