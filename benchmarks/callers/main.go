@@ -16,13 +16,13 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
-	"github.com/zephyrline/zephyr/internal/base/goheap"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/bench"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 )
 
-const floodHeadroomBytes = 512 << 20
+const typicalFloodRate = 200_000
 
 type options struct {
 	binaryPath, serverCPUs                string
@@ -51,8 +51,9 @@ func main() {
 	pflag.BoolVar(&o.printsTimeline, "timeline", false, "also print the successes and failures of each second of a flood")
 	pflag.Parse()
 	if o.isOverload { // Collections and page faults would limit the offered load.
-		goheap.UseHugePages(4 * floodHeadroomBytes)
-		goheap.KeepHeadroom(floodHeadroomBytes)
+		if err := bench.TuneHeap(typicalFloodRate, true); err != nil {
+			fmt.Fprintln(os.Stderr, "tune the heap:", err)
+		}
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, o, os.Stdout)

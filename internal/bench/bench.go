@@ -105,7 +105,7 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 	if b.PreloadOnly {
 		rate = 0
 	}
-	if err := tuneHeap(rate, b.Interface == "native"); err != nil {
+	if err := TuneHeap(rate, b.Interface == "native"); err != nil {
 		return nil, err
 	}
 	defer func() {

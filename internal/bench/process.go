@@ -38,8 +38,8 @@ const (
 
 var heapTuning sync.Once
 
-// tuneHeap makes collections rare and gives the heap huge pages. Only the first call of a process has an effect.
-func tuneHeap(operationsPerSecond float64, isNative bool) error {
+// TuneHeap makes collections rare and gives the heap huge pages. Only the first call of a process has an effect.
+func TuneHeap(operationsPerSecond float64, isNative bool) error {
 	if !isNative {
 		operationsPerSecond *= blockingGarbageFactor
 	}
