@@ -168,21 +168,18 @@ func TestColdStartNearTheCapacityServesTheLoadThatARampServes(t *testing.T) {
 
 // A client sends each cache one request per second, and must average fewer packets than that. A ping from each takes 0.6 s.
 func TestColdStartOf5000ClientsOnCachesOfOneCore(t *testing.T) {
-	// The handshakes alone take a cache 25 s of their share of its CPU.
-	const fullClientCount, fullRate, handshakeSeconds = 5000, 15_000, 32
+	// One handshake for each client takes a cache 2 s of its CPU, and 9 s beside the load. The further ones follow slowly.
+	const fullClientCount, fullRate, firstHandshakeSeconds, laterHandshakeSeconds = 5000, 15_000, 12, 27
 	f := newScaledCell(t, fullClientCount, *scaleDivisor)
 	f.rate = fullRate / *scaleDivisor
 	f.startClients(oneCoreMachine)
-	f.runPeriod("the handshakes", handshakeSeconds*time.Second)
-	f.assertRecovery("the handshakes")
-}
-
-func TestKnownBugColdStartOfManyClientsOnSmallCachesFailsCalls(t *testing.T) {
-	const fullClientCount, fullRate, divisor = 5000, 15_000, 50
-	f := newScaledCell(t, fullClientCount, divisor)
-	f.rate = fullRate / divisor
-	f.startClients(oneCoreMachine)
-	assert.Positive(t, f.runPeriod("the handshakes", 12*time.Second).failureCount, "the bug is gone")
+	assert.Zero(t, f.runPeriod("the first handshakes", firstHandshakeSeconds*time.Second).failureCount)
+	for _, c := range f.clients {
+		assert.True(t, c.IsReady())
+	}
+	p := f.runPeriod("the later handshakes", laterHandshakeSeconds*time.Second)
+	assert.Zero(t, p.failureCount)
+	assert.InEpsilon(t, laterHandshakeSeconds*f.rate, p.successCount, 0.06)
 }
 
 func TestColdStartOverIdleLinksAndZoneLossWithASlowSurvivor(t *testing.T) {

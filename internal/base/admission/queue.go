@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// quantum is the cost that a flow may start in each round.
@@ -69,6 +72,8 @@ type Queue[T any] struct {
 	// itemCount is 0 exactly if flows is empty.
 	itemCount int
 	sweptAt   time.Duration
+	// deadlineBound is at most the earliest deadline.
+	deadlineBound time.Duration
 	// removed has the entries that the current call of Serve is to shed.
 	removed []entry[T]
 	// lateness covers all flows. It shows an overload by many accounts, none of which has a backlog.
@@ -129,6 +134,7 @@ func (q *Queue[T]) Push(work Work, item T, now time.Duration) {
 		q.lateness = lateness{}
 	}
 	f.recordDeadline(work.Deadline)
+	q.deadlineBound = min(q.deadlineBound, work.Deadline)
 	f.entries = append(f.entries, entry[T]{item, work.Cost, now, work.Deadline})
 	f.cost += work.Cost
 	q.cost += work.Cost
@@ -304,6 +310,19 @@ func (q *Queue[T]) isOverdue(f *flow[T], now time.Duration) bool {
 	wait, isHeavy := now-head.pushedAt-q.batchDelay, q.isHeavy(f) && !f.wasPaused
 	return now >= head.deadline || f.hasExpired && wait >= (head.deadline-head.pushedAt)/expiredFlowDivisor ||
 		isHeavy && (f.lateness.isStanding || q.lateness.isStanding) && wait >= q.maxWait
+}
+
+// hasDeadlineBefore reports whether some item must start before limit.
+func (q *Queue[T]) hasDeadlineBefore(limit time.Duration) bool {
+	if q.deadlineBound < limit {
+		q.deadlineBound = math.MaxInt64
+		for _, f := range q.flows {
+			if q.deadlineBound = min(q.deadlineBound, f.entries[0].deadline); f.earlyDeadline != 0 {
+				q.deadlineBound = min(q.deadlineBound, f.earlyDeadline)
+			}
+		}
+	}
+	return q.deadlineBound < limit
 }
 
 // Peek returns the item that has the next turn. The queue must not be empty.

@@ -165,3 +165,13 @@ func TestMajorityAccountIsFoundInAnyOrder(t *testing.T) {
 		require.EqualValues(t, 7, FindMajorityAccount(len(accounts), func(index int) uint32 { return accounts[index] }))
 	}
 }
+
+func TestEarlyDeadlineIsFoundBehindOtherWork(t *testing.T) {
+	q := NewQueue(100, time.Hour, func(int, time.Duration) {})
+	q.Push(Work{Account: 1, Cost: 1, Deadline: 3 * time.Second}, 0, 0)
+	q.Push(Work{Account: 2, Cost: 1, Deadline: 3 * time.Second}, 0, 0)
+	require.False(t, q.hasDeadlineBefore(2*time.Second))
+	q.Push(Work{Account: 2, Cost: 1, Deadline: time.Second}, 1, 0)
+	require.True(t, q.hasDeadlineBefore(2*time.Second))
+	require.False(t, q.hasDeadlineBefore(time.Second))
+}

@@ -43,6 +43,9 @@ type SenderConfig[T any] struct {
 	Send func(item T, ticket Ticket, wait time.Duration)
 	// IgnoresSendInterval makes the sender hold no request for the sake of larger packets.
 	IgnoresSendInterval bool
+	// IsOneOfMany makes packets at least three quarters of the receiver's lateness apart. The send interval lags behind a
+	// sudden queue by the wait in it, and the initial credit of thousands of senders would keep filling it meanwhile.
+	IsOneOfMany bool
 }
 
 // Sender spends the credit of one outbound connection, and queues the requests for which there is none.
@@ -113,6 +116,12 @@ func NewSender[T any](config SenderConfig[T]) *Sender[T] {
 	return s
 }
 
+// LowerInitialCredit is for a receiver with many senders, whose initial credits would add up to a long queue. It has no
+// effect after the first reply.
+func (s *Sender[T]) LowerInitialCredit() {
+	s.pipeline.window.limit = cmp.Or(s.pipeline.window.limit, minPipelineCost)
+}
+
 // IsEmpty reports whether no request waits.
 func (s *Sender[T]) IsEmpty() bool { return s.queue.IsEmpty() }
 
@@ -167,7 +176,18 @@ func (s *Sender[T]) Extract(isSelected func(item T) bool) (items []T) {
 func (s *Sender[T]) getUsedCost() int { return s.spentCost - s.returnedCost }
 
 func (s *Sender[T]) getNextPacketAt() time.Duration {
-	return s.sentAt + s.sendInterval*time.Duration(s.intervalPercent)/100
+	interval := s.sendInterval * time.Duration(s.intervalPercent) / 100
+	if s.config.IsOneOfMany && !s.config.IgnoresSendInterval {
+		var latency time.Duration
+		if s.sendInterval > 0 {
+			latency = s.roundTrip
+		}
+		if s.getUsedCost() > 0 {
+			latency = max(latency, s.config.Loop.Now()-s.returnedAt)
+		}
+		interval = max(interval, min(latency-s.config.Peer.GetPathRoundTrip()-pipelineTarget/2, 2*MaxStandingWait)*3/4)
+	}
+	return s.sentAt + interval
 }
 
 func (s *Sender[T]) checkCredit(work Work) Verdict {
@@ -188,7 +208,8 @@ func (s *Sender[T]) hasCredit(deadline time.Duration) bool {
 		return freeCost > 0
 	}
 	dueAt := s.getNextPacketAt()
-	isDue := now >= dueAt || min(backlog, freeCost) >= fullBatchCost || deadline <= dueAt+SweepInterval
+	isDue := now >= dueAt || min(backlog, freeCost) >= fullBatchCost || deadline <= dueAt+SweepInterval ||
+		packetCost+backlog <= freeCost && s.queue.hasDeadlineBefore(now+2*SweepInterval)
 	return isDue && freeCost >= min(packetCost+backlog, packetCost+limit/2, limit)
 }
 

@@ -16,6 +16,9 @@ import (
 // stream works while a ping waits behind a backlog.
 const largeWriteBytes = 1500
 
+// crowdedDelay is the send interval, or the time of a handshake, from which a cache counts as crowded.
+const crowdedDelay = 50 * time.Millisecond
+
 // cacheConn is the connection to one cache, with the attempts in flight on it.
 type cacheConn struct {
 	client *Client
@@ -33,6 +36,11 @@ type cacheConn struct {
 	freeAttempts []*attempt
 	// inFlightCount counts the attempts that have an operation.
 	inFlightCount int
+
+	// handshakeTime is that of a connection that the watcher has shared, until its first success.
+	handshakeTime time.Duration
+	// hasFailedCall is set once a call may have needed another cache.
+	hasFailedCall bool
 
 	batch batch
 	offer affinityOffer
@@ -66,7 +74,7 @@ func newCacheConn(client *Client, address string) *cacheConn {
 	}
 	// Config.MaxOutstanding and latestStart bound the queue.
 	c.sender = admission.NewSender(admission.SenderConfig[*Operation]{
-		Loop: c.loop, Peer: peer, MaxCost: math.MaxInt, MaxWait: math.MaxInt64, IgnoresSendInterval: client.batcher.maxDelay < 0,
+		Loop: c.loop, Peer: peer, MaxCost: math.MaxInt, MaxWait: math.MaxInt64, IsOneOfMany: true, IgnoresSendInterval: client.batcher.maxDelay < 0,
 		Send: func(o *Operation, ticket admission.Ticket, _ time.Duration) { c.callPeer(o, ticket) }, Shed: c.shedAttempt,
 	})
 	return c
@@ -92,6 +100,7 @@ func (c *cacheConn) getHedgeDelay(kind method.Kind) time.Duration {
 
 // recordLatency records the success of an attempt of o.
 func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
+	c.handshakeTime = 0
 	if now := c.loop.Now(); o.method.Kind == method.KindLookup {
 		c.health.RecordReply(sentAt, now)
 	} else {
@@ -103,6 +112,16 @@ func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
 // half-open circuit breaker, it then gets no further one.
 func (c *cacheConn) checkPendingProbe() bool {
 	return c.inFlightCount > 0 && !c.peer.CheckResponsiveness()
+}
+
+// isCrowded reports whether c should get the calls of the cell's caches that have no connection. Other clients may still
+// wait for their first handshake, and the further ones of all clients would take more CPU than the caches have left.
+func (c *cacheConn) isCrowded() bool {
+	return !c.hasFailedCall && max(c.sender.GetSendInterval(), c.handshakeTime) > crowdedDelay && c.peer.IsConnected() && c.peer.CheckResponsiveness()
+}
+
+func (c *cacheConn) hasSlowHandshake() bool {
+	return c.peer.IsDialing() && c.peer.GetLastError() == nil && c.peer.GetSilence() >= hedgePolicy.MinDelay
 }
 
 func (c *cacheConn) newSilenceError() *wire.Message {
@@ -128,7 +147,7 @@ var errNoCredit = newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 
 // shedAttempt ends an operation that has waited for credit until latestStart. A silent cache grants none, without being overloaded.
 func (c *cacheConn) shedAttempt(o *Operation, _ time.Duration) {
-	if c.peer.CheckResponsiveness() {
+	if c.hasFailedCall = true; c.peer.CheckResponsiveness() {
 		c.client.abortOperation(o, errNoCredit)
 	} else {
 		c.client.waitForCache(o, c.newSilenceError().GetError(), minCacheWait)

@@ -177,6 +177,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	if cache := c.router.pickCache(&o.cacheOrder); cache.checkPendingProbe() {
 		c.waitForCache(o, cache.newSilenceError().GetError(), minCacheWait)
 	} else {
+		c.router.dialSpareCache(&o.cacheOrder, cache)
 		c.batcher.submit(cache, o, c.outstandingCount)
 	}
 	return o

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -30,9 +31,41 @@ func (o *cacheOrder) skipCache(cache *cacheConn, sentAt time.Duration) {
 	o.skippedCache, o.skippedSentAt = cache, sentAt
 }
 
-// pickCache returns the first that exists of: o's first cache if it is healthy, a healthy cache with a replica, a healthy
-// cache of the cell, a responsive one, a responsive one of another cell if that is permitted, and the cache of o's rank.
+// pickCache returns the cache for the next attempt of o. When thousands of clients start at once, a handshake takes seconds.
+// A healthy cache of the cell that has a connection then gets the calls of those that have none.
 func (r *router) pickCache(o *cacheOrder) *cacheConn {
+	preferred := r.pickPreferredCache(o)
+	if preferred.peer.IsConnected() {
+		return preferred
+	}
+	now, listed := r.loop.Now(), r.cells.GetCell(o.cell).GetCacheAddresses()
+	if crowded := r.findCache(listed, o, (*cacheConn).isCrowded); crowded != nil {
+		return crowded
+	}
+	if r.findCache(listed, o, (*cacheConn).hasSlowHandshake) == nil {
+		return preferred
+	}
+	return cmp.Or(r.findCache(listed, o, func(cache *cacheConn) bool {
+		return cache.peer.IsConnected() && cache != o.skippedCache && cache.health.CheckHealth(now)
+	}), preferred)
+}
+
+// callsPerSpareDial calls to a crowded cache pay for one further handshake, which costs about as much as ten of them.
+const callsPerSpareDial = 64
+
+// dialSpareCache sometimes connects to the cache that o prefers to picked.
+func (r *router) dialSpareCache(o *cacheOrder, picked *cacheConn) {
+	if !picked.isCrowded() {
+		return
+	}
+	if preferred := r.pickPreferredCache(o); !preferred.peer.IsConnected() && r.loop.Rand().IntN(callsPerSpareDial) == 0 {
+		preferred.peer.TryPing(func(*wire.Message) {})
+	}
+}
+
+// pickPreferredCache returns the first that exists of: o's first cache if it is healthy, a healthy cache with a replica, a healthy
+// cache of the cell, a responsive one, a responsive one of another cell if that is permitted, and the cache of o's rank.
+func (r *router) pickPreferredCache(o *cacheOrder) *cacheConn {
 	listed := r.cells.GetCell(o.cell).GetCacheAddresses()
 	if o.firstAddress != "" && o.skippedCache == nil && slices.Contains(listed, o.firstAddress) {
 		if cache := r.getCache(o.firstAddress); cache.health.CheckHealth(r.loop.Now()) {

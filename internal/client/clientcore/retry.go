@@ -83,6 +83,9 @@ func IsRetryable(code wire.Code) bool {
 // retryOperation handles a retryable failure of the only attempt of an operation.
 func (c *Client) retryOperation(failed *attemptState, failure *wire.Error) {
 	o, now := failed.operation, c.loop.Now()
+	if failure.Code == wire.Code_CODE_UNAVAILABLE {
+		failed.cache.hasFailedCall = true
+	}
 	if failure.Code != wire.Code_CODE_RESOURCE_EXHAUSTED {
 		o.isOutcomeUnknown = o.isWrite()
 		o.skipCache(failed.cache, failed.sentAt)

@@ -34,6 +34,9 @@ type router struct {
 	// bypassedAt holds, for the silent cells whose operations go to other cells, when one last did.
 	bypassedAt map[uint32]time.Duration
 
+	// hasSlowStart is set if the handshake of the watch has shown that the caches have many clients.
+	hasSlowStart bool
+
 	newCache func(address string) *cacheConn
 	// caches holds the values of cachesByAddress in a deterministic order.
 	caches          []*cacheConn
@@ -98,7 +101,9 @@ func (r *router) getCellAddresses(cell uint32) []string {
 func (r *router) getCache(address string) *cacheConn {
 	cache := r.cachesByAddress[address]
 	if cache == nil {
-		cache = r.newCache(address)
+		if cache = r.newCache(address); r.hasSlowStart {
+			cache.sender.LowerInitialCredit()
+		}
 		cache.peer.OnMessage = func(message *wire.Message) {
 			if hint := message.GetRoutingUpdate().GetRemoteSpan(); hint != nil {
 				r.remoteSpans.add(hint, cache, r.loop.Now())

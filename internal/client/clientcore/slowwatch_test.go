@@ -83,3 +83,30 @@ func TestBacklogOfClientDoesNotCountAgainstWatchedCache(t *testing.T) {
 		f.waitUntil(client.IsReady)
 	}
 }
+
+func TestCallsUseTheConnectionOfTheWatchAndBothSurviveItsEnd(t *testing.T) {
+	f := newFixture(t, Config{})
+	for _, closeConnection := range []func(w *routingWatcher){
+		func(w *routingWatcher) { w.sharedWith.Close() },
+		func(w *routingWatcher) {
+			w.conn.Close()
+			w.HandleClose(w.conn, errWatchTimeout)
+		},
+	} {
+		w := f.client.watcher
+		f.waitUntil(func() bool { return w.sharedWith != nil })
+		peer, conn := w.sharedWith, w.conn
+		require.True(t, peer.IsConnected())
+		var replies []*wire.Message
+		sendPing := func() {
+			peer.Call(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, time.Second, func(reply *wire.Message) { replies = append(replies, reply.CloneVT()) })
+		}
+		sendPing()
+		f.waitUntil(func() bool { return len(replies) == 1 })
+		require.Nil(t, replies[0].GetError())
+		sendPing()
+		closeConnection(w)
+		f.waitUntil(func() bool { return len(replies) == 2 && w.isComplete && w.conn != nil && w.conn != conn })
+		require.Equal(t, wire.Code_CODE_UNAVAILABLE, replies[1].GetError().GetCode())
+	}
+}

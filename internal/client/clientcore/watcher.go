@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // watchCheckInterval is how long the watched cache may be silent before the watcher pings it, and
@@ -23,11 +25,15 @@ const watchSweepInterval = 20 * time.Millisecond
 // that start within slowWatchPeriod after one have the longest interval.
 const maxWatchCheckInterval, slowWatchPeriod = 5 * time.Second, time.Minute
 
+// watchPingID is the ID of no call of a peer.
+const watchPingID = math.MaxUint64
+
 // warningInterval is the least time between two failed discoveries in the log.
 const warningInterval = 10 * time.Second
 
 var (
 	errWatchTimeout    = errors.New("no routing update or ping response in time")
+	errClosedByPeer    = errors.New("the cache answers no call, or has left service")
 	errOutdatedRouting = errors.New("the cache is isolated from its controller")
 )
 
@@ -44,8 +50,12 @@ type routingWatcher struct {
 	isRediscovering, hasFreshSeeds bool
 	nextWarningAt                  time.Duration
 
-	conn    event.Conn // nil between connections
-	address string
+	conn     event.Conn // nil between connections
+	address  string
+	dialedAt time.Duration
+	// sharedWith is the peer that sends its calls over conn, or nil. peerHandler takes its events.
+	sharedWith  *rpc.Peer
+	peerHandler event.Handler
 	// nextIndex rotates over the known addresses, from a random start that spreads clients.
 	nextIndex int
 	// isAtSeed is set if conn is to a seed, and isComplete once conn has delivered all cells.
@@ -86,7 +96,7 @@ func (w *routingWatcher) connect() {
 		return
 	}
 	w.isAtSeed = w.hasFreshSeeds
-	w.address = w.takeNextAddress()
+	w.address, w.dialedAt = w.takeNextAddress(), w.loop.Now()
 	conn := w.loop.Dial(w.address, event.AnyNode, w)
 	conn.Send(&wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{IncludesSpans: !w.isAtSeed}}})
 	w.conn, w.isComplete, w.hasReceived, w.isPinging = conn, false, false, false
@@ -149,11 +159,11 @@ func (w *routingWatcher) checkProgress() {
 	switch {
 	case w.conn.IsHandshaking():
 		w.hasReceived = true // The first update has a whole interval after the handshake.
-	case w.hasReceived:
+	case w.hasReceived, w.sharedWith != nil && !w.sharedWith.IsIdle(): // A peer with calls detects silence itself.
 		w.hasReceived, w.isPinging = false, false
 	case w.isComplete && !w.isPinging:
 		w.isPinging = true
-		w.conn.Send(&wire.Message{CallId: 1, Body: &wire.Message_Ping{Ping: &wire.Ping{}}})
+		w.conn.Send(&wire.Message{CallId: watchPingID, Body: &wire.Message_Ping{Ping: &wire.Ping{}}})
 	default:
 		if w.conn.GetPathRoundTrip() > 0 {
 			w.slowUntil = w.loop.Now() + slowWatchPeriod
@@ -164,7 +174,10 @@ func (w *routingWatcher) checkProgress() {
 }
 
 func (w *routingWatcher) HandleMessage(conn event.Conn, message *wire.Message) {
-	w.hasReceived = true
+	if w.hasReceived = true; w.sharedWith != nil {
+		w.peerHandler.HandleMessage(conn, message)
+		return
+	}
 	update := message.GetRoutingUpdate()
 	w.router.applyUpdate(update)
 	switch {
@@ -178,12 +191,43 @@ func (w *routingWatcher) HandleMessage(conn event.Conn, message *wire.Message) {
 		w.connect()
 	default:
 		w.isComplete, w.failureCount, w.lastError = true, 0, nil
+		w.shareConnection()
 		w.setReady()
 	}
 }
 
-func (w *routingWatcher) HandleClose(_ event.Conn, err error) {
-	w.conn, w.lastError = nil, fmt.Errorf("watch routing at %s: %w", w.address, err)
+// shareConnection lets calls use conn. That saves a handshake, and gives a client that is ready a connection.
+func (w *routingWatcher) shareConnection() {
+	cache := w.router.getCache(w.address)
+	if handler, isAdopted := cache.peer.TryAdopt(sharedConn{w.conn, w}); isAdopted {
+		w.sharedWith, w.peerHandler, cache.handshakeTime = cache.peer, handler, w.loop.Now()-w.dialedAt
+		if w.router.hasSlowStart = cache.handshakeTime > crowdedDelay; w.router.hasSlowStart {
+			cache.sender.LowerInitialCredit()
+		}
+	}
+}
+
+// sharedConn is the watcher's connection as a peer sees it.
+type sharedConn struct {
+	event.Conn
+	watcher *routingWatcher
+}
+
+func (c sharedConn) Close() {
+	c.Conn.Close()
+	c.watcher.sharedWith = nil
+	c.watcher.HandleClose(c.Conn, errClosedByPeer)
+}
+
+func (w *routingWatcher) HandleClose(conn event.Conn, err error) {
+	if w.sharedWith != nil {
+		w.sharedWith = nil
+		defer w.peerHandler.HandleClose(conn, err)
+	}
+	if w.conn = nil; !w.isRunning {
+		return
+	}
+	w.lastError = fmt.Errorf("watch routing at %s: %w", w.address, err)
 	w.isReady = w.isReady || len(w.router.cells.Cells()) > 0
 	w.readiness.Signal()
 	w.logger.Debug("lost the routing connection", "address", w.address, "error", err)
@@ -197,7 +241,9 @@ func (w *routingWatcher) HandleClose(_ event.Conn, err error) {
 
 func (w *routingWatcher) stop() {
 	w.isRunning = false
-	if w.conn != nil {
+	if w.sharedWith != nil {
+		w.sharedWith.Close()
+	} else if w.conn != nil {
 		w.conn.Close()
 		w.conn = nil
 	}

@@ -199,6 +199,21 @@ func (p *Peer) connect() bool {
 	return p.conn != nil
 }
 
+// TryAdopt makes the established conn that of p, unless p has one. The caller must pass its events to the result.
+func (p *Peer) TryAdopt(conn event.Conn) (handler event.Handler, isAdopted bool) {
+	if p.conn != nil {
+		return nil, false
+	}
+	p.conn = conn
+	return peerHandler{p}, true
+}
+
+// IsConnected reports whether a message would leave without a handshake.
+func (p *Peer) IsConnected() bool { return p.GetVersion() != 0 }
+
+// IsDialing reports whether a connection is being established.
+func (p *Peer) IsDialing() bool { return p.conn != nil && !p.IsConnected() }
+
 func (p *Peer) sendPing() { p.TryPing(func(*wire.Message) {}) }
 
 // TryPing pings the peer and later calls done, unless a ping is in flight already.
