@@ -12,7 +12,7 @@ import (
 const (
 	// An operation older than minCutOffAge fails if the cache reaches no majority of its range.
 	minCutOffAge = 100 * time.Millisecond
-	// An operation fails at maxAge, unless it waits for a leader. Then only its deadline ends it.
+	// An operation fails at maxAge, unless it waits for a leader or for a commit. Then only its deadline ends it.
 	maxAge = time.Second
 	// maxImmediateRetries attempts may follow a redirect without any backoff.
 	maxImmediateRetries = 2
@@ -102,7 +102,7 @@ func (o *operation) poll(now time.Duration) {
 	case age >= maxAge && o.isWaitingForCredit && !o.isWaitingForLeader:
 		o.queueWait = age
 		o.shed(shedByStoreLimit)
-	case age >= maxAge && (!o.isWaitingForLeader || o.worker.isStopping):
+	case age >= maxAge && (!o.isWaitingForLeader && !o.isAwaitingCommit() || o.worker.isStopping):
 		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
 	case age >= minCutOffAge && o.isRetryDue && o.target != nil && !o.target.checkMajority():
 		o.fail(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff()) // Another cache may reach the leader.
@@ -148,6 +148,13 @@ func (o *operation) recordUncertainAttempt() {
 }
 
 func (o *operation) isWrite() bool { return o.method.Kind == method.KindWrite }
+
+// isAwaitingCommit reports whether a leader has the write, and is responsive. A failure would leave the outcome unknown, and
+// another attempt would only wait for this one.
+func (o *operation) isAwaitingCommit() bool {
+	w, isSingleWrite := o.task.(*write)
+	return isSingleWrite && !o.isRetryDue && !o.isForwarded && !o.isWaitingForCredit && w.store.peer.CheckResponsiveness()
+}
 
 // retryLater abandons the current attempt. The next poll starts another.
 func (o *operation) retryLater(cause string) {

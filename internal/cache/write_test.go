@@ -102,6 +102,14 @@ func TestWriteWithLostReplyAppliesOnceAndIsNeverRefused(t *testing.T) {
 	require.NotZero(t, refusal.reply.GetError().RetryAfterMilliseconds)
 }
 
+// A store that touches much memory for the first time commits that slowly, and gRPC and JSON callers may not retry.
+func TestWriteWaitsForASlowCommitOfAResponsiveLeader(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.stores[0].busyUntil = h.stores[0].Now() + 2*maxAge
+	require.Greater(t, h.requireSuccess(h.startPut("a")).getLatency(), maxAge)
+	require.Len(t, h.stores[0].writes, 1)
+}
+
 func TestLargeWritesAreSplitIntoEntriesUnderOneMebibyte(t *testing.T) {
 	h := newHarness(t, Config{})
 	var calls []*call
