@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"net"
 	"net/netip"
 	"time"
@@ -17,6 +18,7 @@ const (
 	handshakeStallTimeout = 250 * time.Millisecond
 	// maxFloodQueueTime is well below the time after which a dialer gives up.
 	maxFloodQueueTime = 500 * time.Millisecond
+	deferralTime      = time.Second
 	// maxUnsentBytes lets the kernel accept a full LIST page at once.
 	maxUnsentBytes = 256 << 10
 )
@@ -33,17 +35,21 @@ func NewForHandshakes(capacityBytes, maxConnectionCount int) *Budget {
 // ones meanwhile wait in the kernel, where they take no descriptor. An eviction fails the
 // connection's reads and writes, after which the caller closes it and the lease. Calls must not overlap.
 func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TCPConn, *Lease, error) {
-	return b.AcceptWithExemption(ctx, listener, func(*net.TCPConn) bool { return false })
+	return b.AcceptWithExemption(ctx, listener, math.MaxInt64, func(*net.TCPConn) bool { return false })
 }
 
 // AcceptWithExemption is like Accept, but never refuses a connection as part of a flood if isExempt accepts it.
-func (b *Budget) AcceptWithExemption(ctx context.Context, listener *net.TCPListener, isExempt func(*net.TCPConn) bool) (*net.TCPConn, *Lease, error) {
+// It closes the connections that have waited for over maxQueueTime.
+func (b *Budget) AcceptWithExemption(
+	ctx context.Context, listener *net.TCPListener, maxQueueTime time.Duration, isExempt func(*net.TCPConn) bool,
+) (*net.TCPConn, *Lease, error) {
 	for ctx.Err() == nil {
 		tcp, err := acceptLiveConnection(listener)
 		if err != nil {
 			return nil, nil, err
 		}
-		if lease := b.admitHandshake(ctx, tcp, isExempt(tcp)); lease != nil {
+		b.deferAccepts(listener, b.isFlooding(GetSourceAddress(tcp)))
+		if lease := b.admitHandshake(ctx, tcp, maxQueueTime, isExempt(tcp)); lease != nil {
 			age, hasFirstRecord := inspectSocket(tcp)
 			if hasFirstRecord { // Otherwise the connection needs no CPU yet, and there is no backlog or it has stalled.
 				b.handshakeShare.awaitTurn()
@@ -56,16 +62,32 @@ func (b *Budget) AcceptWithExemption(ctx context.Context, listener *net.TCPListe
 	return nil, nil, net.ErrClosed
 }
 
+// deferAccepts makes listener yield only connections that have input, from the start of a flood until deferralTime after
+// it. A connection would otherwise be refused before the token that exempts it has arrived.
+func (b *Budget) deferAccepts(listener *net.TCPListener, isFlooding bool) {
+	wasDeferring, seconds := !b.deferralEnd.IsZero(), 0
+	if isFlooding {
+		b.deferralEnd, seconds = time.Now().Add(deferralTime), 1
+	} else if time.Now().After(b.deferralEnd) {
+		b.deferralEnd = time.Time{}
+	}
+	if raw, err := listener.SyscallConn(); err == nil && wasDeferring == b.deferralEnd.IsZero() {
+		// Without the option, a dialer needs more attempts.
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, seconds) })
+	}
+}
+
 // admitHandshake returns nil for a connection that must be refused. A node that is short of CPU answers a
 // flood so slowly that it can always evict a handshake, so the time in the kernel's queue needs a limit of its own.
 // An eighth of the slots is still given out, because only a finished handshake ends the refusals.
-func (b *Budget) admitHandshake(ctx context.Context, tcp *net.TCPConn, isExempt bool) *Lease {
+func (b *Budget) admitHandshake(ctx context.Context, tcp *net.TCPConn, maxQueueTime time.Duration, isExempt bool) *Lease {
 	address := GetSourceAddress(tcp)
 	if !isExempt && b.isFlooding(address) && b.GetUsage().ConnectionCount > b.config.MaxConnectionCount/8 {
-		if age, _ := inspectSocket(tcp); age > maxFloodQueueTime {
-			b.refusalCount.Add(1)
-			return nil
-		}
+		maxQueueTime = maxFloodQueueTime
+	}
+	if age, _ := inspectSocket(tcp); age > maxQueueTime {
+		b.refusalCount.Add(1)
+		return nil
 	}
 	return b.waitForSlot(ctx, address, isExempt, func() { Interrupt(tcp) })
 }

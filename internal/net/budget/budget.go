@@ -46,7 +46,8 @@ type Budget struct {
 	refusalCount, evictionCount atomic.Int64
 	// leaseClosed wakes an Accept that waits for capacity.
 	leaseClosed chan struct{}
-	// handshakeShare belongs to the caller of Accept.
+	// handshakeShare and deferralEnd belong to the caller of Accept.
+	deferralEnd    time.Time
 	handshakeShare handshakeShare
 
 	// openMutex is taken before mutex, so that an event loop which closes a lease waits for one call of Open at

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"io"
 	"net"
 	"net/netip"
 	"testing"
@@ -124,25 +125,19 @@ func TestQueueTimeCountsUntilTheFirstRecordIsComplete(t *testing.T) {
 	}
 }
 
-// Behind a NAT or proxy a node's token is invalid, so its attempt gets a slot no sooner than any of a flood's.
-func TestKnownBugFloodOfHandshakesHasNodesAtItsAddressRefused(t *testing.T) {
-	const slotCount, attemptCount = 4, 100
-	runWithBudget(t, Config{MaxConnectionCount: slotCount}, func(f *fixture) {
-		connectNode := func() *Lease { return f.waitForSlot(f.t.Context(), firstAddress, false, func() {}) }
-		fillSlots := func() {
-			for range slotCount {
-				lease := f.waitForSlot(f.t.Context(), firstAddress, false, func() {})
-				require.NotNil(f.t, lease)
-				f.t.Cleanup(lease.Close)
-				lease.beginHandshake(0, true)
-			}
-		}
-		connectNode().FinishHandshake()
-		fillSlots()
-		for range attemptCount {
-			time.Sleep(time.Second)
-			fillSlots()
-			require.Nil(f.t, connectNode(), "the bug is gone")
-		}
-	})
+func TestConnectionThatHasOutlastedItsQueueTimeIsClosed(t *testing.T) {
+	const maxQueueTime = 200 * time.Millisecond
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	late, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer late.Close()
+	time.Sleep(2 * maxQueueTime)
+	go func() {
+		_, _, _ = NewForHandshakes(testCapacityBytes, 3).AcceptWithExemption(t.Context(), listener, maxQueueTime, func(*net.TCPConn) bool { return true })
+	}()
+	require.NoError(t, late.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = late.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }

@@ -26,8 +26,8 @@ type keyMaterial struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	expiry      Expiry
-	// sourceTokenKey is the hash of the first certificate in ca.crt.
-	sourceTokenKey [sha256.Size]byte
+	// dialTokenKey is the hash of the first certificate in ca.crt.
+	dialTokenKey [sha256.Size]byte
 }
 
 // Expiry holds the ends of the validity periods in a certificate's chain.
@@ -58,7 +58,7 @@ func (f files) parse(role, host string) (_ *keyMaterial, err error) {
 		return nil, fmt.Errorf("%s contains no PEM certificate", f.authorities.path)
 	}
 	firstAuthority, _ := pem.Decode([]byte(f.authorities.content))
-	material.sourceTokenKey = sha256.Sum256(firstAuthority.Bytes)
+	material.dialTokenKey = sha256.Sum256(firstAuthority.Bytes)
 	if strings.Contains(f.key.content, "BEGIN ENCRYPTED") || strings.Contains(f.key.content, "Proc-Type: 4,ENCRYPTED") {
 		return nil, fmt.Errorf("%s is encrypted, expected a key without a passphrase", f.key.path)
 	}

@@ -57,10 +57,8 @@ func (l *Loop) connect(ctx context.Context, address string, expected event.Ident
 	isAwaitingAccept.Store(false)
 	tlsConfig := l.config.Credentials.GetDialConfig(address)
 	if tlsConfig != nil {
-		tlsConfig.ServerName, tlsConfig.NextProtos = host, []string{datagramProtocol}
-		if l.config.Address != "" { // ALPN is the only free text in a ClientHello of crypto/tls.
-			tlsConfig.NextProtos = append(tlsConfig.NextProtos, l.config.Credentials.ComputeSourceToken(tcp.LocalAddr().(*net.TCPAddr)))
-		}
+		// ALPN is the only free text in a ClientHello of crypto/tls.
+		tlsConfig.ServerName, tlsConfig.NextProtos = host, []string{datagramProtocol, l.config.Credentials.NewDialToken()}
 	}
 	own := preamble{identity: expected, address: l.config.Address, isClientOnly: l.config.IsClientOnly}
 	return handshake{tlsConfig: tlsConfig, own: own, isDialer: true}.perform(ctx, tcp.(*net.TCPConn))

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"crypto/tls"
+	"io"
 	"net"
 	"os"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 )
@@ -27,7 +30,7 @@ func acceptWithInput(t *testing.T, listener *Listener) *net.TCPConn {
 	return tcp
 }
 
-func TestOnlyTheSocketOfANodeHasItsToken(t *testing.T) {
+func TestTokenOfAClusterPassesOnce(t *testing.T) {
 	node, client := createCredentials(t)
 	foreignNode, _ := createCredentials(t)
 	listener, err := Listen("127.0.0.1:0", node)
@@ -37,17 +40,17 @@ func TestOnlyTheSocketOfANodeHasItsToken(t *testing.T) {
 		dialAndSend(startLoop(t, config), listener.Addr().String(), newRecorder(nil))
 		return acceptWithInput(t, listener)
 	}
-	require.False(t, listener.hasNodeToken(acceptDial(LoopConfig{Credentials: client})))
-	require.False(t, listener.hasNodeToken(acceptDial(LoopConfig{Credentials: foreignNode, Address: "foreign"})))
+	require.True(t, listener.hasNewToken(acceptDial(LoopConfig{Credentials: client})))
+	require.False(t, listener.hasNewToken(acceptDial(LoopConfig{Credentials: foreignNode, Address: "foreign"})))
 	genuine := acceptDial(LoopConfig{Credentials: node, Address: "node"})
-	require.True(t, listener.hasNodeToken(genuine))
+	require.True(t, listener.hasNewToken(genuine))
 
 	recorded := make([]byte, maxRecordBytes)
 	count, err := genuine.Read(recorded)
 	require.NoError(t, err)
 	_, err = dialTCP(t, listener.Addr().String()).Write(recorded[:count])
 	require.NoError(t, err)
-	require.False(t, listener.hasNodeToken(acceptWithInput(t, listener)))
+	require.False(t, listener.hasNewToken(acceptWithInput(t, listener)))
 }
 
 func TestLongQueueOfAFloodIsRefusedExceptForNodes(t *testing.T) {
@@ -59,7 +62,7 @@ func TestLongQueueOfAFloodIsRefusedExceptForNodes(t *testing.T) {
 	sendInput := func(hasToken bool) net.Conn {
 		conn, input := dialTCP(t, listener.Addr().String()), emptyRecord
 		if hasToken {
-			input += node.ComputeSourceToken(conn.LocalAddr().(*net.TCPAddr))
+			input += node.NewDialToken()
 		}
 		_, err := conn.Write([]byte(input))
 		require.NoError(t, err)
@@ -75,7 +78,7 @@ func TestLongQueueOfAFloodIsRefusedExceptForNodes(t *testing.T) {
 	// reveals the flood, and the third gets the unused slot all the same.
 	handshakes := budget.New(budget.Config{CapacityBytes: 1 << 20, MaxConnectionCount: 1})
 	for index := range 3 {
-		tcp, lease, err := handshakes.AcceptWithExemption(t.Context(), listener.tcp, listener.hasNodeToken)
+		tcp, lease, err := handshakes.AcceptWithExemption(t.Context(), listener.tcp, time.Hour, listener.hasNewToken)
 		require.NoError(t, err)
 		require.NoError(t, tcp.Close())
 		if index == 1 {
@@ -93,4 +96,49 @@ func TestLongQueueOfAFloodIsRefusedExceptForNodes(t *testing.T) {
 	usage := handshakes.GetUsage()
 	require.Equal(t, 2, usage.RefusalCount)
 	require.Equal(t, 2, usage.EvictionCount)
+}
+
+// The relay stands for a proxy or NAT, behind which the dialers have the flood's address.
+func TestFloodOfHandshakesRefusesNoNodeOrClientAtItsAddress(t *testing.T) {
+	const slotCount, floodCount = 4, 2000
+	node, client := createCredentials(t)
+	listener, err := Listen("127.0.0.1:0", node)
+	require.NoError(t, err)
+	defer listener.Close()
+	handshakes := budget.NewForHandshakes(1<<20, slotCount)
+	listener.SetLimits(Limits{Handshakes: handshakes})
+	server := newRecorder(nil)
+	listener.Serve([]*Loop{startLoop(t, LoopConfig{Credentials: node})}, []event.Handler{server})
+
+	recordingEnd, helloEnd := net.Pipe()
+	go func() {
+		_ = tls.Client(helloEnd, &tls.Config{ServerName: "localhost", NextProtos: []string{client.NewDialToken()}}).Handshake()
+	}()
+	hello := make([]byte, maxRecordBytes)
+	length, err := recordingEnd.Read(hello)
+	require.NoError(t, err)
+	require.NoError(t, recordingEnd.Close())
+	go func() {
+		for index := 0; index < floodCount && t.Context().Err() == nil; index++ {
+			if conn, err := net.Dial("tcp", listener.Addr().String()); err == nil {
+				_, _ = conn.Write(hello[:length])
+				go func() {
+					_, _ = io.Copy(io.Discard, conn) // until the listener closes it
+					_ = conn.Close()
+				}()
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	}()
+	require.Eventually(t, func() bool { return handshakes.GetUsage().EvictionCount >= 2*slotCount }, time.Minute, time.Millisecond)
+
+	for _, config := range []LoopConfig{{Credentials: node, Address: "node"}, {Credentials: client}, {Credentials: client}} {
+		dialer := newRecorder(nil)
+		dialAndSend(startLoop(t, config), startRelay(t, listener.Addr().String()).address, dialer, &wire.Message{CallId: 1})
+		select {
+		case <-server.messages:
+		case err := <-dialer.closeErrors:
+			require.NoError(t, err)
+		}
+	}
 }

@@ -24,6 +24,9 @@ import (
 const (
 	// The budget for handshakes of a listener without SetLimits.
 	defaultHandshakeBytes, defaultHandshakeCount = 64 << 20, 1024
+	// maxAcceptQueueTime leaves a handshake time to finish. The kernel's queue is first in, first out, so a long one
+	// would otherwise yield only connections whose dialers are about to give up.
+	maxAcceptQueueTime = handshakeTimeout * 9 / 10
 	// acceptRetryDelay is the pause after a failed accept, such as one without a free descriptor.
 	acceptRetryDelay = 50 * time.Millisecond
 	// minWarningInterval keeps a misconfigured peer from flooding the log.
@@ -36,6 +39,7 @@ type Listener struct {
 	credentials *certs.Credentials // nil for plaintext
 	tlsConfig   *tls.Config        // nil for plaintext
 	limits      Limits
+	nonces      nonceSet
 
 	// ctx ends when Close is called, which aborts the handshakes in progress.
 	ctx        context.Context
@@ -93,7 +97,7 @@ func (l *Listener) Serve(loops []*Loop, handlers []event.Handler) {
 	l.goroutines.Go(func() {
 		for index := 0; ; index = (index + 1) % len(loops) {
 			loop, handler := loops[index], handlers[index]
-			tcp, lease, err := l.limits.Handshakes.AcceptWithExemption(l.ctx, l.tcp, l.hasNodeToken)
+			tcp, lease, err := l.limits.Handshakes.AcceptWithExemption(l.ctx, l.tcp, maxAcceptQueueTime, l.hasNewToken)
 			if errors.Is(err, net.ErrClosed) {
 				return
 			} else if err != nil {
