@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 )
 
 // A token is tokenPrefix, and then a nonce and its MAC in hexadecimal.
@@ -17,7 +18,7 @@ const tokenPrefix, nonceBytes, macBytes = "zephyr-token-", 8, 16
 func (c *Credentials) NewDialToken() string {
 	nonce := make([]byte, nonceBytes)
 	_, _ = rand.Read(nonce) // It never fails.
-	return tokenPrefix + hex.EncodeToString(append(nonce, c.computeMAC(nonce)...))
+	return tokenPrefix + hex.EncodeToString(slices.Concat(nonce, c.computeMAC(nonce)))
 }
 
 // FindDialToken returns the nonce of the first token in input, if that is a result of NewDialToken.
