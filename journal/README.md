@@ -335,6 +335,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A repair waited out its timeout for a dead target](bugs/repair-waits-for-dead-target.md)
 - [A repeated `remove NAME` informed no store](bugs/repeated-remove-informs-no-store.md)
 - [Two replicas could split the vote several times in a row](bugs/repeated-split-votes.md)
+- [The restore of a lost cell reported success while a range stayed unavailable](bugs/replacement-ignores-departing-range.md)
 - [The ranges that replaced a lost cell issued lower versions](bugs/replacement-misses-restore-version.md)
 - [A store discarded its intact disk during a replay](bugs/replay-discards-disk.md)
 - [A store that restarted with less memory exceeded it](bugs/replay-exceeds-memory.md)

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -23,18 +25,11 @@ type lostCell struct {
 	lostObject *zephyrv1.Object
 }
 
-// newLostCell gives restoreVersion only to cell 2.
-func newLostCell(t *testing.T, restoreVersion uint64) *lostCell {
+// newLostCell calls beforeLoss, unless it is nil, while cell 2 runs.
+func newLostCell(t *testing.T, beforeLoss func(*lostCell)) *lostCell {
 	l := &lostCell{scenario: newScenario(t, simulation.Options{CellCount: 2, StoreCount: 4})}
 	l.splitRange(splitKey)
-	placement := &wire.Reconfigure{Cell: 2}
-	for index := range 3 {
-		placement.Stores = append(placement.Stores, l.GetNodes(2, simulation.RoleStore)[index].GetMember())
-		placement.Witnesses = append(placement.Witnesses, l.GetNodes(2, simulation.RoleWitness)[index].GetMember())
-	}
-	placement.LeaderStoreId = placement.Stores[0].Id
-	l.requireSuccess(l.startReconfiguration(l.getRoute(rightKey), placement, waitTimeout))
-	require.Nil(t, l.callController(&wire.Control{Cell: 2, Body: &wire.Control_RaiseRestoreVersion{RaiseRestoreVersion: restoreVersion}}).GetError())
+	l.requireSuccess(l.startMigration(2))
 	l.RunFor(5 * time.Second)
 	l.cache = l.GetNodes(2, simulation.RoleCache)[0]
 	l.putObject(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})
@@ -42,6 +37,9 @@ func newLostCell(t *testing.T, restoreVersion uint64) *lostCell {
 		l.lostObject, isHit = l.getObject(l.cache, rightKey)
 		return isHit
 	})
+	if beforeLoss != nil {
+		beforeLoss(l)
+	}
 	for _, store := range l.GetNodes(2, simulation.RoleStore) {
 		store.Kill()
 	}
@@ -53,6 +51,16 @@ func newLostCell(t *testing.T, restoreVersion uint64) *lostCell {
 		}
 	})
 	return l
+}
+
+func (l *lostCell) startMigration(cell uint32) *pendingCall {
+	placement := &wire.Reconfigure{Cell: cell}
+	for index := range 3 {
+		placement.Stores = append(placement.Stores, l.GetNodes(cell, simulation.RoleStore)[index].GetMember())
+		placement.Witnesses = append(placement.Witnesses, l.GetNodes(cell, simulation.RoleWitness)[index].GetMember())
+	}
+	placement.LeaderStoreId = placement.Stores[0].Id
+	return l.startReconfiguration(l.getRoute(rightKey), placement, waitTimeout)
 }
 
 func (l *lostCell) callReplaceCell(controllerCell uint32) *wire.Message {
@@ -92,7 +100,7 @@ func newGetOfRightKey() *wire.Message {
 func TestReplacedCellServesNothingWhenItReturns(t *testing.T) {
 	for _, isRootSilent := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRootSilent=", isRootSilent), func(t *testing.T) {
-			l := newLostCell(t, 0)
+			l := newLostCell(t, nil)
 			l.orderReplacement()
 			version := l.finishReplacement()
 			if isRootSilent {
@@ -121,7 +129,7 @@ func TestReplacedCellServesNothingWhenItReturns(t *testing.T) {
 }
 
 func TestReplacementOutlastsTheStoreThatWasToCreateTheRange(t *testing.T) {
-	l := newLostCell(t, 0)
+	l := newLostCell(t, nil)
 	var creator *node
 	l.holdMessages(func(packet *simloop.Packet) bool {
 		request := packet.Message.GetStoreRequest().GetRecover()
@@ -143,7 +151,32 @@ func TestReplacementOutlastsTheStoreThatWasToCreateTheRange(t *testing.T) {
 
 func TestReplacementStartsAboveARestoreThatOnlyTheLostCellKnew(t *testing.T) {
 	const restoreVersion = 1 << 50
-	l := newLostCell(t, restoreVersion)
+	l := newLostCell(t, func(l *lostCell) {
+		require.Nil(t, l.callController(&wire.Control{Cell: 2, Body: &wire.Control_RaiseRestoreVersion{RaiseRestoreVersion: restoreVersion}}).GetError())
+		l.RunFor(5 * time.Second)
+	})
 	l.orderReplacement()
 	require.Greater(t, l.finishReplacement(), uint64(restoreVersion+1<<48))
+}
+
+func TestReplacementNamesARangeThatWasLeavingTheLostCell(t *testing.T) {
+	l := newLostCell(t, func(l *lostCell) {
+		rangeID, incoming := l.getRangeID(rightKey), l.GetNodes(1, simulation.RoleStore)[0]
+		l.holdRaftMessages(func(m raftMessage) bool {
+			return m.RangeId == rangeID && slices.ContainsFunc(m.Entries, func(entry *wire.RaftEntry) bool {
+				d := l.decodeCommand(entry).GetChange().GetRange()
+				return d.GetCell() == 1 && routing.IsSettled(d)
+			})
+		})
+		l.startMigration(1)
+		l.pollUntil("the configuration is joint", func() bool {
+			state := l.inspectReplica(incoming, rangeID)
+			return state != nil && routing.IsVoter(routing.FindReplicaOnStore(state.Range, incoming.GetID()))
+		})
+	})
+	require.Nil(t, l.callController(&wire.Control{Cell: 1, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: 2}}}).GetError())
+	l.pollUntil("the leases have run out", func() bool { return l.callReplaceCell(1).GetError().GetCode() != wire.Code_CODE_UNAVAILABLE })
+	require.Contains(t, l.callReplaceCell(1).GetError().GetMessage(), "zephyr recover")
+	l.recoverRange(rightKey)
+	l.pollUntil("cell 1 has no objection", func() bool { return l.callReplaceCell(1).GetError() == nil })
 }

@@ -143,14 +143,16 @@ func (s *replacementSet) findObjection(lostCell uint32) (failure *wire.Message) 
 	if !s.haveLeasesEnded[lostCell] || !c.uplink.isDirectoryCurrent || len(c.uplink.unconfirmedSpans) > 0 {
 		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cell %d waits for the leases of cell %d to run out, and for the root range", c.term.Cell, lostCell)
 	}
+	isOutsideLostCell := func(member *wire.Replica) bool { return routing.GetIssuingCell(member.Store.Id) != lostCell }
+	isLostSpan := func(span *wire.Span) bool { return span.Cell == lostCell }
 	c.ranges.routes.Ascend([]byte(keys.UserStart), func(route *wire.Route) bool {
 		// The table keeps a range's earlier descriptor for keys that were split off in another cell. It may also
 		// end with the joint configuration of a finished migration, of which no replica is left to recover.
 		d, record := route.Range, c.ranges.find(route.Range.RangeId)
 		if record != nil && record.route.Range.Generation == d.Generation && c.ranges.isReported(d.RangeId) &&
-			slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool { return span.Cell == lostCell }) {
+			(slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), isLostSpan) || !routing.HasQuorum(d, isOutsideLostCell)) {
 			failure = rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
-				`range %d was migrating to cell %d, and has a replica in cell %d; run "zephyr recover %[1]d" first`, d.RangeId, lostCell, c.term.Cell)
+				`range %d was migrating to or from cell %d, and has a replica in cell %d; run "zephyr recover %[1]d" first`, d.RangeId, lostCell, c.term.Cell)
 		}
 		return failure == nil
 	})
