@@ -399,6 +399,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The summary of a salvage overcounted the objects](bugs/summary-counts-cut-parts.md)
 - [The upgrade passed its space check and filled the disk](bugs/upgrade-fills-disk.md)
 - [`verify` skipped the keys of a range that split or merged meanwhile](bugs/verify-skips-changed-ranges.md)
+- [Replicas disagreed about the versions of an earlier build](bugs/versions-without-bounds.md)
 - [Witnesses never spread over the zones again](bugs/witnesses-stay-in-one-zone.md)
 - [Three faults of a cache's limit on writes](bugs/write-limit-side-effects.md)
 - [A flood of writes left the stores working on abandoned ones](bugs/write-overload.md)

@@ -8,7 +8,9 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -48,6 +50,9 @@ func putDescriptorRecord(batch *storage.Batch, state *wire.RangeState) error {
 	for _, bound := range state.VersionedBounds {
 		value = appendBytesField(value, versionedBoundField, bound)
 	}
+	if len(state.VersionedBounds) == 0 && mayHaveVersions(state.Range) {
+		value = appendBytesField(value, versionedBoundField, nil)
+	}
 	batch.Set(encodeLocalKey(kindDescriptor, state.Range.RangeId), append(value, descriptor...))
 	return nil
 }
@@ -66,7 +71,17 @@ func decodeDescriptorRecord(state *wire.RangeState, value []byte) error {
 	if err := state.Range.UnmarshalVT(value); err != nil {
 		return err
 	}
+	if len(state.VersionedBounds) == 1 {
+		state.VersionedBounds = nil
+	} else if len(state.VersionedBounds) == 0 && mayHaveVersions(state.Range) { // The writer of the record did not track them.
+		state.VersionedBounds = [][]byte{[]byte(keys.UserStart), []byte(keys.UserEnd)}
+	}
 	return checkState(state)
+}
+
+// mayHaveVersions reports whether the record of d has versionedBoundField even for an empty set, as one empty bound.
+func mayHaveVersions(d *wire.Descriptor) bool {
+	return clusterversion.GetRangeVersion(d) >= clusterversion.V5 && !routing.IsSystem(d)
 }
 
 // deleteRangeRecords deletes the state of a range and, unless it is 0, records tombstone. The

@@ -140,8 +140,11 @@ func (s *Snapshot) GetView() storage.View { return s.reader.view }
 
 // ComputeChecksum hashes the range state and the records of all keyspaces. Replicas at the same
 // position have the same checksum. Deduplication records are excluded, because each store expires its own.
+// So are the versioned bounds, of which a replica may have any superset.
 func (s *Snapshot) ComputeChecksum() (checksum []byte, keyCount uint64, err error) {
-	buffer, err := s.state.MarshalVT()
+	state := s.state.CloneVT()
+	state.VersionedBounds = nil
+	buffer, err := state.MarshalVT()
 	if err != nil {
 		return nil, 0, err
 	}

@@ -8,6 +8,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
@@ -55,8 +56,27 @@ func TestPlainPutReadsOnlyInBucketsWithVersions(t *testing.T) {
 	require.Positive(t, countReadBytes(newPlainPut("plain")))
 
 	left, right := newDescriptor(1, keys.UserStart, "bucket\x00j"), newDescriptor(2, "bucket\x00j", "bucket-2\x00")
+	plain := newDescriptor(3, "bucket-2\x00", keys.UserEnd)
+	plain.StateMachineVersion = s.states[1].Range.StateMachineVersion
 	left.Generation, right.StateMachineVersion = 2, s.states[1].Range.StateMachineVersion
-	s.applyCommand(1, &wire.Command{Change: &wire.Change{BaseGeneration: 1, Range: left, Children: []*wire.Descriptor{right, newDescriptor(3, "bucket-2\x00", keys.UserEnd)}}})
+	s.applyCommand(1, &wire.Command{Change: &wire.Change{BaseGeneration: 1, Range: left, Children: []*wire.Descriptor{right, plain}}})
 	require.Equal(t, []wire.Reason{wire.Reason_REASON_HAS_VERSIONS}, s.applyAndListReasons(2, newPlainPut("k")))
 	require.Empty(t, s.states[3].VersionedBounds)
+	require.NoError(t, s.Flush())
+	require.Empty(t, s.openAfterCrash(t).states[3].VersionedBounds)
+}
+
+func TestRangeRecordWithoutVersionedBoundsProtectsEveryKey(t *testing.T) {
+	s := newVersionedStore(t)
+	s.applyWrites(1, newVersionedPut("k"))
+	expectedChecksum, _ := s.computeChecksum(1)
+	descriptor, err := s.states[1].Range.MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, s.engine.Commit(storage.Batch{Writes: []storage.Write{{Key: encodeLocalKey(kindDescriptor, 1), Value: descriptor}}}))
+	require.NoError(t, s.Flush())
+
+	s = s.openAfterCrash(t)
+	checksum, _ := s.computeChecksum(1)
+	require.Equal(t, expectedChecksum, checksum)
+	require.Equal(t, []wire.Reason{wire.Reason_REASON_HAS_VERSIONS, 0}, s.applyAndListReasons(1, newPlainPut("k"), newPlainPut("other")))
 }
