@@ -163,6 +163,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Destructive actions in the controllers and commands](destructive-actions-in-controllers.md)
 - [What a store deletes, and on what evidence](destructive-actions-in-stores.md)
 - [Stalled leaders, and two waits in scenarios](stalled-leaders.md)
+- [A location that passed from the object to an attachment became garbage](bugs/attached-location-is-enqueued.md)
 - [One ListVersions crashed every replica of a range](bugs/list-versions-starts-below-prefix.md)
 - [A versioned write during a restore lost a version](bugs/versioned-write-during-restore.md)
 - [A restarted cache served a blocked account](bugs/restarted-cache-ignores-limits.md)

@@ -275,6 +275,21 @@ func TestAttachmentsMatchTheirModel(t *testing.T) {
 	}
 }
 
+func TestLocationThatPassesFromTheObjectToAnAttachmentIsNoGarbage(t *testing.T) {
+	s := newVersionedStore(t)
+	attach := func(location string) []*zephyrv1.AttachmentWrite {
+		return []*zephyrv1.AttachmentWrite{{Name: "saved/" + location, Action: putAction, Location: []byte(location)}}
+	}
+	newPutAt := func(location string, attachments []*zephyrv1.AttachmentWrite) *wire.Write {
+		return encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Location: []byte(location), EnqueuePrevious: true, Attachments: attachments})
+	}
+	deletion := encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{EnqueuePrevious: true, Attachments: attach("z")})
+	s.applyWrites(1, newPutAt("x", nil), newPutAt("y", attach("x")), newPutAt("z", attach("other")), deletion)
+	var garbage []string
+	s.visitKeyspace(keys.Garbage, func(_ string, _, value []byte) { garbage = append(garbage, string(keys.GetLocation(value))) })
+	require.Equal(t, []string{"y"}, garbage)
+}
+
 func TestKeyAtItsLimitOfAttachmentsTakesOnlyReplacements(t *testing.T) {
 	s := newVersionedStore(t)
 	var head storage.Batch

@@ -186,13 +186,18 @@ func (e *Evaluation) changeAttachments(write *wire.Write, revision uint64) {
 // The entry takes a version of its own, because the attachments of one write share their revision.
 func (e *Evaluation) enqueueAttachment(write *wire.Write, removed []byte) {
 	location := keys.GetLocation(removed)
-	hasLocation := func(a *wire.AttachmentArguments) bool { return bytes.Equal(a.Location, location) }
-	if len(location) == 0 || bytes.Equal(location, keys.GetLocation(write.Body)) || slices.ContainsFunc(write.Arguments.Attachments, hasLocation) {
+	if len(location) == 0 || bytes.Equal(location, keys.GetLocation(write.Body)) || attachesLocation(write, location) {
 		return
 	}
 	modifiedUnixNanoseconds, _ := keys.SplitValue(removed)
 	object := keys.AppendAttachmentBody(keys.AppendValue(e.arena, e.takeVersion(), modifiedUnixNanoseconds, nil), location, nil)
 	e.enqueueGarbage(e.retainAppended(object), nil)
+}
+
+// attachesLocation reports whether write gives location to an attachment. It is false for an empty one.
+func attachesLocation(write *wire.Write, location []byte) bool {
+	hasLocation := func(a *wire.AttachmentArguments) bool { return bytes.Equal(a.Location, location) }
+	return len(location) > 0 && slices.ContainsFunc(write.Arguments.GetAttachments(), hasLocation)
 }
 
 // describeAttachmentFailure returns "" unless an attachment of write has caused result.

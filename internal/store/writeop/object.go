@@ -156,7 +156,7 @@ func evaluateReplacement(write *wire.Write, e *Evaluation, result *wire.WriteRes
 	if !isAccepted {
 		return false
 	}
-	if write.EnqueuePrevious {
+	if write.EnqueuePrevious && !attachesLocation(write, keys.GetLocation(removed)) {
 		e.enqueueGarbage(removed, write.Body)
 	}
 	if write.ReturnPrevious && len(e.Previous) > 0 {
