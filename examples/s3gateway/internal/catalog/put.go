@@ -26,9 +26,9 @@ type Summary struct {
 // NewStreamContent returns the bytes of body, whose ETag is their MD5. getChecksum is called after the end of body.
 func NewStreamContent(body io.Reader, getChecksum func() Checksum) Content {
 	return func(blobs *blobstore.Store, id blobstore.ID) (Summary, error) {
-		digest := md5.New()
+		digest := &concurrentDigest{digest: md5.New()}
 		size, err := blobs.Write(id, io.TeeReader(body, digest))
-		return Summary{Size: size, ETag: fmt.Sprintf(`"%x"`, digest.Sum(nil)), Checksum: getChecksum()}, err
+		return Summary{Size: size, ETag: fmt.Sprintf(`"%x"`, digest.finishSum()), Checksum: getChecksum()}, err
 	}
 }
 

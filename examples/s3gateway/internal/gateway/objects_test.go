@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"crypto/md5"
+	"crypto/rand"
 	"fmt"
 	"net/url"
 	"path/filepath"
@@ -142,6 +143,13 @@ func TestHeadersRangesAndCopies(t *testing.T) {
 	require.Equal(t, body, readBody(t, replaced))
 	require.Equal(t, copyInput.Metadata, replaced.Metadata)
 	require.Len(t, f.listBlobs(), 1)
+}
+
+func TestETagOfALargeObjectIsItsMD5(t *testing.T) {
+	f, body := newFixture(t), make([]byte, 3<<20+1)
+	_, _ = rand.Read(body) // crypto/rand.Read never fails.
+	require.Equal(t, fmt.Sprintf(`"%x"`, md5.Sum(body)), *f.putObject("key", string(body)))
+	require.True(t, f.readObject("key") == string(body))
 }
 
 func TestRefusedWritesChangeNothing(t *testing.T) {
