@@ -40,6 +40,10 @@ GetObjectAttributes and GET by `partNumber` need the size and checksum of up to 
 
 The upload's attachment is rewritten by each part, instead of a separate stamp. That saves a record and a read.
 
+## A delete on a hot key
+
+The read before a delete made an unconditional delete a compare-and-swap, which frequent overwrites could fail until its timeout. An intent for every delete would double the writes, and a store at its disk reserve would refuse it. So only the retry has an intent, and then sends a plain `Delete`. Zephyr refuses that with `has_versions` if versioning has been enabled meanwhile.
+
 ## Lifecycle
 
 The rules are in the bucket's record, compressed, so that `x-amz-expiration` costs no call. That limits them to about 250 instead of 1,000. `Scan` selects by age, size and tags on the stores. It cannot count a key's versions, so `NewerNoncurrentVersions` and lone delete markers take one `ListVersions` per candidate key.
@@ -47,6 +51,23 @@ The rules are in the bucket's record, compressed, so that `x-amz-expiration` cos
 ## The upgrade
 
 Serving both formats would have kept the claim and its recovery. Instead the first new gateway converts the uploads, and resolves claims and intents once. It first replaces the location of the `owner` record with a sentence, which earlier gateways take for a wrong owner and print. An earlier gateway would otherwise overwrite versions, and after an adoption free the bytes of all noncurrent ones.
+
+On real processes, the gateways of `07d79ff` and `4aa021f` served through the upgrade of their cluster, and were then killed under multipart load. After the conversion, all 10 and 14 open uploads were listed, those with parts could be completed, and the directory had exactly one blob per object.
+
+## Speed
+
+[The performance page](../docs/performance.md#the-s3-gateway) has both gateways side by side. The worst gap was the completion, which took 3.2 s for 1,000 MiB, because it rewrote the bytes and computed an MD5 that nobody used. With links it takes 22 ms. Each of the following rows depends mainly on one change, and only the last two were measured by themselves.
+
+| Change | Request | Before | After |
+| --- | --- | --- | --- |
+| Links | Copy of 64 MiB | 178 ms | 8-11 ms |
+| 3 calls instead of 8, and no fsync of a generation marker | PUT of 1 KiB, 32 clients | 930/s | 1,880/s |
+| Writes of 128 KiB to the socket, instead of fasthttp's small buffer | GET of 64 MiB | 12.6/s | 26.4/s |
+| One `Batch` instead of 64 workers | DeleteObjects of 1,000 keys | 9/s | 30/s |
+| The write of each chunk in a new goroutine, beside its MD5 (dropped) | PUT of 64 MiB | 5.4, 5.3, 4.9/s | 5.8, 4.8, 5.1/s |
+| MD5 in one goroutine behind a queue | PUT of 64 MiB | 5.1, 5.2, 3.7/s | 7.3, 7.3, 7.1/s |
+
+The first attempt at overlapping MD5 gained nothing. A likely cause is that a chunk's 200 µs are too short to wake another core for. DeleteObjects of 10 keys is about a tenth slower than before, because of its read.
 
 ## Compatibility
 
@@ -75,3 +96,11 @@ So 145 of the 159 tests of these features pass, or 91%.
 | Single tests | 28 | Ceph's extensions and error codes, such as 400 instead of 416 for a missing part, headers that boto3 restores when it signs, `+` for a space in a listing, and tests that need a second account or the only buckets of the account. |
 
 The first run passed 353, before `Scan` was connected. It also showed where versitygw differs from the documentation in the AWS SDK: `InvalidTag` for too many tags, `BadDigest` for a checksum that does not fit its algorithm, and 200 for a repeated CreateBucket in `us-east-1`. The gateway accepts two things that S3 refuses: ETags in `If-None-Match` of a write, and several conditions directly in a lifecycle filter, all of which must then hold.
+
+## What stands in the way
+
+- A large PUT runs at 510 MB/s, and MD5 alone at about 650 MB/s. S3's ETag requires it, so only parts in parallel go faster.
+- A small PUT waits for two commits and two fsyncs in a row. The intent could overlap the transfer of the body, if that went to a file without a name first.
+- A small GET has no hot spot: system calls take 26% of the gateway's CPU, the signature 13% and allocation 13%. In a page of 1,000 versions, `encoding/xml` takes 47%, and the gateway's own code with its call 6%.
+- One gateway scans each rule's prefix every hour, although ages change only at midnight. A bucket of billions of objects needs a pass per day, divided among the gateways with `ListSpans`.
+- The 8 KiB of `user_metadata` hold neither S3's 1,000 rules nor ten tags of the greatest length in characters of three bytes.
