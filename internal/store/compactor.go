@@ -21,10 +21,14 @@ const (
 
 // compactor compacts spans that deletes have emptied, and on a full disk those with any deletes. The
 // engine would otherwise keep their space until further writes reach them.
+//
+// A compaction flushes the memtables at full speed. A busy store's own flushes and merges soon reach the deletes, so
+// it waits. With hundreds of ranges, a tenant that deletes its oldest keys empties one every second.
 type compactor struct {
 	*resources
-	disk *diskMonitor
-	load *loadMonitor
+	disk   *diskMonitor
+	load   *loadMonitor
+	isBusy func() bool
 
 	// deleting holds the ranges that have reached minDeleteCount and may get more deletes.
 	deleting []deletingRange
@@ -49,6 +53,10 @@ type compaction struct {
 
 func (c *compactor) tick() {
 	if c.tickCount%compactorTicks != 0 {
+		return
+	}
+	if c.isBusy() && !c.disk.isFull {
+		c.deleting = slices.DeleteFunc(c.deleting, func(entry deletingRange) bool { return entry.replica.IsStopped() })
 		return
 	}
 	c.collectFinishedDeletes()

@@ -12,6 +12,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/layout"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
+	"github.com/zephyrline/zephyr/internal/store/replica"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 func TestCompactionFreesAcknowledgedGarbage(t *testing.T) {
@@ -37,4 +40,17 @@ func TestCompactionFreesAcknowledgedGarbage(t *testing.T) {
 	require.Positive(t, estimateSize())
 	require.NoError(t, compaction{span: d, maxKeyCount: minDeleteCount}.run(engine, machine))
 	require.Zero(t, estimateSize())
+}
+
+func TestBusyStoreCompactsOnlyOnAFullDisk(t *testing.T) {
+	for _, test := range []struct{ isBusy, isFull, isCompacted bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
+		c := &compactor{resources: &resources{}, disk: &diskMonitor{isFull: test.isFull}, isBusy: func() bool { return test.isBusy }, isCompacting: true}
+		r := &localReplica{}
+		loop, d := simloop.NewWorld(1).StartProcess("store"), &wire.Descriptor{Replicas: []*wire.Replica{{Id: 1, Store: &wire.Member{Id: 1}}}}
+		r.Start(&replica.Environment{Clock: loop, Random: loop.Rand()}, 1, &wire.RangeState{Range: d}, nil, recovery.VoteConstraint{})
+		c.countDeletes(r, minDeleteCount, 0)
+		c.tick()
+		c.tick()
+		require.Equal(t, test.isCompacted, len(c.compactions) > 0, "%+v", test)
+	}
 }

@@ -141,7 +141,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.checkpoints = &checkpointer{resources: s.resources, disk: s.disk, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}
 	s.checkpoints.loader = &entryLoader{resources: s.resources, log: data.Log}
 	s.expirer = newRecordExpirer(s.resources)
-	s.compactor = &compactor{resources: s.resources, disk: s.disk, load: s.load}
+	s.compactor = &compactor{resources: s.resources, disk: s.disk, load: s.load, isBusy: s.log.rounds.IsAligned}
 	s.repairer = &repairer{resources: s.resources, peers: s.peers, receiver: s.receiver, restartReplica: s.restartReplica}
 	s.uploads = staging.NewReceiver(stagingHost{s.replicas, s.calls, s.disk}, s.machine, s.workers, s.config.MemoryBytes)
 	s.exporter = exporter.New(s.loop, s.workers, s.machine, s.config.OpenBackupRepository, s.config.BackupPartBytes)
