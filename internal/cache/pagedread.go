@@ -58,7 +58,8 @@ type pagedRead struct {
 	read
 	plan pagePlan
 	// resumeKey is the lowest record that items does not cover.
-	resumeKey               []byte
+	resumeKey []byte
+	// items owns the buffer of the first scan, if there was one.
 	items                   []byte
 	decodedBytes, itemCount uint32
 	scanCount               int
@@ -129,7 +130,10 @@ func (p *pagedRead) handleStaleCandidate() {}
 // serveCandidate implements reader.
 func (p *pagedRead) serveCandidate(routing.Position) {
 	page := p.candidate.page
-	p.appendItems(page.Items)
+	page.ResumeKey = bytes.Clone(page.ResumeKey) // It may follow the items in their buffer, and a hedged fetch may outlive that.
+	if p.appendItems(page.Items); p.scanCount > 0 {
+		p.worker.loop.RecycleBuffer(page.Items)
+	}
 	p.scanCount++
 	p.storeCost += page.Cost
 	p.itemCount, p.decodedBytes, p.resumeKey = p.itemCount+page.ItemCount, p.decodedBytes+page.DecodedBytes, page.ResumeKey
@@ -176,17 +180,16 @@ func (p *pagedRead) encodeToken() string {
 
 // appendItems does not copy the first part, which is usually the only one.
 func (p *pagedRead) appendItems(items []byte) {
-	if len(p.items) == 0 {
-		p.items = items[:len(items):len(items)]
+	if p.scanCount == 0 {
+		p.items = items
 	} else {
 		p.items = append(p.items, items...)
 	}
 }
 
 func (p *pagedRead) finishPage(nextPageToken string) {
-	// A page of several scans is not recycled: a hedged fetch may still use an earlier resume key.
-	if p.scanCount == 1 && p.candidate.page != nil {
-		p.replier = pageReplier{p.client, p.worker.loop, p.candidate.page.Items}
+	if p.scanCount > 0 {
+		p.replier = pageReplier{p.client, p.worker.loop, p.items}
 		p.client = &p.replier
 	}
 	p.page.Items, p.page.NextPageToken, p.replyBody.ListReply, p.reply.Body = p.items, nextPageToken, &p.page, &p.replyBody
