@@ -14,6 +14,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Wrong clocks and expired requests](wrong-clocks.md)
 - [Recovery on evidence](recovery-on-evidence.md)
 - [Position holders: overlapping failures without an operator](position-holders.md)
+- [Which recovery layers a small cell still needs](recovery-layers.md)
 - [Damage to one file](file-damage.md)
 - [A full disk](full-disk.md)
 - [Nodes that are degraded and not dead](degraded-nodes.md)

@@ -30,4 +30,13 @@ further rule was needed in balancing.
 "Working" did not mean caught up: a restarted store counts as live after 2 s, even if it still needs snapshots. Leaders now report the stores that
 are over 1,024 entries behind or below the start of their log. The check treats such a store as down for all its ranges, which is stricter than needed.
 
-The units and manifests were run as local processes, from their own command lines. They have not been run under systemd or a kubelet.
+## Under systemd
+
+The units ran under systemd 252 as PID 1 of three sets of namespaces, installed by the commands of the manual, with one store per machine and with two.
+Their sandboxing, the reload, the restart after a crash and the stop of a whole cell worked as written.
+
+A restart of all stores at once hung until `--wait`. The first machine had the controller, and its maintenance moved that away. The new controller marked the nodes in
+maintenance only at its first tick, and admitted a second machine before it. Each of the two then waited for the other. Every earlier test had
+asked a controller that was at least a tick old. `TestNewControllerAdmitsNoMaintenanceThatAnEarlierOneExcludes` asks every millisecond.
+
+Since then, a restart of all units on all machines at once takes 6 to 8 s, and a reboot of all takes them down in turn. The manifests have not run under a kubelet.
