@@ -15,6 +15,9 @@ const (
 	tokensPerUsefulHedge = 2
 	// A check of one list ends after maxSkippedAttempts that it cannot hedge. The later ones are younger.
 	maxSkippedAttempts = 16
+	// A cache that has answered none of minSilentAttempts for silenceFactor mean latencies has stopped.
+	minSilentAttempts = 4
+	silenceFactor     = 3
 )
 
 // hedgePolicy waits at least for the limit on the p99.9 of gets, because a second cache usually misses.
@@ -42,6 +45,17 @@ func (c *Client) hedgeOverdueAttempts() {
 	}
 }
 
+// getHedgeDelayFrom returns the age at which a call of kind goes from first to c. The tail of c's latency does not apply if first
+// has stopped: its failure raises that tail, and no single slow call explains the silence of all.
+func (c *cacheConn) getHedgeDelayFrom(first *cacheConn, kind method.Kind) time.Duration {
+	delay, meanLatency := c.getHedgeDelay(kind), c.getExpectedLatency()
+	maxSilence := max(hedgePolicy.MinDelay, silenceFactor*max(c.getLatency(kind).GetMean(), meanLatency))
+	if meanLatency > 0 && first.inFlightCount >= minSilentAttempts && first.peer.GetSilence() >= maxSilence && c.peer.GetSilence() < maxSilence {
+		return min(delay, maxSilence)
+	}
+	return delay
+}
+
 // shouldLeaveQueue reports whether o, which waits for credit from cache, should go elsewhere. A silent cache grants
 // none, so o has no attempt to hedge. It moves on by the rule of a hedge of the given kind, and then skips cache.
 func (c *Client) shouldLeaveQueue(cache *cacheConn, o *Operation, kind method.Kind) bool {
@@ -51,7 +65,7 @@ func (c *Client) shouldLeaveQueue(cache *cacheConn, o *Operation, kind method.Ki
 	order, silence := o.cacheOrder, cache.peer.GetSilence()
 	order.skipCache(cache, c.loop.Now()-silence)
 	next := c.router.pickCache(&order)
-	delay := next.getHedgeDelay(kind) + next.sender.GetSendInterval() // o would wait for a packet there too.
+	delay := next.getHedgeDelayFrom(cache, kind) + next.sender.GetSendInterval() // o would wait for a packet there too.
 	if next == cache || silence < delay || !next.sender.IsEmpty() || next.peer.GetSilence() >= hedgePolicy.MinDelay {
 		return false
 	}
@@ -80,7 +94,7 @@ func (c *Client) tryHedge(first *attempt) bool {
 	order, budget := o.cacheOrder, c.getRetryBudget(o.cell)
 	order.skipCache(first.cache, first.sentAt)
 	next := c.router.pickCache(&order)
-	delay := next.getHedgeDelay(o.method.Kind)
+	delay := next.getHedgeDelayFrom(first.cache, o.method.Kind)
 	if first.cache.peer.GetSilence() < delay { // Both caches answer, and next may have no packet to spare.
 		delay += next.sender.GetSendInterval()
 	}
