@@ -29,7 +29,9 @@ type Region struct {
 
 	// populatedBytes is the prefix that has been handed to populate.
 	populatedBytes atomic.Int64
-	// mutex orders populate and Release with Close.
+	// limitBytes bounds that prefix.
+	limitBytes atomic.Int64
+	// mutex orders populate and Release with SetLimit and Close.
 	mutex    sync.Mutex
 	isClosed bool
 }
@@ -42,13 +44,15 @@ func Map(size int) (*Region, error) {
 	}
 	// A small table stays in small pages, and a kernel without huge pages is only slower.
 	_ = unix.Madvise(memory[min(hugePageBytes, size):], unix.MADV_HUGEPAGE)
-	return &Region{Bytes: memory}, nil
+	r := &Region{Bytes: memory}
+	r.limitBytes.Store(int64(size))
+	return r, nil
 }
 
 // MarkUsed reports that the first usedBytes are in use. It is safe for concurrent use.
 func (r *Region) MarkUsed(usedBytes int) {
 	start := r.populatedBytes.Load()
-	end := min(int64(usedBytes+leadBytes)&^(hugePageBytes-1), int64(len(r.Bytes)))
+	end := min(int64(usedBytes+leadBytes)&^(hugePageBytes-1), r.limitBytes.Load())
 	if usedBytes >= hugePageBytes/2 && start < end && r.populatedBytes.CompareAndSwap(start, end) {
 		go r.populate(start, end)
 	}
@@ -58,7 +62,7 @@ func (r *Region) populate(start, end int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// One page per call, because the call blocks the process's other changes to its mappings.
-	for ; start < end && !r.isClosed; start += hugePageBytes {
+	for end = min(end, r.limitBytes.Load()); start < end && !r.isClosed; start += hugePageBytes {
 		_ = unix.Madvise(r.Bytes[start:min(start+hugePageBytes, end)], unix.MADV_POPULATE_WRITE) // or the first touch does it
 	}
 }
@@ -77,10 +81,15 @@ func (r *Region) Release(part []byte) {
 	}()
 }
 
-// Discard returns Bytes[start:end] to the system at once. start is a multiple of the page size. The
-// part may be used again.
-func (r *Region) Discard(start, end int) {
-	_ = unix.Madvise(r.Bytes[start:end], unix.MADV_DONTNEED) // or the pages stay resident
+// SetLimit returns the pages from limitBytes on to the system, and faults none of them in until a later call raises
+// the limit. limitBytes is a multiple of the page size. It must not run concurrently with MarkUsed.
+func (r *Region) SetLimit(limitBytes int) {
+	if previous := r.limitBytes.Swap(int64(limitBytes)); previous > int64(limitBytes) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.populatedBytes.Store(min(r.populatedBytes.Load(), int64(limitBytes)))
+		_ = unix.Madvise(r.Bytes[limitBytes:], unix.MADV_DONTNEED) // or the pages stay resident
+	}
 }
 
 // Close unmaps the region. It is idempotent.

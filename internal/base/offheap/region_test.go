@@ -5,8 +5,10 @@ import (
 	"os"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestPopulatingKeepsTheContents(t *testing.T) {
@@ -45,4 +47,22 @@ func TestReleaseKeepsPartlyCoveredPages(t *testing.T) {
 	region.Release(region.Bytes[1 : 3*pageBytes-1])
 	require.Eventually(t, func() bool { return region.Bytes[pageBytes] == 0 }, time.Minute, time.Millisecond)
 	require.Equal(t, 3*pageBytes, bytes.Count(region.Bytes, []byte{7}))
+}
+
+func TestPopulatingEndsAtTheLimit(t *testing.T) {
+	region, err := Map(16 * hugePageBytes)
+	require.NoError(t, err)
+	defer region.Close()
+	countResidentBytes := func() int {
+		pageBytes := os.Getpagesize()
+		states := make([]byte, len(region.Bytes)/pageBytes)
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&region.Bytes[0])), uintptr(len(region.Bytes)), uintptr(unsafe.Pointer(&states[0])))
+		require.Zero(t, errno)
+		return bytes.Count(states, []byte{1}) * pageBytes
+	}
+	for _, limitBytes := range []int{4 * hugePageBytes, 2 * hugePageBytes, 6 * hugePageBytes} {
+		region.SetLimit(limitBytes)
+		region.MarkUsed(hugePageBytes)
+		require.Eventually(t, func() bool { return countResidentBytes() == limitBytes }, time.Minute, time.Millisecond)
+	}
 }

@@ -293,17 +293,13 @@ func (c *Cache) SetLimit(limitBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.frameLimit = frameLimit
-	if c.touchedCount <= frameLimit {
-		return
-	}
-	end := min(roundUpToHugePage(int(c.touchedCount))*BlockBytes, len(c.blockRegion.Bytes))
 	for ; c.touchedCount > frameLimit; c.touchedCount-- {
 		if c.headers[c.touchedCount].queue != freeQueue {
 			c.freeWhenUnpinned(c.touchedCount)
 		}
 		c.moveFrame(c.touchedCount, noQueue)
 	}
-	c.blockRegion.Discard(int(frameLimit)*BlockBytes, end)
+	c.blockRegion.SetLimit(int(frameLimit) * BlockBytes)
 }
 
 // GetEssentialCapacity returns the bytes that blocks with the priorities Essential and Filter may take together.

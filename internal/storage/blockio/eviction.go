@@ -60,6 +60,7 @@ func (c *Cache) allocateFrame(priority Priority) Frame {
 	if c.queues[freeQueue].length == 0 {
 		if c.touchedCount < c.frameLimit {
 			c.touchedCount++
+			c.blockRegion.MarkUsed(int(c.touchedCount) * BlockBytes)
 			return c.touchedCount
 		}
 		if priority != IfSpaceIsFree {
