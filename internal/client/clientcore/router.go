@@ -9,6 +9,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // maxSpanBytes bounds the memory of a client's spans.
@@ -119,10 +120,28 @@ func (r *router) getCache(address string) *cacheConn {
 
 func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 	r.group.addSpans(update.GetSpans())
-	if r.cells.UpdateCells(update.GetCells()...) {
+	if previous := r.cells; r.cells.UpdateCells(update.GetCells()...) {
+		for _, cell := range update.GetCells() {
+			r.postponeNewCaches(previous.GetCell(cell.Id).GetCacheAddresses(), r.cells.GetCell(cell.Id).CacheAddresses)
+		}
 		r.home.chooseCell(r.cells.Cells())
 		r.removeUnlistedCaches()
 		r.onChange()
+	}
+}
+
+// postponeNewCaches treats the caches that join a cell in use like ones that return after a failed connection. All clients
+// learn of them at once, and a store in the same process is still catching up.
+func (r *router) postponeNewCaches(previous, current []string) {
+	if !slices.ContainsFunc(previous, func(address string) bool {
+		return r.cachesByAddress[address] != nil && slices.Contains(current, address)
+	}) {
+		return
+	}
+	for _, address := range current {
+		if !slices.Contains(previous, address) {
+			r.getCache(address).health.AvoidUntil(r.loop.Now() + rpc.DrawFailurePenalty(r.loop.Rand()))
+		}
 	}
 }
 

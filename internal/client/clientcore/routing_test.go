@@ -152,3 +152,22 @@ func TestRemovedCacheIsDisconnected(t *testing.T) {
 	f.world.RunFor(time.Second)
 	require.NotContains(t, f.client.router.cachesByAddress, removed)
 }
+
+func TestCacheThatJoinsACellInUseGetsCallsOnlyAfterADelay(t *testing.T) {
+	f := newFixture(t, Config{})
+	countCalls := func() int {
+		f.successCount = 0
+		f.runLoad(100, time.Millisecond, func(index int) { f.startGet("clips", index) })
+		f.waitForResults(100)
+		return f.takeCounts()["e"]
+	}
+	countCalls()
+	f.startCache("e")
+	watched, _ := f.findWatchedCache()
+	f.watches[watched].Send(&wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: &wire.RoutingUpdate{
+		Cells: []*wire.Cell{{Id: 1, Version: 2, CacheAddresses: []string{"a", "b", "c", "e"}}},
+	}}})
+	require.Zero(t, countCalls())
+	f.world.RunFor(1500 * time.Millisecond)
+	require.Greater(t, countCalls(), 10)
+}

@@ -131,8 +131,8 @@ func IsSlowerThanPeers(latency, peerLatency time.Duration) bool {
 // AvoidUntil makes the node unhealthy until end, for a caller that has found it slower than others. It is no penalty.
 func (h *HealthTracker) AvoidUntil(end time.Duration) { h.avoidedUntil = end }
 
-// drawFailurePenalty returns the penalty for a failed connection. It is random, so that a node that
+// DrawFailurePenalty returns the penalty for a failed connection. It is random, so that a node that
 // returns gets its callers' handshakes and calls gradually.
-func drawFailurePenalty(random *rand.Rand) time.Duration {
+func DrawFailurePenalty(random *rand.Rand) time.Duration {
 	return minFailurePenalty + time.Duration(random.Int64N(int64(maxFailurePenalty-minFailurePenalty)))
 }

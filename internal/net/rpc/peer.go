@@ -294,7 +294,7 @@ func (p *Peer) finishCall(id uint64, reply *wire.Message) {
 }
 
 func (p *Peer) disconnect(err error) {
-	p.failurePenaltyEnd = p.loop.Now() + drawFailurePenalty(p.loop.Rand())
+	p.failurePenaltyEnd = p.loop.Now() + DrawFailurePenalty(p.loop.Rand())
 	p.detachConnection(err)()
 	if p.OnDisconnect != nil {
 		p.OnDisconnect(err)
