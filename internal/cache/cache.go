@@ -49,6 +49,8 @@ type Config struct {
 	PoolBytes int
 	// DisableDatagrams keeps all checks in the stream.
 	DisableDatagrams bool
+	// AssumesDenseLoad makes each loop act as if many busy clients used it. It is for the simulation, which has few.
+	AssumesDenseLoad bool
 	Logger           *slog.Logger
 	Metrics          prometheus.Registerer
 }

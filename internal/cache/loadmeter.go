@@ -29,7 +29,9 @@ const (
 // loadMeter decides when a loop trades latency and hits for fewer packets, which are half of a crowded loop's work.
 type loadMeter struct {
 	loadWindowState
-	packets batching.PacketBudget
+	// assumesDenseLoad is that of Config.
+	assumesDenseLoad bool
+	packets          batching.PacketBudget
 	// publishedSendInterval is that of packets, for other threads.
 	publishedSendInterval atomic.Int64
 	// A request from lastSender at lastRequestAt is in the same packet as the previous one.
@@ -121,8 +123,8 @@ func (m *loadMeter) finishWindow(now, pacingInterval time.Duration) {
 	isDense := m.senderRate >= denseSenderRate || m.isDense && m.senderRate >= sparseSenderRate
 	// Only the requests of different clients make a loop pace its intake.
 	m.loadWindowState = loadWindowState{windowStart: now, cheapShare: m.cheapShare, senderRate: m.senderRate}
-	m.isCrowded = rate >= minRate && pacingInterval >= batching.CacheIntake.MaxInterval/2
-	m.isDense = m.isCrowded && isDense
+	m.isCrowded = rate >= minRate && pacingInterval >= batching.CacheIntake.MaxInterval/2 || m.assumesDenseLoad
+	m.isDense = m.isCrowded && isDense || m.assumesDenseLoad
 	m.packets.HasBusySenders = m.isDense
 	if m.isCrowded && m.cheapShare >= minShare {
 		m.affinityRate = uint32(rate)

@@ -54,6 +54,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 		entries: newEntryBatcher(loop, entries),
 		router:  newRouter(loop, config.Node, spans, grants),
 	}
+	w.load.assumesDenseLoad = config.AssumesDenseLoad
 	w.checker = newChecker(loop, grants, &w.load, config)
 	w.slowLog = slowLog{logger: config.Logger, threshold: settings.SlowRequestTime.Default}
 	w.admitter = newAdmitter(loop, config)

@@ -74,6 +74,7 @@ func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, e
 	chooseLayout(rand.New(rand.NewPCG(seed, 3)), &options)
 	options.Log = log
 	datagramFaults := chooseDatagramFaults(rand.New(rand.NewPCG(seed, 1)), &options)
+	options.Cache.AssumesDenseLoad = isChosen(rand.New(rand.NewPCG(seed, 36)), 20)
 	c := NewCluster(seed, options)
 	if datagramFaults != nil {
 		c.EnableDatagrams(*datagramFaults)

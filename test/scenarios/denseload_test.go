@@ -1,0 +1,62 @@
+package scenarios
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/cache"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// newDenseScenario returns a scenario whose caches send their checks as datagrams, and whose reader has cached leftKey.
+func newDenseScenario(t *testing.T) *scenario {
+	s := newScenario(t, simulation.Options{Cache: cache.Config{AssumesDenseLoad: true}})
+	s.EnableDatagrams(simloop.DatagramFaults{})
+	s.putValue(leftKey)
+	s.getValue(leftKey)
+	s.RunFor(settleDelay)
+	s.getValue(leftKey)
+	return s
+}
+
+func (s *scenario) isCheckReply(p *simloop.Packet) bool {
+	return p.To == s.readerCache.Address && p.Message.GetCheckResponse() != nil && p.Message.MayBeLost
+}
+
+func TestLostCheckDatagramIsHedgedAtTheThirdWitness(t *testing.T) {
+	s := newDenseScenario(t)
+	expected, lostCount := s.putValue(leftKey), 0
+	lost := s.holdMessages(func(p *simloop.Packet) bool {
+		if s.isCheckReply(p) {
+			lostCount++
+		}
+		return s.isCheckReply(p) && lostCount == 1
+	})
+	fallbacks := s.observeMessages(func(p *simloop.Packet) bool { return p.Message.GetReadRequest().GetUseReadIndex() })
+	require.Equal(t, expected, s.getValue(leftKey))
+	require.Len(t, lost.packets, 1)
+	require.Empty(t, fallbacks.packets)
+}
+
+func TestLateCheckDatagramsConfirmNoLaterGet(t *testing.T) {
+	s := newDenseScenario(t)
+	late := s.holdMessages(s.isCheckReply)
+	s.getValue(leftKey) // It ends by ReadIndex, after all checks have timed out.
+	oldCount := len(late.packets)
+	require.GreaterOrEqual(t, oldCount, 2)
+
+	expected, isDone := s.putValue(leftKey), false
+	var actual simulation.Value
+	s.reader.Get(leftKey, func(value simulation.Value, failure *wire.Error) {
+		require.Nil(t, failure)
+		actual, isDone = value, true
+	})
+	s.waitUntil("the second get's checks are answered", func() bool { return len(late.packets) > oldCount })
+	require.False(t, isDone)
+	late.release()
+	s.waitUntil("the second get ends", func() bool { return isDone })
+	require.Equal(t, expected, actual)
+}
