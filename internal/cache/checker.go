@@ -11,6 +11,9 @@ import (
 
 const (
 	checkTimeout = 250 * time.Millisecond
+	// datagramPenalty is how long the checks of a witness take the stream after a datagram has got no answer. A read that
+	// loses two of its checks waits for checkTimeout.
+	datagramPenalty = 5 * time.Second
 	// rotationInterval is how long the same two witnesses of a set take all checks. Rotation keeps
 	// all three initialized.
 	rotationInterval = 50 * time.Millisecond
@@ -21,6 +24,8 @@ type witnessClient struct {
 	remote
 	grant     *cellGrant  // from the cell that issued the ID
 	openBatch *checkBatch // the batch that this iteration is filling, or nil
+	// No check is a datagram until datagramPenaltyEnd.
+	datagramPenaltyEnd time.Duration
 	// A witness that is slower than the others of a set is its spare until probeAt.
 	probeAt time.Duration
 }
@@ -126,7 +131,7 @@ func (c *checker) flushBatches() {
 		}
 		if granted.includes(batch.witness.id) {
 			batch.request.RegistrationId = granted.registrationID
-			batch.message.MayBeLost = c.allowsDatagrams && c.load.isDense && batch.witness.peer.TryDatagrams()
+			batch.message.MayBeLost = c.allowsDatagrams && c.load.isDense && now >= batch.witness.datagramPenaltyEnd && batch.witness.peer.TryDatagrams()
 			batch.witness.peer.Call(&batch.message, checkTimeout, batch.onReply)
 		} else {
 			c.loop.Post(func() {
@@ -145,6 +150,9 @@ func (c *checker) handleReply(batch *checkBatch, reply *wire.Message) {
 	isFailed := len(bounds) != len(batch.waiters)
 	if isFailed {
 		batch.witness.health.Penalize(batch.sentAt, now)
+	}
+	if batch.message.MayBeLost && reply.GetError().GetCode() == wire.Code_CODE_DEADLINE_EXCEEDED {
+		batch.witness.datagramPenaltyEnd = now + datagramPenalty
 	}
 	for i, waiter := range batch.waiters {
 		prefetchAhead(batch.waiters, i)

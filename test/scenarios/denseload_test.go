@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,7 +45,8 @@ func TestLostCheckDatagramIsHedgedAtTheThirdWitness(t *testing.T) {
 func TestLateCheckDatagramsConfirmNoLaterGet(t *testing.T) {
 	s := newDenseScenario(t)
 	late := s.holdMessages(s.isCheckReply)
-	s.getValue(leftKey) // It ends by ReadIndex, after all checks have timed out.
+	s.getValue(leftKey)        // It ends by ReadIndex, after all checks have timed out.
+	s.RunFor(10 * time.Second) // The cache then uses datagrams again.
 	oldCount := len(late.packets)
 	require.GreaterOrEqual(t, oldCount, 2)
 
@@ -59,4 +61,18 @@ func TestLateCheckDatagramsConfirmNoLaterGet(t *testing.T) {
 	late.release()
 	s.waitUntil("the second get ends", func() bool { return isDone })
 	require.Equal(t, expected, actual)
+}
+
+func TestChecksTakeTheStreamAfterTheirDatagramsAreLost(t *testing.T) {
+	s := newDenseScenario(t)
+	lost := s.holdMessages(s.isCheckReply)
+	s.getValue(leftKey)
+	s.RunFor(time.Second)
+	lostCount := len(lost.packets)
+	require.GreaterOrEqual(t, lostCount, 2)
+
+	fallbacks := s.observeMessages(func(p *simloop.Packet) bool { return p.Message.GetReadRequest().GetUseReadIndex() })
+	require.Equal(t, s.putValue(leftKey), s.getValue(leftKey))
+	require.Len(t, lost.packets, lostCount)
+	require.Empty(t, fallbacks.packets)
 }
