@@ -43,8 +43,9 @@ type Config struct {
 	// Role selects the certificate in CertificateDirectory. The default is "client".
 	Role string
 	// MaxBatchDelay is the longest that a request waits for concurrent ones to share a network
-	// write with. The default is 0.5 ms, and a sequential caller never waits. Separately, a cache whose machine has
-	// too many packets asks each client to space its own, by up to 1.5 s. A negative value disables both waits.
+	// write with. The default is 1.5 ms. Calls wait over 0.25 ms only for a loaded cache, and a sequential caller never
+	// waits. Separately, a cache whose machine has too many packets asks each client to space its own, by up to 1.5 s.
+	// A negative value disables both waits.
 	MaxBatchDelay time.Duration
 	// MaxOutstanding is the number of unfinished calls at which new ones of the accounts with the most
 	// fail with ErrResourceExhausted. Other accounts can exceed it by a quarter. The default is 65,536.

@@ -70,6 +70,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Doubling the main job's rate](request-path.md)
 - [Where the main job's time goes](time-budget.md)
 - [Waking fewer threads](wake-ups.md)
+- [The client waits, instead of the cache](client-held-batches.md)
 - [Garbage collection pacing](gc-pacing.md)
 - [The periodic spikes were garbage collections](garbage.md)
 - [The cache's request path](cache-request-path.md)

@@ -96,7 +96,7 @@ func (m *loadMeter) getIntakeInterval() time.Duration {
 // getReplyDelay returns how long the reply to r may wait for another to share a packet with.
 func (m *loadMeter) getReplyDelay(loop event.Loop, r *request) time.Duration {
 	switch isGet := r.method.Kind == method.KindLookup; {
-	case isGet && m.isDense:
+	case isGet && m.isDense && m.affinityRate == 0: // After an offer the clients wait instead.
 		return batching.GetDenseReplyDelay(r.arrivedAt, loop.Now())
 	case isGet:
 		return 0

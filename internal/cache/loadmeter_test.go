@@ -71,4 +71,6 @@ func TestLoopHoldsRepliesToGetsOnlyIfOthersAreLikelyToJoinThem(t *testing.T) {
 		require.Equal(t, step.isDense, meter.getReplyDelay(loop, &request{method: method.Get.Method, arrivedAt: loop.now}) > 0, "%+v", step)
 		require.Zero(t, meter.getReplyDelay(loop, &request{method: method.Get.Method, arrivedAt: loop.now - 2*time.Millisecond}))
 	}
+	meter.isDense, meter.affinityRate = true, 80_000
+	require.Zero(t, meter.getReplyDelay(loop, &request{method: method.Get.Method, arrivedAt: loop.now}), "the clients wait instead")
 }

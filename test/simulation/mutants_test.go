@@ -173,7 +173,7 @@ var mutants = []mutant{
 	{"read-joins-sent-check", "internal/cache", slices.Concat(
 		replace("cache", "type witnessClient struct {", "type witnessClient struct {\nsent *checkBatch"),
 		replace("cache", "type checkBatch struct {", "type checkBatch struct {\nlate []checkWaiter"),
-		replace("cache", "batch.sentAt = nil, now", "batch.sentAt = nil, now\nbatch.witness.sent = batch"),
+		replace("cache", "granted := &batch.witness.grant.grant", "granted := &batch.witness.grant.grant\nbatch.witness.sent = batch"),
 		replace("cache", "\tbatch := witness.openBatch\n", `
 			if sent := witness.sent; sent != nil && sent.request.KeyHashes[0] == r.keyHash && sent.request.RangeIds[0] == r.target.tag.RangeID {
 				sent.late = append(sent.late, checkWaiter{r.getHandle(), witnessIndex})

@@ -7,7 +7,8 @@
 //
 // There are two stages: a cache's [Intake] and a store's proposal [Rounds]. Witnesses, and the reads of
 // a store, get batches from the first and add no delay. A crowded cache moves a write's wait for its round
-// from the store to itself ([GetWriteDelay]). A dense one holds replies ([GetDenseReplyDelay]).
+// from the store to itself ([GetWriteDelay]). A dense one that offers no affinity holds replies
+// ([GetDenseReplyDelay]).
 // journal/batching.md has the gain of each delay.
 //
 // Those delays are too short where packets queue between machines. A cache's [PacketBudget] then sets longer ones.
@@ -39,8 +40,9 @@ const (
 	LatencyPerClientTick = 8
 	// MinClientDelay is how long a call on a busy connection waits for others.
 	MinClientDelay = 250 * time.Microsecond
-	// CrowdedClientDelay replaces it if the cache is crowded.
-	CrowdedClientDelay = 500 * time.Microsecond
+	// AffinityClientDelay replaces it if the cache offers affinity. That cache holds no reply to a get, so this one
+	// wait forms the batches of both directions. journal/client-held-batches.md has the measurements.
+	AffinityClientDelay = 1500 * time.Microsecond
 
 	// rateTimeConstant is how long the mean arrival rate remembers an arrival.
 	rateTimeConstant = 100 * time.Millisecond

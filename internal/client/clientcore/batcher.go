@@ -12,8 +12,8 @@ const (
 	// maxBatchSize is the number of requests from which waiting for more saves little.
 	maxBatchSize = 16
 	// A connection is busy while the mean gap between its requests is below busyGapFactor times
-	// the delay, so that a held request has a fair chance of being joined by another.
-	busyGapFactor = 3
+	// the delay, and below maxBusyGap, so that a held request has a fair chance of being joined by another.
+	busyGapFactor, maxBusyGap = 3, 1500 * time.Microsecond
 	// smoothing is the number of gaps that a mean averages over.
 	smoothing = 16
 	// concurrencyWindow is how long a peak of outstanding operations is remembered, at least.
@@ -54,15 +54,11 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 		cache.sendAttempt(o)
 		return
 	}
-	delay := min(batching.MinClientDelay, b.maxDelay)
-	if cache.offer.requestRate != 0 {
-		delay = min(batching.CrowdedClientDelay, b.maxDelay)
-	}
-	isBusy := b.recordArrival(&cache.batch, delay)
+	delay := b.recordArrival(cache)
 	switch {
 	case b.recordConcurrency(outstandingCount):
 		b.flushAll()
-	case isBusy && len(cache.batch.operations)+1 < maxBatchSize && o.deadline > b.loop.Now()+2*delay:
+	case delay > 0 && len(cache.batch.operations)+1 < maxBatchSize && o.deadline > b.loop.Now()+2*delay:
 		b.hold(cache, o, delay)
 		return
 	default:
@@ -71,15 +67,23 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 	cache.sendAttempt(o)
 }
 
-func (b *batcher) recordArrival(state *batch, delay time.Duration) (isBusy bool) {
-	now, busyGap := b.loop.Now(), busyGapFactor*delay
+// recordArrival returns how long a request to cache may be held, which is 0 unless the connection is busy.
+func (b *batcher) recordArrival(cache *cacheConn) time.Duration {
+	state, delay := &cache.batch, min(batching.MinClientDelay, b.maxDelay)
+	if cache.offer.requestRate != 0 {
+		delay = min(batching.AffinityClientDelay, b.maxDelay)
+	}
+	now, busyGap := b.loop.Now(), min(busyGapFactor*delay, maxBusyGap)
 	if state.lastSubmitAt == 0 {
 		state.meanGap = 2
 	}
 	// The cap lets the mean recover quickly from an idle period.
 	state.meanGap += (min(float64(now-state.lastSubmitAt)/float64(busyGap), 4) - state.meanGap) / smoothing
 	state.lastSubmitAt = now
-	return state.meanGap < 1
+	if state.meanGap >= 1 {
+		return 0
+	}
+	return delay
 }
 
 func (b *batcher) recordConcurrency(outstandingCount int) (isAtPeak bool) {

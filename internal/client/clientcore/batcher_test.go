@@ -95,3 +95,16 @@ func TestSequentialCallersHaveNoDelay(t *testing.T) {
 		require.Greater(t, len(f.received), 400*callerCount)
 	}
 }
+
+func TestOnlyBusyConnectionWaitsLongerAfterAnOfferOfAffinity(t *testing.T) {
+	for meanGap, expected := range map[time.Duration]time.Duration{400 * time.Microsecond: batching.AffinityClientDelay, 2 * maxBusyGap: 0} {
+		world := simloop.NewWorld(1)
+		b, state := batcher{loop: world.StartProcess("client"), maxDelay: DefaultMaxBatchDelay}, &cacheConn{offer: affinityOffer{requestRate: 1}}
+		var delay time.Duration
+		for range 100 {
+			world.RunFor(meanGap)
+			delay = b.recordArrival(state)
+		}
+		require.Equal(t, expected, delay)
+	}
+}

@@ -18,7 +18,7 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultMaxBatchDelay  = batching.CrowdedClientDelay
+	DefaultMaxBatchDelay  = batching.AffinityClientDelay
 	DefaultMaxOutstanding = 1 << 16
 	DefaultMaxDirectCells = 128
 )
