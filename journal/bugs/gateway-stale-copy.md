@@ -14,6 +14,8 @@ The links `OWNER` and `CLUSTER` never change, so every copy has them.
 
 ## Fix
 
+The generation has since left the path of a request, and [now advances within a second](../s3-versions-and-attachments.md#the-generation).
+
 The directory has a generation: a link with a random name, which one record names. Between a blob's fsync and its record, a gateway checks that its directory has the current link, creates a new one, and replaces the record with `if_version`. The collector only checks the link before it acknowledges entries. A gateway without the current link does not start, and a running one stores no blob. Of two equal copies, the first to be written stays current, so one directory always has every acknowledged object.
 
 Gateways need no lock. One that loses the conditional write twice is done, because the second winner created its link after this gateway's blob. The PUTs that reach one gateway during an advance share the next. In the first version each had its own, and an independent model-run test measured a tenth of the throughput at 1,000 connections.
