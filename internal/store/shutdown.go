@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -15,18 +17,32 @@ import (
 // identity is reset, so opening it again joins the cluster as a new store.
 var ErrRetired = errors.New("the store's ID is retired")
 
-// Drain transfers leadership and calls done when no range that this store leads has a successor.
+// drainStallTicks ends a drain in which no transfer completes. A transfer waits for a commit, which may need a witness
+// that has stopped with this store's machine, and returns only with it.
+const drainStallTicks = int(time.Second / tickInterval)
+
+// drain is the hand-off of a store that is stopping.
+type drain struct {
+	done func()
+	// minRangeCount is the fewest leaderships that have been left so far, stalledTicks ago.
+	minRangeCount, stalledTicks int
+}
+
+// Drain transfers leadership and calls done when no range that this store leads has a successor, or after drainStallTicks.
 func (s *Store) Drain(done func()) {
-	s.isStopping, s.onDrained = true, done
+	s.isStopping, s.drain = true, &drain{done: done, minRangeCount: math.MaxInt}
 	s.peers.AnnounceStop()
 	s.link.ScheduleHeartbeat()
 }
 
 func (s *Store) continueDrain() {
-	if s.transferLeaderships(func(l *leadership) *wire.Replica { return l.ChooseSuccessor(0) }) == 0 {
-		done := s.onDrained
-		s.onDrained = nil
-		done()
+	d, rangeCount := s.drain, s.transferLeaderships(func(l *leadership) *wire.Replica { return l.ChooseSuccessor(0) })
+	if d.stalledTicks++; rangeCount < d.minRangeCount {
+		d.minRangeCount, d.stalledTicks = rangeCount, 0
+	}
+	if rangeCount == 0 || d.stalledTicks >= drainStallTicks {
+		s.drain = nil
+		d.done()
 	}
 }
 

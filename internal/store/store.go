@@ -65,7 +65,7 @@ type Store struct {
 
 	// handOffRetryTick is the tick before which no further hand-off starts.
 	handOffRetryTick     int
-	onDrained            func()
+	drain                *drain
 	isStopping, isClosed bool
 	// hasRecovered is set once no replica has a recovery attempt, and at the latest after the dead timeout.
 	hasRecovered bool

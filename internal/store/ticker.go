@@ -26,7 +26,7 @@ func (s *Store) scheduleTicks() {
 // isIdle reports whether no timeout is running. A peer that has missed a heartbeat starts one, so
 // sleeping does not delay the detection of its failure.
 func (s *Store) isIdle() bool {
-	return len(s.scheduler.ticking) == 0 && s.recovery.CountAttempts() == 0 && !s.log.isWriting && s.applier.jobCount == 0 && s.onDrained == nil &&
+	return len(s.scheduler.ticking) == 0 && s.recovery.CountAttempts() == 0 && !s.log.isWriting && s.applier.jobCount == 0 && s.drain == nil &&
 		!s.peers.NeedsEveryTick()
 }
 
@@ -53,7 +53,7 @@ func (s *Store) tick(isCurrent bool) {
 	s.repairer.tick()
 	s.uploads.Tick(tickInterval)
 	s.metrics.replicas.Set(float64(s.replicas.byID.Len()))
-	if s.onDrained != nil {
+	if s.drain != nil {
 		s.continueDrain()
 	}
 }

@@ -86,6 +86,19 @@ func TestSixMachinesResumeAfterOverlappingFailures(t *testing.T) {
 	})
 }
 
+// The hand-off waits for a commit, which needs the witness on the same machine. That returns only after the store has stopped.
+func TestStoppingStoreGivesUpAHandOffThatCannotCommit(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, witnesses := s.getLeader(leftKey), s.GetNodes(1, simulation.RoleWitness)
+	s.putValue(leftKey)
+	cutPower([]*node{witnesses[0], witnesses[1], s.readerCache})
+	s.startWrite(s.writer, s.newWrite(leftKey))
+	s.RunFor(50 * time.Millisecond)
+	leader.DrainAndStop()
+	s.RunFor(1500 * time.Millisecond)
+	require.False(t, leader.IsRunning())
+}
+
 // Only the lost voter then has the last write. No position that is saved lazily reveals a rollback.
 func TestSixMachinesLoseNoWriteToOverlappingFailuresAndOneDisk(t *testing.T) {
 	t.Parallel()
