@@ -10,11 +10,13 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench"
@@ -22,7 +24,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/target"
 )
 
-const typicalFloodRate = 200_000
+const typicalFloodRate, maxWarmupCount = 200_000, 3
 
 type options struct {
 	binaryPath, serverCPUs                string
@@ -114,10 +116,14 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) (err error) 
 		return err
 	}
 	// A new process pays for the first touch of each page of its heap. Large gRPC replies touch them quickly.
-	warmup := &series{options: o, cluster: cluster, interfaceName: "grpc", metadataBytes: keys.MaxUserMetadataBytes}
-	warmup.isGetOnly = true
-	if err := warmup.measureOperations(ctx, io.Discard); err != nil {
-		return fmt.Errorf("warm up the heaps: %w", err)
+	for attemptCount := 1; ; attemptCount++ { // In a new virtual machine, that can stall a read for over 1 s.
+		warmup := &series{options: o, cluster: cluster, interfaceName: "grpc", metadataBytes: keys.MaxUserMetadataBytes}
+		warmup.isGetOnly = true
+		if err := warmup.measureOperations(ctx, io.Discard); err == nil {
+			break
+		} else if attemptCount == maxWarmupCount || !strings.Contains(err.Error(), wire.Code_CODE_UNAVAILABLE.String()) {
+			return fmt.Errorf("warm up the heaps: %w", err)
+		}
 	}
 	header, measure := "interface  bytes  operation  per second  server µs  caller µs  retried %", (*series).measureOperations
 	if o.isOverload {
