@@ -36,6 +36,8 @@ type proposer struct {
 	// waiting holds the requests that are not admitted yet. server serves it in this iteration, and timer in a later one.
 	waiting       *admission.Queue[*writeBatch]
 	server, timer *event.Trigger
+	// bulkStarters has the waiting steps of backups and imports, in the order of arrival, which the chunks of an upload need.
+	bulkStarters []func()
 	// runningCost is that of the writes that are admitted and not answered. maxRunningCost bounds their memory.
 	runningCost, maxRunningCost int
 	throttle                    *writeThrottle
@@ -104,6 +106,10 @@ func (p *proposer) serveWaiting() {
 
 // shedWrites refuses the writes of the account under which batch has waited. Those of other accounts get one more turn.
 func (p *proposer) shedWrites(batch *writeBatch, wait time.Duration) {
+	if batch == bulkStep {
+		p.startBulkStep()
+		return
+	}
 	batch.call.QueueWait = max(wait, admission.MaxStandingWait)
 	otherIndex := slices.IndexFunc(batch.writes, func(write *wire.Write) bool { return write.Account != batch.account })
 	if otherIndex < 0 || batch.shedCount > 0 {
@@ -125,6 +131,9 @@ func (p *proposer) shedWrites(batch *writeBatch, wait time.Duration) {
 
 // tryAdmit also counts a batch that it redirects as started.
 func (p *proposer) tryAdmit(batch *writeBatch, wait time.Duration) admission.Verdict {
+	if batch == bulkStep {
+		return p.tryStartBulkStep()
+	}
 	r := p.replicas.getAndPrefetch(batch.rangeID)
 	switch {
 	case r == nil || routing.IsSystem(r.GetSummary()):

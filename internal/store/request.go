@@ -15,6 +15,14 @@ func (s *Store) newCall(conn event.Conn, request *wire.Message) call {
 
 // handleStoreRequest dispatches the calls of controllers, other stores and "zephyr init".
 func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
+	if isBulkStep(request) {
+		s.proposer.admitBulkStep(request, func() { s.dispatchStoreRequest(c, request) })
+	} else {
+		s.dispatchStoreRequest(c, request)
+	}
+}
+
+func (s *Store) dispatchStoreRequest(c call, request *wire.StoreRequest) {
 	switch operation := request.Operation.(type) {
 	case *wire.StoreRequest_Probe:
 		s.handleProbe(c)
