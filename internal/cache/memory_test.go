@@ -84,6 +84,26 @@ func TestHopCountOfAClientDoesNotPassTheRequestLimit(t *testing.T) {
 	require.Equal(t, limit, runningCost)
 }
 
+func TestPoolKeepsTheItemsOfABacklogUntilItEnds(t *testing.T) {
+	const backlogCount, shedCount = 1000, 400
+	p, items := newPool[get](&Config{PoolBytes: 10 * poolCount * int(unsafe.Sizeof(get{}))}), make([]*get, backlogCount)
+	for index := range items {
+		items[index] = p.take()
+	}
+	require.Zero(t, testing.AllocsPerRun(1, func() {
+		for _, item := range items[:shedCount] {
+			p.put(item, 0)
+		}
+		for index := range items[:shedCount] {
+			items[index] = p.take()
+		}
+	}))
+	for _, item := range items {
+		p.put(item, 0)
+	}
+	require.Len(t, p.items, 10)
+}
+
 func TestBurstLeavesNoMoreThanPoolBytesBehind(t *testing.T) {
 	const poolBytes, burstSize = 256 << 10, 3000
 	h := newHarness(t, Config{PoolBytes: poolBytes})

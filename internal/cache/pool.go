@@ -16,10 +16,12 @@ const (
 )
 
 // pool is a free list that belongs to one loop. It does not reset its items. They hold no reservation of a
-// budget, so the pool has a limit of its own.
+// budget, so the pool has a limit of its own. Beyond that it keeps as many items as are in use: a backlog is shed and
+// refilled by thousands at a time, and their garbage would keep the collector running just when CPU is short.
 type pool[T any] struct {
-	items     []pooledItem[T]
-	freeBytes int
+	items []pooledItem[T]
+	// freeBytes is negative while items exceeds the limit. usedCount counts the items between take and put.
+	freeBytes, usedCount int
 }
 
 type pooledItem[T any] struct {
@@ -30,23 +32,29 @@ type pooledItem[T any] struct {
 func newPool[T any](config *Config) pool[T] { return pool[T]{freeBytes: config.PoolBytes / poolCount} }
 
 func (p *pool[T]) take() *T {
-	last := len(p.items) - 1
-	if last < 0 {
+	if p.usedCount++; len(p.items) == 0 {
 		return new(T)
 	}
-	if last >= prefetchDistance {
-		prefetch.ForWrite(p.items[last-prefetchDistance].item)
+	if ahead := len(p.items) - 1 - prefetchDistance; ahead >= 0 {
+		prefetch.ForWrite(p.items[ahead].item)
 	}
-	taken := p.items[last]
-	p.items[last].item = nil
-	p.items, p.freeBytes = p.items[:last], p.freeBytes+taken.byteCount
-	return taken.item
+	return p.removeLast()
 }
 
-// put keeps item if it fits. bufferBytes is the memory of its slices.
+func (p *pool[T]) removeLast() *T {
+	last := len(p.items) - 1
+	removed := p.items[last]
+	p.items[last].item = nil
+	p.items, p.freeBytes = p.items[:last], p.freeBytes+removed.byteCount
+	return removed.item
+}
+
+// put follows each take. bufferBytes is the memory of the item's slices.
 func (p *pool[T]) put(item *T, bufferBytes int) {
-	if byteCount := int(unsafe.Sizeof(*item)) + bufferBytes; byteCount <= p.freeBytes {
-		p.items, p.freeBytes = append(p.items, pooledItem[T]{item, byteCount}), p.freeBytes-byteCount
+	byteCount := int(unsafe.Sizeof(*item)) + bufferBytes
+	p.items, p.freeBytes, p.usedCount = append(p.items, pooledItem[T]{item, byteCount}), p.freeBytes-byteCount, p.usedCount-1
+	for p.freeBytes < 0 && len(p.items) > max(p.usedCount, 0) {
+		p.removeLast()
 	}
 }
 

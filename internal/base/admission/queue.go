@@ -2,13 +2,14 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
 const (
 	// quantum is the cost that a flow may start in each round.
-	quantum           = 4
-	maxSpareFlowCount = 128
+	quantum            = 4
+	baseSpareFlowCount = 128
 	// Once work of a standing flow has reached its deadline, the rest may wait for only 1/expiredFlowDivisor of its time.
 	// Otherwise a flood would leave a queue of the longest delay, which only spare capacity could shorten.
 	expiredFlowDivisor = 3
@@ -166,6 +167,9 @@ func (q *Queue[T]) Serve(now time.Duration, tryStart func(item T, wait time.Dura
 	for _, waiting := range removed {
 		q.shed(waiting.item, now-waiting.pushedAt)
 	}
+	if clear(removed); !q.IsEmpty() && q.removed == nil {
+		q.removed = removed[:0] // An overload sheds again soon.
+	}
 }
 
 // serveRound moves a flow that has used its quantum to next, which may be round. It returns false if the resource is full.
@@ -231,9 +235,12 @@ func (q *Queue[T]) newFlow(key uint64) (f *flow[T]) {
 
 // deleteFlow takes an empty flow that is in no round.
 func (q *Queue[T]) deleteFlow(f *flow[T]) {
-	if delete(q.flows, f.key); len(q.spareFlows) < maxSpareFlowCount {
-		*f = flow[T]{}
-		q.spareFlows = append(q.spareFlows, f)
+	delete(q.flows, f.key)
+	*f = flow[T]{}
+	// A sweep of a backlog ends thousands of flows, which the next requests begin again.
+	q.spareFlows = append(q.spareFlows, f)
+	for len(q.spareFlows) > max(baseSpareFlowCount, len(q.flows)) {
+		q.spareFlows = slices.Delete(q.spareFlows, len(q.spareFlows)-1, len(q.spareFlows))
 	}
 }
 

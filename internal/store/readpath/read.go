@@ -68,12 +68,18 @@ type readMemory struct {
 	values  [][]byte
 }
 
-var readPool = sync.Pool{New: func() any { return &Read{} }}
+// readPools has the reads of one key, and those of several. A backlog of the former would otherwise hold the buffers of the latter.
+var readPools [2]sync.Pool
+
+func getReadPool(keyCount int) *sync.Pool { return &readPools[min(keyCount/2, 1)] }
 
 // NewRead copies request apart from its scan, so that the message of a point read can be recycled. replica is that
 // of the request's range. The Reader calls onDone once, and then reuses the read and its values. A page stays valid.
 func NewRead(replica *Replica, request *wire.ReadRequest, call rpc.IncomingCall, onDone func(*Read)) *Read {
-	item := readPool.Get().(*Read)
+	item, isReused := getReadPool(len(request.Keys)).Get().(*Read)
+	if !isReused {
+		item = &Read{}
+	}
 	memory := &item.memory
 	memory.request = wire.ReadRequest{
 		RangeId: request.RangeId, WitnessEpoch: request.WitnessEpoch, MinPosition: request.MinPosition, UseReadIndex: request.UseReadIndex,
@@ -134,6 +140,6 @@ func (i *Read) recycle() {
 		clear(i.Response.Values)
 		clear(i.memory.lookups)
 		i.readState = readState{}
-		readPool.Put(i)
+		getReadPool(len(i.memory.request.Keys)).Put(i)
 	}
 }
