@@ -1,18 +1,42 @@
 package backupclient
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
+
+// splittingAdmin records the keys of its splits.
+type splittingAdmin struct {
+	zephyrv1connect.AdminServiceClient
+	splitKeys []string
+}
+
+func (a *splittingAdmin) Split(_ context.Context, request *connect.Request[zephyrv1.SplitRequest]) (*connect.Response[zephyrv1.SplitResponse], error) {
+	a.splitKeys = append(a.splitKeys, string(request.Msg.StartKey))
+	return connect.NewResponse(&zephyrv1.SplitResponse{}), nil
+}
+
+func TestScatterOfALostSpanNeedsNoOtherRange(t *testing.T) {
+	admin, span := &splittingAdmin{}, storage.Span{Start: []byte("bucket\x00a"), End: []byte("bucket\x00m")}
+	loader := newStreamLoader(RestoreOptions{Admin: admin, Loader: &importer.Loader{Timeout: time.Minute}}, nil, &zephyrv1.BackupManifest{}, []uint32{1})
+	require.NoError(t, loader.scatterStreams(t.Context(), span, minStreamBytes, loader.cells))
+	require.Equal(t, []string{string(span.Start)}, admin.splitKeys)
+}
 
 func TestOnlyAnInterruptedRestoreMayHaveKeys(t *testing.T) {
 	const marker = 1 << 40

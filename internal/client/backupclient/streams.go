@@ -102,7 +102,7 @@ func (l *streamLoader) runStreams(ctx context.Context, visitAll func(context.Con
 	return err
 }
 
-// scatterStreams gives each stream of span a range, in cells by turns. Cell 0 leaves the range where it is.
+// scatterStreams gives each stream of span a range, in cells by turns. Cell 0 leaves the range where it is. A range must end at span.End.
 func (l *streamLoader) scatterStreams(ctx context.Context, span storage.Span, streamBytes uint64, cells []uint32) error {
 	var boundaries [][]byte
 	scatterUntil := func(end []byte) error {
@@ -128,7 +128,7 @@ func (l *streamLoader) scatterStreams(ctx context.Context, span storage.Span, st
 	if err != nil {
 		return err
 	}
-	return scatterUntil(span.End)
+	return scatterUntil(userEnd) // A split at span.End would need the next range, which may be in another lost cell.
 }
 
 // loadStream only verifies the files of s if run is nil.
