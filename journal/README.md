@@ -338,6 +338,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A repair waited out its timeout for a dead target](bugs/repair-waits-for-dead-target.md)
 - [A repeated `remove NAME` informed no store](bugs/repeated-remove-informs-no-store.md)
 - [Two replicas could split the vote several times in a row](bugs/repeated-split-votes.md)
+- [A replaced cell forgot its replacement at its second boot](bugs/replaced-cell-forgets-its-replacement.md)
 - [The restore of a lost cell reported success while a range stayed unavailable](bugs/replacement-ignores-departing-range.md)
 - [The ranges that replaced a lost cell issued lower versions](bugs/replacement-misses-restore-version.md)
 - [A store discarded its intact disk during a replay](bugs/replay-discards-disk.md)
@@ -348,6 +349,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Two pinned loops that swapped threads lost a CPU](bugs/swapped-loop-threads.md)
 - [A restarted cell waited for its drained witnesses](bugs/restart-waits-for-drained-witnesses.md)
 - [A restore into an emptied cluster repeated versions](bugs/restore-into-emptied-cluster.md)
+- [The restore of one lost cell waited for another lost cell](bugs/restore-of-a-cell-waits-for-another.md)
 - [Restores and backups misjudged their target](bugs/restore-repetition-and-cluster-checks.md)
 - [A restore issued versions again, and a repetition chose another backup](bugs/restore-reuses-versions.md)
 - [A restore skipped garbage records after a merge](bugs/restore-skips-garbage-after-merge.md)

@@ -128,6 +128,29 @@ func TestReplacedCellServesNothingWhenItReturns(t *testing.T) {
 	}
 }
 
+func TestReplacedCellServesNothingAfterFurtherBoots(t *testing.T) {
+	for _, isAlone := range []bool{false, true} {
+		t.Run(fmt.Sprint("isAlone=", isAlone), func(t *testing.T) {
+			l := newLostCell(t, nil)
+			l.orderReplacement()
+			l.finishReplacement()
+			bootCount := 0
+			l.holdMessages(func(packet *simloop.Packet) bool {
+				control := packet.Message.GetControl()
+				return control.GetCellReport().GetCell().GetId() == 2 || isAlone && bootCount > 0 && control.GetListCells() != nil
+			})
+			for ; bootCount < 3; bootCount++ {
+				l.StartAll()
+				l.RunFor(15 * time.Second)
+				require.NotNil(t, l.waitForReply(l.startCall(l.cache, newGetOfRightKey(), time.Second)).GetError(), "after %d earlier boots", bootCount)
+				for _, store := range l.GetNodes(2, simulation.RoleStore) {
+					store.Kill()
+				}
+			}
+		})
+	}
+}
+
 func TestReplacementOutlastsTheStoreThatWasToCreateTheRange(t *testing.T) {
 	l := newLostCell(t, nil)
 	var creator *node

@@ -26,8 +26,8 @@ import (
 const (
 	// replacementGenerationGap allows for 256 recoveries of which the directory knows nothing.
 	replacementGenerationGap = 256 * routing.RecoveryGenerationGap
-	// replacedCellVersionGap exceeds the changes of a cell's record that have not reached the root.
-	replacedCellVersionGap = 1 << 32
+	// lastCellVersionBits make a version the highest of its epoch, so that no later term of a replaced cell supersedes its record.
+	lastCellVersionBits = 1<<cellEpochShift - 1
 	// bootCheckTimeout is what a silent cell adds to the boot of another one.
 	bootCheckTimeout = time.Second
 	// attemptIDBits are the low bits of a new range's ID, which count the attempts to create it.
@@ -54,7 +54,7 @@ func (c *rootController) handleReplaceCell(r request, order *wire.ReplaceCell) {
 	})
 	if lost.Replacement == nil {
 		c.logger.Warn("replacing a lost cell", "cell", lost.Id, "target_cell", target.Id, "span_count", len(spans))
-		lost = &wire.Cell{Id: lost.Id, Version: lost.Version + replacedCellVersionGap, State: wire.CellState_CELL_STATE_REMOVED, Replacement: &wire.CellReplacement{
+		lost = &wire.Cell{Id: lost.Id, Version: lost.Version | lastCellVersionBits, State: wire.CellState_CELL_STATE_REMOVED, Replacement: &wire.CellReplacement{
 			TargetCell: target.Id, TargetEpoch: getCellEpoch(target), Generation: maxGeneration + replacementGenerationGap,
 			RestoreVersion: max(order.RestoreVersion, lost.RestoreVersion), // The remaining cells may all be younger than the restore.
 		}}
