@@ -235,13 +235,25 @@ func (t *Table) insertGroup(group []fingerprint, sequence uint64) {
 // SelectUnknown validates blob and returns the sections that have a record which the table lacks.
 // Without this filter, the snapshots of adjacent ranges would multiply the sections that they share.
 func (t *Table) SelectUnknown(blob []byte, readBlob BlobReader) ([]byte, error) {
-	var selected []byte
+	var selected, lastBlob []byte
+	readAndKeepBlob := func(id BlobID) (_ []byte, isKnown bool) {
+		lastBlob, isKnown = readBlob(id)
+		return lastBlob, isKnown
+	}
+	// All replicas store the records of a range in the same order, so the blob of one has the next ones too.
+	var neighbours []record
 	err := visitSections(blob, func(s section) error {
 		isKnown := true
 		err := s.visitRecords(func(r record, _ []byte) {
-			if isKnown {
-				existing, _, _ := t.findRecord(r.hash, readBlob) // An error only stores the section twice.
-				isKnown = existing != nil && *existing == r
+			if !isKnown || slices.Contains(neighbours, r) {
+				return
+			}
+			existing, _, _ := t.findRecord(r.hash, readAndKeepBlob) // An error only stores the section twice.
+			if isKnown = existing != nil && *existing == r; isKnown {
+				neighbours = neighbours[:0]
+				_ = visitSections(lastBlob, func(s section) error { // findRecord has decoded it.
+					return s.visitRecords(func(r record, _ []byte) { neighbours = append(neighbours, r) })
+				})
 			}
 		})
 		if !isKnown {

@@ -313,3 +313,16 @@ func TestSizeIncludesPreviousValuesUntilEviction(t *testing.T) {
 	require.Zero(t, liveBytes)
 	require.EqualValues(t, GetRecordSize(previousBytes), insertedBytes)
 }
+
+func TestSelectUnknownReadsEachKnownBlobOnce(t *testing.T) {
+	var table testTable
+	known, readCount := newBlob(0, 500, startTime), 0
+	require.NoError(t, table.Insert(known))
+	selected, err := table.Table.SelectUnknown(known, func(id BlobID) ([]byte, bool) {
+		readCount++
+		return table.readBlob(id)
+	})
+	require.NoError(t, err)
+	require.Empty(t, selected)
+	require.Equal(t, len(table.blobs), readCount)
+}
