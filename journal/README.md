@@ -43,6 +43,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Cheaper lookups and insertions in the engine](lookups-and-insertions.md)
 - [The stores' read path](read-path.md)
 - [The cost per range](cost-per-range.md)
+- [Many ranges, six stores and floods](other-layouts.md)
 - [The cost of an idle store](idle-stores.md)
 - [A store that returns under load](store-restart.md) (superseded)
 

@@ -58,3 +58,21 @@ to 0.45, and to 0.3 just after a split, so the stream looked like random keys. I
 Random keys in one directory have no trend at all. So a directory now counts as a stream from a correlation of 0.2 for each sampled second. A fixed
 threshold of 0.3 missed the stream after a split, and a lower one would never split random keys that share a directory with a small stream.
 With a delay of 1 s the test splits once, and with 2 s twice.
+
+## A second pass
+
+Logs of the controllers showed why a flood was still served badly, and why 25 cells exported 480 ranges for load in 3.5 minutes of the main workload. Each run of the flood is one of 42 s, with one CPU per cell.
+
+| Cause | Change |
+| --- | --- |
+| Waiting writes made a cell "near its capacity" at any load, and a small range then left for any cell with 20% less. A peer's failure, a cold start or a busy host causes such waits. | A range leaves at once only a store or cell with 1.5 times the mean load of the others. Otherwise the overload must last 10 s. |
+| A slow cell serves little, so it looked idle. One imported 46 ranges and exported them again. | For 30 to 60 s, a cell accepts no more load than it has served while saturated. |
+| Leaders passed between two stores every second or two. | Transfers for balance back off as moves do, from 4 s on. |
+| Once a flood had spread, each part dominated its saturated stores and split again. The moves of those parts took 8 to 19 s, into the next prefix. | Saturation splits a range only if other stores are less busy, and a move for load ends with that load. |
+| The rule above delayed the split of the next prefix by 3 s, because the other cells still reported the previous one. | It does not apply for 2 s after a surge. |
+| A saturated cell exported empty ranges for their bytes, in 2 to 12 s each. | It moves no small range for space. |
+| Each entry of a move took 100 to 200 ms, and three of them added one learner each. | One entry adds all learners. |
+| The part's own writes took the CPU from its copy. | They wait for the move, for at most 1.5 s, if the store is saturated. The first moves then took 1.0 to 1.4 s instead of 2.0 to 3.2, in one pair of runs. |
+| A receiver with a sibling part had its parent's deduplication records already. To see that, it read and decoded one blob per record. | It reads each blob once, which is about 25 times fewer. |
+
+A saturated store still takes its slow syncs for a slow disk, because it times them on its loop. It then hands off its leaderships, which abandons its moves. A paused move is exempt from that.

@@ -1,0 +1,80 @@
+# Many ranges, six stores and floods
+
+## Problem
+
+The main job missed its limits with 500 ranges, with six stores and with caches in their own processes. A flood on one prefix raised other
+tenants' p99 by 2.3 to 19 times. The guess was that a Raft entry costs too much.
+
+## Method
+
+A throwaway patch recorded the time at which one write in 64 passed each stage, in the cache and in the leader, and joined both by the request's hash. It also
+recorded one get in 256, every write of the log, and every packet of a store by its type. `perf` gave the CPU time by kind of thread. Unless stated, the
+servers had 12 cores of an EPYC of family 25, the main workload had 3 to 5 million keys, and a figure is one run of about 10 s.
+
+## Where the time went
+
+These are a write's milliseconds from the cache's read to its result, before any change. Each cell has the mean of the middle tenth, and of the slowest 1%.
+
+| Stage | Waits for | 11 ranges, 480,000/s | 508 ranges, 450,000/s | Six stores, 420,000/s | Own caches, 456,000/s | Others beside a random flood | The same, six stores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| In the cache | The round, or credit | 2.9 / 8.6 | 3.0 / 3.7 | 3.9 / 309 | 3.0 / 3.9 | 2.7 / 8.3 | 6.1 / 8.4 |
+| To the store | Its loop | 0.4 / 3.2 | 0.5 / 2.8 | 0.4 / 105 | 0.3 / 1.9 | 0.8 / 2.1 | 1.8 / 82 |
+| Until proposed | The round | 0.8 / 3.1 | 1.0 / 5.4 | 2.6 / 153 | 0.7 / 3.8 | 1.5 / 4.1 | 2.5 / 154 |
+| Until synced | Other stores, the disk, the loop | 2.3 / 4.0 | 3.1 / 13.9 | 3.1 / 25 | 2.1 / 5.0 | 3.6 / 9.8 | 5.3 / 18 |
+| Until committed | Witnesses, a follower | 0.7 / 0.9 | 1.5 / 3.6 | 1.4 / 11 | 0.7 / 1.1 | 1.8 / 0.5 | 2.0 / 0.1 |
+| Apply | Its queue, the CPU | 0.6 / 1.5 | 1.0 / 7.7 | 3.0 / 38 | 1.0 / 2.6 | 1.8 / 49 | 8.7 / 35 |
+| To the cache | Both loops | 0.4 / 0.6 | 0.5 / 4.9 | 1.2 / 134 | 0.6 / 1.4 | 0.5 / 11 | 3.1 / 8.2 |
+| **Write** | | 7.9 / 22 | 10.6 / 42 | 16 / 775 | 8.2 / 20 | 12.7 / 85 | 29 / 307 |
+| Of the sync, on the disk | | 0.9 / 2.5 | 0.8 / 2.5 | 1.0 / 8.7 | 0.7 / 2.9 | 1.1 / 5.6 | 1.1 / 13 |
+| **Get** in the cache | | 0.7 / 8.1 | 0.7 / 6.7 | 3.3 / 212 | 0.9 / 4.4 | 0.8 / 20 | 5.9 / 88 |
+| Of that, after its check | A replica | 0 / 0 | 0 / 2.3 | 0 / 13 | 0 / 1.4 | 0 / 1.2 | 0 / 0 |
+| µs per operation: cache loops | | 10.1 | 10.7 | 12.6 | 12.4 | 15.1 | 23.3 |
+| Store loops, and their sending | | 3.3, 0.7 | 4.8, 0.7 | 5.0, 1.2 | 4.5, 1.6 | 8.4, 1.5 | 7.5 |
+| Workers; witnesses | | 3.2; 2.0 | 3.2; 2.2 | 6.3; 1.2 | 3.2; 1.6 | 6.8; 3.1 | 12.8; 1.9 |
+| Steal | | 6.7% | 2.2% | 7.1% | 1.4% | 4.4% | 2.4% |
+
+The least time of a write is about 5 ms: half a round, the cache's lead of 1 ms, one sync and four messages. The disk explains little of the slowest writes.
+They were slow at every step that needs a store's loop, because the loops, the workers and the witnesses together used 78% of their six CPUs with 500 ranges, and all of them in a flush.
+With six stores, ranges were moving throughout the run.
+
+## Changes
+
+| Change | Effect |
+| --- | --- |
+| **Commit notices** need no response, and a follower's request makes the leader promise them for 10 s. | With 508 ranges, packets per second that ask for a commit fell from 2,700 to 50, those with commits from 2,850 to 1,130, and acknowledgements from 2,500 to 1,130. |
+| A durable position uses the connection of the announcements. | It shares their packet on a busy store. The loops' sending fell from 0.68 to 0.52 µs per operation, together with the row above. |
+| The log syncs once the stores of the previous round have delivered, and after 2 ms at most. It used to wait 1 ms. | With 11 ranges a write's sync stage fell from 1.9 to 1.5 ms. With 508, a store still synced 265 times per second instead of 200. |
+| Followers apply during the next sync, instead of every 20 ms. | Jobs fell from 3,800 to 2,300 per second, with the notices. |
+| The loop applies one job per iteration, up to twice the earlier rate. | In a flood, jobs on workers fell from 880 to 70 per second. The latency did not change. |
+| Replicas, gates, published states and the index of deduplication records hold what their events need. | The lines that were changed had 0.6 of a loop's 8.0 µs in a profile with mostly writes. The machine's noise was larger than that, so the gain is unproven. |
+| **A busy store compacts no emptied range.** | With 500 ranges, deleting the oldest keys empties one about every second. Each compaction flushed the memtable at full speed on all stores, and the small runs needed more merges. Flushes, merges and compactions were 2.3 of the workers' 6.7 µs. |
+| A page that crosses ranges returns its buffers. | They were about a quarter of the garbage with 500 ranges. |
+| [Ranges move only when they must](fast-moves.md#a-second-pass). | With six stores, the moves end within the first seconds of the load. |
+
+**Wrong guess: that packets and entries were the cause.** The first five changes together gained nothing that two pairs of runs with 508 ranges could show. The store's loop took 4.6 µs before
+and 4.7 after, because a notice for every entry costs what the requests did. The write p99 was 33 and 49 ms before, and 47 and 38 after. With the other changes, and with those
+of the same period to [the request path](time-budget.md), it was 17 ms at 430,000 arrivals/s and 24 at 480,000. They were not timed one by one. The compactions are the likely cause, and only a
+difference of two profiles by function showed them.
+
+One job per iteration first had no escape. With 4,000 ranges an iteration took in more entries than its job applied, and writes waited 113 ms for their apply. Workers now take over when the queue has not been empty for 5 ms.
+
+| Considered | Why not |
+| --- | --- |
+| Writing the log with Linux AIO from the loop | `RWF_NOWAIT` is expected to refuse a write that changes the file's time, and without it a hung journal would stop the loop. Not tried. Waking the worker by a futex cut its start from 0.4 to 0.15 ms. |
+| Several loops per store | With 500 ranges the second CPU of a store's half is as busy as the first. |
+| Rounds of 10 ms with many ranges | An estimated 0.9 µs less, but a write p99 of 17.5 ms without any queue. |
+| Short rounds for the ranges beside a flood | See below. |
+| Stores in fixed groups of three | Six stores would then cost what three do, but a rebuild could use only two. |
+
+[The performance page](../docs/performance.md#other-layouts) has the results.
+
+## What stands in the way
+
+- **500 ranges.** An entry with 2.5 writes costs about 35 µs more over three stores than those writes do in a large entry. The profile is flat: no line has over 1% of the loop. A large part of it is per request
+  and per apply task, and not Raft's. A store still allocates a state per entry, and a leader an announcement and a gate entry.
+- **4,000 ranges.** A labelled put and its acknowledgement are two entries. At 70,000 per second on an EPYC of family 26, a change took 30 µs of the stores' loops, 33 of workers, half of it to apply, and 5 of the witnesses.
+  At 100,000 that exceeds their six CPUs.
+- **Writes beside a flood.** They take 5 ms at the p99 before it, because rounds are short. The flood makes all rounds 5 ms long, which alone gives a p99 of 12 ms. To stay within twice, the other ranges need their own short rounds, in
+  the cache's writer, the proposer and the log. Those cost what they did before the flood, an estimated third of a CPU per store, and the flood leaves no more than that.
+- **Six stores beside a flood.** A store then has one CPU for its loop, its workers and a witness, and needs nearly all of it for 100,000 writes per second. Until the parts have spread it is offered twice that.
+- **Six stores.** A round has 2.5 times the peers on twice the stores, and a client needs several caches. Sending took 1.3 µs per operation of the stores' loops and 5.0 of the caches'.
