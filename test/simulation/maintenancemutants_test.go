@@ -10,7 +10,7 @@ var maintenanceMutants = []mutant{
 	{"maintenance-ignores-witnesses", scenariosPackage, replace("control/controller", "len(listMissing(r.Witnesses)) < routing.WitnessQuorum", "0 < routing.WitnessQuorum")},
 	{"maintenance-ignores-holders", scenariosPackage, replace("control/controller", "2*n.countAvailableHolders(isAvailable) <= len(n.holderIDs)", "false")},
 	{"maintenance-ignores-caches", scenariosPackage, replace("control/controller", "!slices.ContainsFunc(c.caches.caches, remains)", "remains == nil")},
-	{"maintenance-is-not-persistent", scenariosPackage, replace("control/controller", "c.storage.commit(newRecord(maintenanceKey, record))", "")},
+	{"maintenance-is-not-persistent", scenariosPackage, replace("control/controller", "c.storage.commit(newRecord(maintenanceKey, record))", "_ = c")},
 	{"maintenance-is-unknown-until-a-tick", scenariosPackage, replace("control/controller", "c.maintenance.applyWindows()", "c.caches.publishCell()")},
 	{"maintenance-repairs", scenariosPackage, replace("control/controller", "n.repairHeldUntil = now + deadTimeout", "")},
 	{"maintenance-never-expires", scenariosPackage, replace("control/controller", "s.cell.uptime >= window.endsAt", "false")},

@@ -32,3 +32,23 @@ func TestSlowTailOfOtherCachesDelaysNoHedgeFromAStoppedOne(t *testing.T) {
 	require.Empty(t, f.failures)
 	require.Less(t, f.world.Now()-pausedAt, 50*time.Millisecond)
 }
+
+func TestStoppedCacheGetsNoCallsAfterItsFirstPenalty(t *testing.T) {
+	f := newFixture(t, Config{})
+	runGets := func(count int) (stoppedCacheCalls int) {
+		for index := range count {
+			o := f.startGet("clips", index)
+			f.world.RunFor(2 * time.Millisecond)
+			if f.client.router.pickCache(&cacheOrder{cell: 1, keyHash: o.keyHash}).peer.Address() == "b" {
+				stoppedCacheCalls++
+			}
+		}
+		return stoppedCacheCalls
+	}
+	require.NotZero(t, runGets(100))
+	f.caches["b"].Pause()
+	runGets(30)
+	require.Zero(t, runGets(200))
+	f.caches["b"].Resume()
+	require.NotZero(t, runGets(100))
+}

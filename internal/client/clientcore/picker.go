@@ -23,6 +23,8 @@ type cacheOrder struct {
 	// started at skippedSentAt.
 	skippedCache  *cacheConn
 	skippedSentAt time.Duration
+	// unavailableCount counts the attempts that have failed with UNAVAILABLE.
+	unavailableCount int
 }
 
 // skipCache moves on to the next cache. The rank alone would not: the attempt may have been beyond it.
@@ -79,7 +81,8 @@ func (r *router) pickPreferredCache(o *cacheOrder) *cacheConn {
 			return cache
 		}
 	}
-	if cache := r.findHealthyCache(listed, o); cache != nil {
+	// Once the healthy caches have failed the operation, those with a penalty get their turn.
+	if cache := r.findHealthyCache(listed, o); cache != nil && o.unavailableCount < len(listed) {
 		return cache
 	}
 	if cache := r.findResponsiveCache(listed, o); cache != nil {

@@ -85,6 +85,7 @@ func (c *Client) retryOperation(failed *attemptState, failure *wire.Error) {
 	o, now := failed.operation, c.loop.Now()
 	if failure.Code == wire.Code_CODE_UNAVAILABLE {
 		failed.cache.hasFailedCall = true
+		o.unavailableCount++
 	}
 	if failure.Code != wire.Code_CODE_RESOURCE_EXHAUSTED {
 		o.isOutcomeUnknown = o.isWrite()

@@ -93,7 +93,12 @@ func NewHealthTracker(peer *Peer, policy *HedgePolicy) HealthTracker {
 
 // CheckHealth reports whether the node is responsive and has no penalty. It may probe the node.
 func (h *HealthTracker) CheckHealth(now time.Duration) bool {
-	return now >= max(h.penaltyEnd, h.avoidedUntil, h.peer.failurePenaltyEnd) && h.peer.CheckResponsiveness()
+	return now >= max(h.penaltyEnd, h.avoidedUntil, h.peer.failurePenaltyEnd) && h.peer.CheckResponsiveness() && !h.isSilentSincePenalty(now)
+}
+
+// isSilentSincePenalty extends a penalty that has passed without a message from the node. The reply to a ping ends that.
+func (h *HealthTracker) isSilentSincePenalty(now time.Duration) bool {
+	return h.penalty > 0 && h.peer.GetSilence() >= now-(h.penaltyEnd-h.penalty)
 }
 
 // RecordReply adds a sample to Latency.
