@@ -32,11 +32,22 @@ A guard attachment beside each locked null version would need no fence, but `Del
 
 [The generation](bugs/gateway-stale-copy.md) was the cluster-wide key. That entry rejected a timer, because a copy from after the last advance passes for current. Without a call per PUT nothing better exists, so a gateway now advances it within a second of storing a blob, and when it stops. **This weakens a guarantee:** gateways on two equal copies can both acknowledge writes for about two seconds, and a snapshot from the last second before a crash passes. No bytes are freed wrongly in either case, and merging the two directories repairs the first. A generation in each bucket's record would keep the guarantee, and make that record a hot key (on paper).
 
+An independent model-run review reproduced the first case on real processes, and closed it at the start of a gateway, which costs a PUT nothing. Gateways on two copies are a danger only if both run, so a new one sets a flag in the generation's record, and a running one answers with an advance. The new marker is then in the new gateway's directory, or that is a copy. Without an answer in 2 s, the new gateway advances by itself. The interval fell from 1 s to 0.25 s to keep that wait short.
+
+| Option | Verdict |
+| --- | --- |
+| Advance at the start, without asking (on paper) | A copy of a running gateway's directory wins, and that gateway acknowledges writes until its next check. |
+| Running gateways advance all the time (on paper) | At a store's disk reserve, each refused advance leaves a marker. |
+| Ask, and wait at each start without a running gateway | The test that kills 20 gateways took 47 s. |
+| The same, but skip the wait if the record has the directory's boot ID, device and inode | Chosen. That identity cannot refuse a directory, because it changes with a mount, but it can accept one. |
+
+The second case remains, for 0.25 s. Closing it takes a trace of each PUT that a starting gateway can find. The `Put` could leave an attachment that the gateway deletes after its next advance, which is a third write per PUT (on paper).
+
 ## Where the parts of an object are described
 
 GetObjectAttributes and GET by `partNumber` need the size and checksum of up to 10,000 parts, which do not fit in a record. Attachments would outlive a version that a `DeleteVersion` removes. So the list is in the blob, and has its lifetime.
 
-[The first design](s3-gateway.md) rejected shared blobs, because they need reference counts. Hard links are such counts, kept by the file system. A completion links its parts into a directory and combines their stored checksums, and a copy links its source. A completion therefore no longer notices damage to a part's bytes that keeps its size. A client that asks for the checksum does.
+[The first design](s3-gateway.md) rejected shared blobs, because they need reference counts. Hard links are such counts, kept by the file system. A completion links its parts into a directory and combines their checksums, and a copy links its source. At first a completion therefore noticed no damage that keeps a part's size. The earlier gateway had refused such a part if the request had checksums, while the client could still upload it again. So a completion with a checksum reads the parts again, in parallel. For 1,000 MiB in the page cache, with CRC32 and two CPUs of a busy host for everything, three alternating runs took 228, 165 and 171 ms, against 197, 71 and 54 ms without the reading. A completion without a checksum never had that check, and reads nothing.
 
 The upload's attachment is rewritten by each part, instead of a separate stamp. That saves a record and a read.
 

@@ -118,6 +118,14 @@ func run(options options) error {
 		}
 		objects, err = catalog.Open(ctx, zephyr, options.directory)
 	}
+	if err == nil {
+		defer objects.Close()
+		// A store at its disk reserve refuses the claim, and needs this gateway's deletes and collector.
+		if err = objects.ClaimDirectory(ctx); errors.Is(err, client.ErrResourceExhausted) {
+			slog.Warn("could not check whether a gateway runs on a copy of the directory", "error", err)
+			err = nil
+		}
+	}
 	if errors.Is(err, blobstore.ErrRestoredCluster) {
 		return fmt.Errorf("%w; run s3gateway --adopt once, on a copy of the directory if the other cluster is still needed", err)
 	}
@@ -127,7 +135,6 @@ func run(options options) error {
 	if err != nil {
 		return err
 	}
-	defer objects.Close()
 	var maintenance sync.WaitGroup
 	maintenanceCtx, stopMaintenance := context.WithCancel(context.Background())
 	maintenance.Go(func() { objects.RunMaintenance(maintenanceCtx, options.maintenance) })

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // Marker is a symbolic link GENERATION.CLUSTER.BASE.RANDOM, which a copy from before its creation lacks. A
@@ -62,4 +63,15 @@ func (s *Store) RemoveEarlierMarkers(clusterID string, current Marker) error {
 		}
 	}
 	return err
+}
+
+// GetIdentity returns a text that no copy of the directory has, or "" if the system does not tell. It changes
+// when the machine boots, and may when the directory is mounted again.
+func (s *Store) GetIdentity() string {
+	var status syscall.Stat_t
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || syscall.Stat(s.directory, &status) != nil {
+		return ""
+	}
+	return fmt.Sprint(strings.TrimSpace(string(bootID)), " ", status.Dev, " ", status.Ino)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
@@ -15,8 +16,19 @@ import (
 // request waits for this one key.
 const generationKey = "generation"
 
-// ErrStaleDirectory means that blobs were written in another copy of the directory.
-var ErrStaleDirectory = errors.New("the object directory is an outdated copy: the cluster has since written to another")
+// The user metadata of that record.
+const (
+	// identityField has the identity of the directory with the marker.
+	identityField = "identity"
+	// advanceRequestField asks the running gateways for an advance, which removes it.
+	advanceRequestField = "is-advance-requested"
+)
+
+// claimTimeout is how long ClaimDirectory waits for that advance.
+const claimTimeout = 8 * generationInterval
+
+// ErrStaleDirectory means that a gateway has used another copy of the directory.
+var ErrStaleDirectory = errors.New("the object directory is an outdated copy: a gateway has since used another")
 
 // readGeneration returns a record with version 0 if no generation exists.
 func (c *Catalog) readGeneration(ctx context.Context) (*client.Object, error) {
@@ -27,16 +39,16 @@ func (c *Catalog) readGeneration(ctx context.Context) (*client.Object, error) {
 	return record, err
 }
 
-// verifyGeneration returns the version of a generation that was current during the call, or
-// ErrStaleDirectory if the directory does not have it.
-func (c *Catalog) verifyGeneration(ctx context.Context) (version uint64, err error) {
-	for {
+// verifyGeneration returns a generation that was current during the call, or ErrStaleDirectory if the
+// directory does not have it.
+func (c *Catalog) verifyGeneration(ctx context.Context) (*client.Object, error) {
+	for version := uint64(0); ; {
 		record, err := c.readGeneration(ctx)
 		if err != nil || record.Version == 0 {
-			return 0, err
+			return record, err
 		}
 		if record.Version == version {
-			return 0, ErrStaleDirectory // A marker is removed only after its record is replaced.
+			return nil, ErrStaleDirectory // A marker is removed only after its record is replaced.
 		}
 		version = record.Version
 		markers, err := c.blobs.ListMarkers(c.metadata.GetClusterID())
@@ -44,9 +56,41 @@ func (c *Catalog) verifyGeneration(ctx context.Context) (version uint64, err err
 		if err != nil || slices.ContainsFunc(markers, func(marker blobstore.Marker) bool {
 			return marker.Name == string(record.Location) || marker.BaseVersion >= version
 		}) {
-			return version, err
+			return record, err
 		}
 	}
+}
+
+// ClaimDirectory must precede a process's first write. It returns ErrStaleDirectory if another gateway runs on
+// another copy of the directory, even an equal one, because both would acknowledge writes until one has advanced.
+//
+// Unless the generation has this directory's identity, it asks the running gateways for an advance, whose marker shows
+// whether they use this directory. If none answers within claimTimeout, it makes every other copy stale.
+func (c *Catalog) ClaimDirectory(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	record, err := c.verifyGeneration(ctx)
+	if err != nil {
+		return err
+	}
+	if identity := c.blobs.GetIdentity(); record.Version == 0 || identity != "" && identity == record.UserMetadata[identityField] {
+		return c.advanceGeneration(ctx)
+	}
+	requested, err := c.metadata.Update(ctx, client.UpdateRequest{
+		Bucket: settingsNamespace, Key: generationKey, SetMetadata: map[string]string{advanceRequestField: "true"},
+	})
+	if err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(claimTimeout); time.Now().Before(deadline); {
+		if err := sleep(ctx, generationInterval/4); err != nil {
+			return err
+		}
+		if current, err := c.verifyGeneration(ctx); err != nil || current.Version != requested.Version {
+			return err
+		}
+	}
+	return c.advanceGeneration(ctx)
 }
 
 // generationState connects the requests of a process with SyncGeneration.
@@ -71,10 +115,11 @@ func (s *generationState) recordChange() error {
 func (c *Catalog) SyncGeneration(ctx context.Context) (err error) {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
-	if !c.generation.hasChange.Swap(false) {
-		_, err = c.verifyGeneration(ctx)
-	} else if err = c.advanceGeneration(ctx); err != nil {
-		c.generation.hasChange.Store(true)
+	record, err := c.verifyGeneration(ctx)
+	if err == nil && (c.generation.hasChange.Swap(false) || record.UserMetadata[advanceRequestField] != "") {
+		if err = c.advanceGeneration(ctx); err != nil {
+			c.generation.hasChange.Store(true)
+		}
 	}
 	if isStale := errors.Is(err, ErrStaleDirectory); isStale || err == nil {
 		c.generation.isStale.Store(isStale)
@@ -87,11 +132,11 @@ func (c *Catalog) advanceGeneration(ctx context.Context) error {
 	// second winner has read the first one's record. So several processes need no lock, and none starves.
 	const maxConflictCount = 2
 	for conflictCount := 0; ; conflictCount++ {
-		version, err := c.verifyGeneration(ctx)
+		record, err := c.verifyGeneration(ctx)
 		if err != nil || conflictCount == maxConflictCount {
 			return err
 		}
-		if err := c.replaceGeneration(ctx, version); !errors.Is(err, client.ErrFailedPrecondition) {
+		if err := c.replaceGeneration(ctx, record.Version); !errors.Is(err, client.ErrFailedPrecondition) {
 			return err
 		}
 	}
@@ -104,7 +149,9 @@ func (c *Catalog) replaceGeneration(ctx context.Context, baseVersion uint64) err
 	if err := c.blobs.CreateMarker(marker); err != nil {
 		return err
 	}
-	request := client.PutRequest{Bucket: settingsNamespace, Key: generationKey, Location: []byte(marker.Name)}
+	request := client.PutRequest{
+		Bucket: settingsNamespace, Key: generationKey, Location: []byte(marker.Name), UserMetadata: map[string]string{identityField: c.blobs.GetIdentity()},
+	}
 	if request.IfAbsent = baseVersion == 0; !request.IfAbsent {
 		request.IfVersion = &baseVersion
 	}

@@ -18,7 +18,7 @@ const (
 
 const (
 	// generationInterval bounds how long a copy of the directory that lacks a blob can pass for current.
-	generationInterval = time.Second
+	generationInterval = 250 * time.Millisecond
 	// attachmentExpiryInterval is small beside IntentLifetime.
 	attachmentExpiryInterval = time.Hour
 	// lifecyclePassesPerDay lets a pass that has failed be repeated long before the next midnight.

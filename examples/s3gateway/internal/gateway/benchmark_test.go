@@ -80,8 +80,9 @@ func (r requester) putKeys(prefix string, count int, body []byte) {
 }
 
 // uploadParts returns the path and the body of the completion.
-func (r requester) uploadParts(path string, partCount int, part []byte) (completionPath, document string) {
-	uploadID := regexp.MustCompile(`<UploadId>(.*)</UploadId>`).FindStringSubmatch(r.sendForText(http.MethodPost, path+"?uploads", ""))[1]
+func (r requester) uploadParts(path string, partCount int, part []byte, headerNamesAndValues ...string) (completionPath, document string) {
+	response := r.sendForText(http.MethodPost, path+"?uploads", "", headerNamesAndValues...)
+	uploadID := regexp.MustCompile(`<UploadId>(.*)</UploadId>`).FindStringSubmatch(response)[1]
 	elements := make([]string, partCount)
 	runConcurrently(4, partCount, func(index int) {
 		etag := r.send(http.MethodPut, fmt.Sprintf("%s?partNumber=%d&uploadId=%s", path, index+1, uploadID), part, io.Discard)
@@ -141,10 +142,12 @@ func BenchmarkRequests(b *testing.B) {
 			r.sendForText(http.MethodPost, path, document)
 		}
 	})
-	run("Complete/200x5MiB", 1, 1, func(r requester) func(int) {
-		path, document := r.uploadParts("/key", 200, large[:5<<20])
-		return func(int) { r.sendForText(http.MethodPost, path, document) }
-	})
+	for name, header := range map[string][]string{"200x5MiB": nil, "200x5MiB-CRC32": {"X-Amz-Checksum-Algorithm", "CRC32", "X-Amz-Checksum-Type", "FULL_OBJECT"}} {
+		run("Complete/"+name, 1, 1, func(r requester) func(int) {
+			path, document := r.uploadParts("/key", 200, large[:5<<20], header...)
+			return func(int) { r.sendForText(http.MethodPost, path, document) }
+		})
+	}
 	for _, keyCount := range []int{10, 1000} {
 		for name, query := range map[string]string{"ListObjects": "?list-type=2", "ListVersions": "?versions"} {
 			run(fmt.Sprint(name, "/", keyCount), 1, 200, func(r requester) func(int) {

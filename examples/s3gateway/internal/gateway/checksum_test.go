@@ -5,12 +5,14 @@ import (
 	"encoding/base64"
 	"hash"
 	"hash/crc32"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -164,4 +166,24 @@ func TestPartsOfAnObjectAreDescribedAndReadByNumber(t *testing.T) {
 	require.EqualValues(t, 2, *part.PartsCount)
 	*request.PartNumber = 3
 	require.Equal(t, "InvalidPartNumber", getErrorCode(f.second.GetObject(ctx, request)))
+}
+
+func TestCompletionWithChecksumsRefusesAPartThatWasDamagedAfterItsUpload(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	input := f.uploadWithChecksums(types.ChecksumAlgorithmCrc32, types.ChecksumTypeFullObject)
+	for _, path := range f.listFiles() {
+		if info, err := os.Stat(path); assert.NoError(t, err) && info.Size() == int64(len(minimalPart)) {
+			require.NoError(t, os.WriteFile(path, []byte("!"+minimalPart[1:]), 0o600))
+		}
+	}
+	require.Equal(t, "InvalidPart", getErrorCode(f.first.CompleteMultipartUpload(ctx, &input)))
+	input.MultipartUpload.Parts[0].ChecksumCRC32 = nil
+	require.Equal(t, "InvalidPart", getErrorCode(f.first.CompleteMultipartUpload(ctx, &input)), "the upload's algorithm applies")
+
+	require.Empty(t, getErrorCode(f.first.UploadPart(ctx, &s3.UploadPartInput{
+		Bucket: f.bucket, Key: input.Key, UploadId: input.UploadId, PartNumber: new(int32(1)),
+		Body: strings.NewReader(minimalPart), ChecksumAlgorithm: types.ChecksumAlgorithmCrc32,
+	})))
+	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(ctx, &input)))
+	require.Equal(t, minimalPart+"last", f.readObject("key"))
 }

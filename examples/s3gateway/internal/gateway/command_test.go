@@ -41,13 +41,19 @@ func (f *fixture) startProcess(binary string, arguments ...string) *gatewayProce
 }
 
 func startProcess(t testing.TB, binary string, arguments ...string) *gatewayProcess {
+	p := spawnProcess(t, binary, arguments...)
+	p.client = newClient(p.readAfter("ready: "), credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""))
+	return p
+}
+
+// spawnProcess does not wait until the gateway is ready.
+func spawnProcess(t testing.TB, binary string, arguments ...string) *gatewayProcess {
 	p := &gatewayProcess{t: t, Cmd: exec.CommandContext(t.Context(), binary, append(arguments, "--listen", "127.0.0.1:0")...)}
 	p.Env = append(os.Environ(), "S3GATEWAY_ACCESS_KEY="+accessKey, "S3GATEWAY_SECRET_KEY="+secretKey)
 	output, err := p.StdoutPipe()
 	require.NoError(t, err)
 	p.Stderr, p.lines = p.Stdout, bufio.NewScanner(output)
 	require.NoError(t, p.Start())
-	p.client = newClient(p.readAfter("ready: "), credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""))
 	return p
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
@@ -87,14 +89,13 @@ func verifyChecksums(upload *catalog.Upload, parts []catalog.Part, input *s3.Com
 	if err != nil {
 		return expected, err
 	}
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range parts {
-		part := &parts[index]
-		if part.Checksum, err = getPartChecksum(upload, *part, expected.Algorithm); err != nil {
-			return expected, err
-		}
-		if value := expectedPartValues[index]; value != "" && value != part.Checksum.Value {
-			return expected, s3err.GetInvalidPartErr(upload.ID, int32(part.Number), part.ETag)
-		}
+		readers.Go(func() error { return verifyPart(upload, &parts[index], expected.Algorithm, expectedPartValues[index]) })
+	}
+	if err := readers.Wait(); err != nil {
+		return expected, err
 	}
 	actual := expected
 	if actual.Algorithm == "" {
@@ -140,20 +141,26 @@ func readExpectedChecksums(scheme catalog.Checksum, input *s3.CompleteMultipartU
 	return expected, partValues, nil
 }
 
-// getPartChecksum reads the bytes only if the part was uploaded with another algorithm.
-func getPartChecksum(upload *catalog.Upload, part catalog.Part, algorithm string) (catalog.Checksum, error) {
-	switch algorithm {
-	case "":
-		return catalog.Checksum{}, nil
-	case part.Checksum.Algorithm:
-		return part.Checksum, nil
+// verifyPart replaces the checksum of part with that of its stored bytes, or with none if algorithm is empty. It
+// refuses bytes that have been damaged since their upload, because the client can still upload them again.
+func verifyPart(upload *catalog.Upload, part *catalog.Part, algorithm, expectedValue string) error {
+	uploaded := part.Checksum
+	if part.Checksum = (catalog.Checksum{Algorithm: algorithm}); algorithm == "" {
+		return nil
 	}
 	digest, err := utils.NewHash(getHashType(types.ChecksumAlgorithm(algorithm)))
 	if err != nil {
-		return catalog.Checksum{}, err
+		return err
 	}
-	err = upload.CopyPart(digest, part)
-	return catalog.Checksum{Algorithm: algorithm, Value: utils.Base64SumString(digest.Sum(nil))}, err
+	if err := upload.CopyPart(digest, *part); err != nil {
+		return err
+	}
+	actualValue := utils.Base64SumString(digest.Sum(nil))
+	if expectedValue != "" && expectedValue != actualValue || uploaded.Algorithm == algorithm && uploaded.Value != actualValue {
+		return s3err.GetInvalidPartErr(upload.ID, int32(part.Number), part.ETag)
+	}
+	part.Checksum.Value = actualValue
+	return nil
 }
 
 // combineChecksums returns the checksum of all bytes, or as a composite that of the concatenated checksums of the

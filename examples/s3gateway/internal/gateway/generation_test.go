@@ -36,7 +36,7 @@ func (f *fixture) putThroughCatalog(objects *catalog.Catalog, key string) error 
 	return err
 }
 
-// putAndAdvance does what a gateway has done a second after a PUT.
+// putAndAdvance does what a gateway has done shortly after a PUT.
 func (f *fixture) putAndAdvance(objects *catalog.Catalog, key string) {
 	assert.NoError(f.t, errors.Join(f.putThroughCatalog(objects, key), objects.SyncGeneration(f.t.Context())))
 }
@@ -86,14 +86,39 @@ func TestGatewayMakesEarlierCopiesStaleWhileItRunsAndWhenItStops(t *testing.T) {
 	copied, zephyr := f.copyDirectory(), f.dialZephyr()
 	f.putObject("key", "body")
 	require.Eventually(t, func() bool {
-		return getErrorCode(zephyr.Get(t.Context(), client.GetRequest{Bucket: "_s3gateway_settings", Key: "generation"})) == ""
-	}, time.Minute, 10*time.Millisecond)
-	copied.requireStaleDirectory()
+		_, err := catalog.Open(t.Context(), zephyr, copied.directory)
+		return errors.Is(err, catalog.ErrStaleDirectory)
+	}, time.Minute, 50*time.Millisecond)
 
 	copied = f.copyDirectory()
 	f.putObject("key", "body")
 	require.NoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()))
 	copied.requireStaleDirectory()
+}
+
+// No gateway writes, so the copies stay equal.
+func TestOnlyOneOfEqualCopiesGetsAGateway(t *testing.T) {
+	f, binary := newFixture(t), buildGateway(t)
+	spawnOnCopy := func(directory string) *gatewayProcess {
+		return spawnProcess(t, binary, "--endpoint", f.endpoint, "--dir", directory)
+	}
+	readFirstLine := func(process *gatewayProcess) string { return process.readAfter("") }
+	running := f.startProcess(binary)
+	refused := spawnOnCopy(f.copyDirectory().directory)
+	require.Contains(t, readFirstLine(refused), "outdated copy")
+	require.Error(t, refused.Wait())
+	for _, process := range []*gatewayProcess{f.startProcess(binary), running} {
+		require.NoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()))
+	}
+
+	first, second := f.copyDirectory(), f.copyDirectory()
+	var output string
+	for _, process := range []*gatewayProcess{spawnOnCopy(first.directory), spawnOnCopy(second.directory)} {
+		output += readFirstLine(process)
+		defer func() { _, _ = process.Process.Kill(), process.Wait() }() // One has exited, and the other is killed.
+	}
+	require.Equal(t, 1, strings.Count(output, "ready: "), output)
+	require.Contains(t, output, "outdated copy")
 }
 
 // pauseAtAdvance returns a catalog that runs pause before it first replaces the generation.
