@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
@@ -26,7 +28,9 @@ func TestDumpPrintsFilesAndReportsDamage(t *testing.T) {
 	require.NoError(t, err)
 	_, err = apply.New(engine)
 	require.NoError(t, err)
-	require.NoError(t, engine.Commit(storage.Batch{Writes: []storage.Write{{Key: []byte("bucket\x00key"), Value: []byte{0xab}}}}))
+	objectKey := []byte("bucket\x00key")
+	attachment := storage.Write{Key: keys.AppendAttachmentKey(nil, objectKey, []byte("intent")), Value: []byte{0xcd}}
+	require.NoError(t, engine.Commit(storage.Batch{Writes: []storage.Write{{Key: objectKey, Value: []byte{0xab}}, attachment}}))
 	require.NoError(t, engine.Flush(storage.Urgent))
 	require.NoError(t, engine.Close())
 	tables, err := filepath.Glob(filepath.Join(state, "*.table"))
@@ -41,6 +45,8 @@ func TestDumpPrintsFilesAndReportsDamage(t *testing.T) {
 	}
 	requireDump(filepath.Join(directory, member.IdentityFileName), 0, "store:7411")
 	requireDump(state, 0, `"bucket\x00key" ab`)
+	requireDump(state, 0, fmt.Sprintf("%q cd", attachment.Key))
+	requireDump(state, 0, "keyspace attachments: 1\n")
 	requireDump(lastTable, 0, `"bucket\x00key" ab`)
 	requireDump(filepath.Join(directory, "LOCK"), 2, "is not an IDENTITY file")
 	requireDump(directory, 1, "has no manifest")

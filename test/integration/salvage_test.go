@@ -69,11 +69,16 @@ func TestUnprovenWritesReplaceNothingThatAClientHasWrittenSinceTheRestore(t *tes
 	for _, key := range []string{"deleted", "deleted-by-client", "replaced", "replaced-by-client"} {
 		put(dialed, key, 1)
 	}
+	source.runClientCommand("attachments", "put", backupBucket+"/attached", "intent", "--location", "blob").requireSuccess(t)
 	source.runClientCommand("backup", "--to", url).requireSuccess(t)
 	remove(dialed, "deleted")
 	for _, key := range []string{"created", "created-by-client", "deleted-by-client", "replaced", "replaced-by-client"} {
 		put(dialed, key, 2)
 	}
+	// The object takes over the location of the backup's attachment, so it must not be imported beside that.
+	source.runClientCommand("put", backupBucket+"/attached", "--location", "blob",
+		"--attachment", `{"name":"intent","action":"ATTACHMENT_ACTION_DELETE"}`).requireSuccess(t)
+	source.runClientCommand("attachments", "put", backupBucket+"/only-attached", "intent").requireSuccess(t)
 	require.NoError(t, source.Kill("store-3"))
 	survivor := source.getNode("store-3").DataDirectory
 	manifests, err := filepath.Glob(filepath.Join(survivor, "data-*", "state", "TREE-*"))
@@ -87,7 +92,7 @@ func TestUnprovenWritesReplaceNothingThatAClientHasWrittenSinceTheRestore(t *tes
 	put(dialed, "created-by-client", 3)
 	put(dialed, "replaced-by-client", 3)
 	remove(dialed, "deleted-by-client")
-	require.Contains(t, target.runClientCommand("import-unproven", unprovenPath).requireSuccess(t), "wrote 3 keys")
+	require.Regexp(t, "wrote 3 keys; left 1 without .* 1 undecided", target.runClientCommand("import-unproven", unprovenPath).requireSuccess(t))
 	require.Contains(t, target.runClientCommand("import-unproven", unprovenPath).requireSuccess(t), "wrote 0 keys")
 	sizes := map[string]uint64{}
 	for item, err := range dialed.ListAll(newContext(t), client.ListRequest{Bucket: backupBucket}) {
@@ -95,5 +100,6 @@ func TestUnprovenWritesReplaceNothingThatAClientHasWrittenSinceTheRestore(t *tes
 		sizes[item.Object.Key] = item.Object.Size
 	}
 	require.Equal(t, map[string]uint64{"created": 2, "created-by-client": 3, "replaced": 2, "replaced-by-client": 3}, sizes)
+	require.Len(t, listAttachmentNames(t, dialed, client.ListAttachmentsRequest{}), 1, "only the backup has an attachment")
 	require.Empty(t, listAllGarbage(t, dialed, client.ListGarbageRequest{}))
 }
