@@ -56,8 +56,7 @@ func newWriteAttachmentsCommand(name, description string, action zephyrv1.Attach
 	rejectRepetition(command, "if-absent", "if-exists", "if-revision")
 	addAttachmentFlag(command, &request.Attachments)
 	identity := addIdentityFlags(command)
-	flags.StringVar(&request.Account, "account", "", accountHelp)
-	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -109,8 +108,7 @@ prints one object for all pages, which also has the values and locations.`,
 	flags.StringVar(&request.StartAfterName, "start-after-name", "", "start above this `NAME` of --key or --start-after")
 	getModifiedBefore := addTimeFlag(command, "modified-before", "list only what was written before this RFC 3339 `TIME`")
 	span := flags.String("span", "", spanHelp)
-	flags.StringVar(&request.Account, "account", "", accountHelp)
-	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if len(arguments) > 0 {

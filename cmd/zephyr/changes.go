@@ -40,7 +40,7 @@ prints one object for all pages, which also has the objects.`,
 	request := &zephyrv1.ListChangesRequest{}
 	span := command.Flags().String("span", "", spanHelp)
 	isAcknowledging := command.Flags().Bool("ack", false, "acknowledge each page after it is printed, which removes its changes for good")
-	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
+	addAccountFlag(command, &request.Account)
 	command.MarkFlagsMutuallyExclusive("ack", "json")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -91,7 +91,7 @@ func newAckChangesCommand() *cobra.Command {
 	}
 	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
 	request := &zephyrv1.AckChangesRequest{}
-	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
+	addAccountFlag(command, &request.Account)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		err := parseAcknowledgements(arguments, "REVISION", func(bucket, key string, revision uint64) {
@@ -126,7 +126,7 @@ stays valid when ranges split, merge or move.`,
 	span := flags.String("span", "", spanHelp)
 	flags.Uint64Var(&request.TargetBytes, "target-bytes", 0, "join adjacent ranges until a span has about this much data")
 	flags.BoolVar(&request.HasChanges, "has-changes", false, "leave out the ranges whose change queue is reported as empty")
-	flags.StringVar(&request.Account, "account", "", accountHelp)
+	addAccountFlag(command, &request.Account)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if len(arguments) > 0 {

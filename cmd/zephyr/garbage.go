@@ -38,7 +38,7 @@ prints one object for all pages.`,
 	flags := command.Flags()
 	minAge := flags.Duration("min-age", 0, "leave out the objects that were replaced more recently")
 	pages := addPageFlags(command)
-	flags.StringVar(&request.Account, "account", "", accountHelp)
+	addAccountFlag(command, &request.Account)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if request.MinAge = durationpb.New(*minAge); len(arguments) > 0 {
@@ -76,7 +76,7 @@ func newAckGarbageCommand() *cobra.Command {
 	}
 	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
 	request := &zephyrv1.AckGarbageRequest{}
-	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
+	addAccountFlag(command, &request.Account)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		err := parseAcknowledgements(arguments, "VERSION", func(bucket, key string, version uint64) {

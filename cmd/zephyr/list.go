@@ -30,8 +30,7 @@ continue with --page-token.`,
 	flags.StringVar(&request.Delimiter, "delimiter", "", "group keys that contain this text after the prefix")
 	flags.StringVar(&request.StartAfter, "start-after", "", "list only keys above this `KEY`")
 	flags.StringVar(&request.PageToken, "page-token", "", "continue at this next_page_token")
-	flags.StringVar(&request.Account, "account", "", accountHelp)
-	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 	flags.BoolVar(&request.SummaryOnly, "summary-only", false, "with --json, leave out each object's location and user metadata")
 	var maxItemCount int
 	flags.Var((*positiveCount)(&maxItemCount), "max-keys", "stop after this many objects and common prefixes (default: no limit)")

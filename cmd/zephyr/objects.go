@@ -19,8 +19,6 @@ import (
 const (
 	requestTimeout = 10 * time.Second
 
-	backgroundHelp      = "use only spare capacity"
-	accountHelp         = "unit of fair queueing (default: the bucket)"
 	attributesHelp      = "up to 256 bytes that a summary listing keeps"
 	returnPreviousHelp  = "also print the object as it was before"
 	enqueuePreviousHelp = "add the replaced object to the garbage queue"
@@ -31,8 +29,7 @@ func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get BUCKET/KEY", Short: "Print an object's metadata", Args: cobra.ExactArgs(1)}
 	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
 	request := &zephyrv1.GetRequest{}
-	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
-	command.Flags().BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -71,8 +68,7 @@ func newPutCommand() *cobra.Command {
 	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	addAttachmentFlag(command, &request.Attachments)
 	identity := addIdentityFlags(command)
-	flags.StringVar(&request.Account, "account", "", accountHelp)
-	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -110,8 +106,7 @@ func newDeleteCommand() *cobra.Command {
 	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	addAttachmentFlag(command, &request.Attachments)
 	identity := addIdentityFlags(command)
-	flags.StringVar(&request.Account, "account", "", accountHelp)
-	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -197,4 +192,13 @@ func addObjectRows(rows table, prefix string, object *zephyrv1.Object) {
 
 func formatModificationTime(object *zephyrv1.Object) string {
 	return object.ModifiedAt.AsTime().Format(time.RFC3339)
+}
+
+func addAccountFlag(command *cobra.Command, account *string) {
+	command.Flags().StringVar(account, "account", "", "unit of fair queueing (default: the bucket)")
+}
+
+func addAdmissionFlags(command *cobra.Command, account *string, isBackground *bool) {
+	addAccountFlag(command, account)
+	command.Flags().BoolVar(isBackground, "background", false, "use only spare capacity")
 }

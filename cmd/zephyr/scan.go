@@ -41,7 +41,7 @@ to the end, or to --max-entries. With --json it prints one object for all pages.
 	metadata := flags.StringArray("metadata", nil, "select objects with this user metadata, as `NAME=VALUE`; may be repeated")
 	span := flags.String("span", "", spanHelp)
 	flags.BoolVar(&request.SummaryOnly, "summary-only", false, "with --json, leave out each object's location and user metadata")
-	flags.StringVar(&request.Account, "account", "", accountHelp)
+	addAccountFlag(command, &request.Account)
 	command.MarkFlagsMutuallyExclusive("aggregate", "max-entries")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {

@@ -29,8 +29,7 @@ func newUpdateCommand() *cobra.Command {
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, "add the replaced location to the garbage queue")
 	flags.StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
-	flags.StringVar(&request.Account, "account", "", accountHelp)
-	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {

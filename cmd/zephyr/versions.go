@@ -23,8 +23,7 @@ func newGetVersionCommand() *cobra.Command {
 	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
 	request := &zephyrv1.GetVersionRequest{}
 	getSelector := addSelectorFlags(command, "print")
-	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
-	command.Flags().BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -63,8 +62,7 @@ func newDeleteVersionCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, "add the removed version to the garbage queue")
 	command.Flags().StringVar(&request.ChangeLabel, "change-label", "", changeLabelHelp)
 	identity := addIdentityFlags(command)
-	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
-	command.Flags().BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
@@ -103,8 +101,7 @@ and N for the null version. Paging is as for "zephyr list".`,
 	flags.StringVar(&request.StartAfter, "start-after", "", "list only keys above this `KEY`")
 	startAfterVersion := flags.Uint64("start-after-version", 0, "also list the versions of that key below this `VERSION`")
 	flags.StringVar(&request.PageToken, "page-token", "", "continue at this next_page_token")
-	flags.StringVar(&request.Account, "account", "", accountHelp)
-	flags.BoolVar(&request.IsBackground, "background", false, backgroundHelp)
+	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 	flags.BoolVar(&request.SummaryOnly, "summary-only", false, "with --json, leave out each version's location and user metadata")
 	var maxItemCount int
 	flags.Var((*positiveCount)(&maxItemCount), "max-keys", "stop after this many versions and common prefixes (default: no limit)")
