@@ -15,7 +15,7 @@ The closed range also settles the fencing. Each import entry is conditional on t
 Closed ranges do not merge, because the opening of one stream would otherwise open the keys of the next. They refuse backups, which would supersede the good one with an empty span.
 
 **A wrong guess** was that a stranded range in a controller's table has a replica. A source cell can keep the joint descriptor of a finished migration after its stores have
-deleted their copies. `restore` then asked for a `recover`, which found no survivor. That showed in 4 of 6 runs on real processes that lost a cell just after an import, and no test in the repository reproduces it.
+deleted their copies. `restore` then asked for a `recover`, which found no survivor. That showed in 4 of 6 runs on real processes that lost a cell just after an import. The stores had removed their replicas between two reports, so the controller never saw the last descriptor. `TestReplacementAsksForNoRecoveryOfAMigratedRangeWithoutAReplica` reproduces that.
 
 ## A cell that returns
 

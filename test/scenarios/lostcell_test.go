@@ -29,7 +29,7 @@ type lostCell struct {
 func newLostCell(t *testing.T, beforeLoss func(*lostCell)) *lostCell {
 	l := &lostCell{scenario: newScenario(t, simulation.Options{CellCount: 2, StoreCount: 4})}
 	l.splitRange(splitKey)
-	l.requireSuccess(l.startMigration(2))
+	l.requireSuccess(l.startMigration(rightKey, 2))
 	l.RunFor(5 * time.Second)
 	l.cache = l.GetNodes(2, simulation.RoleCache)[0]
 	l.putObject(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})
@@ -53,14 +53,31 @@ func newLostCell(t *testing.T, beforeLoss func(*lostCell)) *lostCell {
 	return l
 }
 
-func (l *lostCell) startMigration(cell uint32) *pendingCall {
+func (l *lostCell) startMigration(key string, cell uint32) *pendingCall {
 	placement := &wire.Reconfigure{Cell: cell}
 	for index := range 3 {
 		placement.Stores = append(placement.Stores, l.GetNodes(cell, simulation.RoleStore)[index].GetMember())
 		placement.Witnesses = append(placement.Witnesses, l.GetNodes(cell, simulation.RoleWitness)[index].GetMember())
 	}
 	placement.LeaderStoreId = placement.Stores[0].Id
-	return l.startReconfiguration(l.getRoute(rightKey), placement, waitTimeout)
+	return l.startReconfiguration(l.getRoute(key), placement, waitTimeout)
+}
+
+// holdLastMigrationStep returns once the range of rightKey has a joint configuration with the stores of cell.
+func (l *lostCell) holdLastMigrationStep(cell uint32) *interceptor {
+	rangeID, incoming := l.getRangeID(rightKey), l.GetNodes(cell, simulation.RoleStore)[0]
+	lastStep := l.holdRaftMessages(func(m raftMessage) bool {
+		return m.RangeId == rangeID && slices.ContainsFunc(m.Entries, func(entry *wire.RaftEntry) bool {
+			d := l.decodeCommand(entry).GetChange().GetRange()
+			return d.GetCell() == cell && routing.IsSettled(d)
+		})
+	})
+	l.startMigration(rightKey, cell)
+	l.pollUntil("the configuration is joint", func() bool {
+		state := l.inspectReplica(incoming, rangeID)
+		return state != nil && routing.IsVoter(routing.FindReplicaOnStore(state.Range, incoming.GetID()))
+	})
+	return lastStep
 }
 
 func (l *lostCell) callReplaceCell(controllerCell uint32) *wire.Message {
@@ -183,23 +200,48 @@ func TestReplacementStartsAboveARestoreThatOnlyTheLostCellKnew(t *testing.T) {
 }
 
 func TestReplacementNamesARangeThatWasLeavingTheLostCell(t *testing.T) {
-	l := newLostCell(t, func(l *lostCell) {
-		rangeID, incoming := l.getRangeID(rightKey), l.GetNodes(1, simulation.RoleStore)[0]
-		l.holdRaftMessages(func(m raftMessage) bool {
-			return m.RangeId == rangeID && slices.ContainsFunc(m.Entries, func(entry *wire.RaftEntry) bool {
-				d := l.decodeCommand(entry).GetChange().GetRange()
-				return d.GetCell() == 1 && routing.IsSettled(d)
-			})
-		})
-		l.startMigration(1)
-		l.pollUntil("the configuration is joint", func() bool {
-			state := l.inspectReplica(incoming, rangeID)
-			return state != nil && routing.IsVoter(routing.FindReplicaOnStore(state.Range, incoming.GetID()))
-		})
-	})
+	l := newLostCell(t, func(l *lostCell) { l.holdLastMigrationStep(1) })
 	require.Nil(t, l.callController(&wire.Control{Cell: 1, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: 2}}}).GetError())
 	l.pollUntil("the leases have run out", func() bool { return l.callReplaceCell(1).GetError().GetCode() != wire.Code_CODE_UNAVAILABLE })
 	require.Contains(t, l.callReplaceCell(1).GetError().GetMessage(), "zephyr recover")
 	l.recoverRange(rightKey)
 	l.pollUntil("cell 1 has no objection", func() bool { return l.callReplaceCell(1).GetError() == nil })
+}
+
+// A store that removes a replica between two reports never reports its last descriptor.
+func TestReplacementAsksForNoRecoveryOfAMigratedRangeWithoutAReplica(t *testing.T) {
+	l := newLostCell(t, func(l *lostCell) {
+		l.requireSuccess(l.startMigration(rightKey, 1))
+		l.RunFor(5 * time.Second)
+		rangeID, sources := l.getRangeID(rightKey), l.GetNodes(1, simulation.RoleStore)
+		lastStep := l.holdLastMigrationStep(2)
+		l.RunFor(time.Second)
+		l.holdMessages(func(packet *simloop.Packet) bool {
+			control := packet.Message.GetControl()
+			if !slices.ContainsFunc(sources, func(store *node) bool { return store.Address == packet.From }) {
+				return false
+			}
+			if report := control.GetHeartbeat().GetStore(); report != nil {
+				report.Replicas = slices.DeleteFunc(report.Replicas, func(route *wire.Route) bool { return route.Range.RangeId == rangeID })
+			}
+			return control.GetLookupRange() != nil
+		})
+		lastStep.stop()
+		l.pollUntil("cell 1 has no replica", func() bool {
+			return !slices.ContainsFunc(sources, func(store *node) bool { return l.inspectReplica(store, rangeID) != nil })
+		})
+	})
+	l.orderReplacement()
+	l.finishReplacement()
+}
+
+// The controller of cell 1 keeps the returned range's earlier descriptor for the keys that were split off.
+func TestReplacementAsksForNoRecoveryOfARangeThatHasReturnedAfterASplit(t *testing.T) {
+	l := newLostCell(t, func(l *lostCell) {
+		l.splitRange(rightKey)
+		l.requireSuccess(l.startMigration(splitKey, 1))
+		l.RunFor(5 * time.Second)
+	})
+	l.orderReplacement()
+	l.finishReplacement()
 }

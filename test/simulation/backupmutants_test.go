@@ -9,6 +9,8 @@ var backupMutants = []mutant{
 	{"export-without-read-index", scenariosPackage, replace("store", "!round.isConfirmed() || ", "")},
 	{"replaced-cell-serves", scenariosPackage, replace("control/controller", "s.cell.directory.GetCell(cell).GetReplacement() != nil", "false")},
 	{"booted-cell-asks-no-other", scenariosPackage, replace("control/controller", "!c.term.IsAfterBoot || ", "true || ")},
+	{"replacement-awaits-removed-replica", scenariosPackage, replace("control/controller", "d.Generation && c.ranges.isReported(d.RangeId) &&", "d.Generation &&")},
+	{"replacement-awaits-split-off-keys", scenariosPackage, replace("control/controller", "record.route.Range.Generation == d.Generation && c.ranges.isReported", "c.ranges.isReported")},
 	{"closed-range-takes-writes", scenariosPackage, replace("store", "d.RestoringCell != 0 || write.Arguments", "write.Arguments")},
 	{"export-of-frozen-range", scenariosPackage, replace("store/exporter", "d.FrozenFor != nil || ", "")},
 	{"export-of-stopped-replica", exporterPackage, replace("store/exporter", "if source.IsStopped() {", "if false {")},
