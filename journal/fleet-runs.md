@@ -194,3 +194,17 @@ Holding saves 5%, and was not kept. Further loops wake each other for fewer call
 ## Run 11: four cells with the changes for slow hosts
 
 **Question.** Do [the changes for slow hosts](slow-hosts.md) and the import from the caches' machines work on machines, before they cost a run at the full size? Does a generator with fewer loops lose less to its host? Do colocated caches, which no longer poll while the packet budget paces them, now cost what one unpinned loop does?
+
+Four cells had 80 million keys, 320 clients on 16 generators without weights, and 960,000 arrivals per second for 10 s. The import took 31 s at most. No run had a violation.
+
+| Layout | Generator's loops | Errors | Get p50 / p99, ms | Get p99 of the median generator; of the last | Server; generator µs per op |
+| --- | --- | --- | --- | --- | --- |
+| Separate; twice | 7 | 0.03%; 0.005% | 19 / 541; 16 / 352 | 50, 48; 999, 770 | 25; 33 to 35 |
+| Separate; twice | 4 | 0; 0 | 18 / 344; 17 / 252 | 58, 51; 1,311, 614 | 24 to 25; 29 |
+| Colocated | 7 | 0.0005% | 19 / 217 | 58; 483 | 36; 33 |
+
+Caches whose hosts took over half of their time got a tenth of their share, and their cells had no error. All errors, and the p99, were those of generators that lost 40 to 54%. With 16 senders the packet budget seldom paces a cache, so the colocated loops still polled.
+
+## Run 12: the full size again
+
+**Question.** That of run 10, whose run of 60 s was lost, now with those changes.

@@ -7,7 +7,7 @@ import (
 
 // A generator has its full capacity while its host takes at most toleratedSteal of its time, and minCapacityPercent from
 // about fatalSteal on, where the threads of a generator and its proxy no longer carry 60,000 calls per second on 8 CPUs.
-const toleratedSteal, fatalSteal, minCapacityPercent = 0.2, 0.6, 10
+const toleratedSteal, fatalSteal, minCapacityPercent = 0.15, 0.5, 10
 
 func getCapacityPercent(u *usage) int {
 	return min(100, max(minCapacityPercent, int(100*(fatalSteal-u.Steal/u.Cores)/(fatalSteal-toleratedSteal))))

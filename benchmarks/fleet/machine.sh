@@ -119,7 +119,9 @@ wait_until() {
 # agree_on_time NAME DELAY prints the Unix time DELAY seconds after generator 0 could first write to the cluster.
 agree_on_time() {
   local key=zephyr-fleet/$1
-  write_time() { "$ZEPHYR" put "$key" --size $((EPOCHSECONDS + $1)) "${connection[@]}" >/dev/null; }
+  write_time() { # A put that has timed out may have been applied, and read by others.
+    "$ZEPHYR" put "$key" --size $((EPOCHSECONDS + $1)) --if-absent "${connection[@]}" >/dev/null || "$ZEPHYR" get "$key" "${connection[@]}" >/dev/null
+  }
   ((generator_index != 0)) || wait_until write_time "$2"
   wait_until "$ZEPHYR" get "$key" --json "${connection[@]}" | sed -nE 's/.*"size": *"?([0-9]+).*/\1/p'
 }
