@@ -208,3 +208,9 @@ Caches whose hosts took over half of their time got a tenth of their share, and 
 ## Run 12: the full size again
 
 **Question.** That of run 10, whose run of 60 s was lost, now with those changes.
+
+[The time budget](fleet-time-budget.md#second-run) has the results.
+
+## Run 13: 500 machines of one core again
+
+**Question.** Now that a client is served after one handshake, does the cold start of run 7 have no errors, and does a paused zone cost none after 2 s? Generator 0 no longer reads the metrics of all nodes, which took its core in that run.

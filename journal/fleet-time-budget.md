@@ -38,3 +38,5 @@
 | Slowest 1% of writes | 170 | 605 | 54 | 371 |
 
 It is the tail. One cell of 25 had over 90% of the refusals for stores, and [placement sent it more load](slow-hosts.md). With the hot prefix, its caches had a p99 of 1 s, and the median cache 77 ms. The other slow calls waited for the send interval of caches on busy hosts.
+
+## Second run

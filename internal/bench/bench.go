@@ -251,8 +251,9 @@ func (b *benchmark) prepareChecker(ctx context.Context) error {
 		OnViolation: func(description string) { fmt.Fprintf(b.Progress, "VIOLATION %s\n", description) },
 	})
 	if !b.StartAt.IsZero() {
-		if startDelay := time.Since(b.StartAt); startDelay > 0 {
-			return fmt.Errorf("the generator was ready %v after the start time", startDelay.Round(time.Millisecond))
+		// A late generator catches up in the warm-up. The others' marker can make it check less, as after an earlier run.
+		if startDelay := time.Since(b.StartAt); startDelay > b.Workload.Warmup.ToDuration()/2 {
+			return fmt.Errorf("the generator was ready %v after the start time, which is over half of the warm-up", startDelay.Round(time.Millisecond))
 		}
 		if err := driver.SleepUntil(ctx, b.StartAt.Add(-markerLeadTime/2)); err != nil {
 			return err

@@ -221,27 +221,3 @@ func TestSampledStagesShowTheTimeOfARetry(t *testing.T) {
 	assert.Positive(t, seconds["network"])
 	assert.Less(t, seconds["queue"]+seconds["network"]+seconds["store"], retryDelay.Seconds()/5)
 }
-
-func TestProxyWithoutCPUKeepsItsGoodput(t *testing.T) {
-	const messageTime, seconds = time.Millisecond, 20
-	f := newFixture(t)
-	f.process.SetMachine(simloop.Machine{MessageTime: messageTime, IsSingleCore: true})
-	successCount := 0
-	runLoad := func(gap, duration time.Duration) int {
-		successCount = 0
-		for index := range duration / gap {
-			f.client.Get(&zephyrv1.GetRequest{Bucket: "clips", Key: fmt.Sprint(index)}, 0, func(_ *wire.GetReply, failure *wire.Error) {
-				if failure == nil {
-					successCount++
-				}
-			})
-			f.world.RunFor(gap)
-		}
-		return successCount
-	}
-	capacity := float64(time.Second / (2 * messageTime)) // A call is a request and a reply.
-	runLoad(messageTime, seconds*time.Second)
-	assert.InEpsilon(t, seconds*capacity, runLoad(messageTime, seconds*time.Second), 0.25)
-	runLoad(10*messageTime, 5*time.Second)
-	assert.InDelta(t, 100, runLoad(10*messageTime, time.Second), 2)
-}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +20,20 @@ func TestCellOnBusyHostsGivesLoadAwayInsteadOfTakingIt(t *testing.T) {
 	runFleetUntilStable(t, cells, 20)
 	require.Zero(t, cells[0].actionCounts[MigrateIn])
 	require.Positive(t, cells[1].actionCounts[MigrateIn])
+}
+
+func TestCellWithASlowStoreTakesNoLoad(t *testing.T) {
+	for _, isUnfit := range []bool{false, true} {
+		cells := []*modelCell{newModelCell(1, 3, 3), newModelCell(2, 3, 3)}
+		for range 8 {
+			cells[0].addRange(Load{Writes: 25_000, SizeBytes: mebibyte}, 1, 2, 3)
+		}
+		cells[1].addRange(Load{SizeBytes: 8 * mebibyte}, 1, 2, 3)
+		cells[1].Stores[2].IsUnfitToLead = isUnfit
+		for range 10 {
+			runFleetRound(t, cells)
+		}
+		hasLoad := slices.ContainsFunc(cells[1].Ranges, func(r *Range) bool { return r.Writes > 0 })
+		require.Equal(t, !isUnfit, hasLoad, "IsUnfitToLead is %t", isUnfit)
+	}
 }

@@ -74,6 +74,7 @@ type backgroundThreads struct {
 	niceness     int
 	loopThreads  []*pinnedThread
 	reservations []*reservation
+	steal        cpuset.StealMeter
 }
 
 func (b *backgroundThreads) listLoopThreadIDs() (ids []int) {
@@ -112,6 +113,7 @@ const (
 	// below releaseUtilization. So polling uses less CPU than 2.4 times the loop's own work, and none when idle.
 	reserveUtilization, releaseUtilization = 0.5, 0.3
 	utilizationWindow                      = 200 * time.Millisecond
+	maxPollingStealPercent                 = 12
 )
 
 // reservation is a loop's claim to its CPUs. Only that loop changes it.
@@ -120,6 +122,7 @@ type reservation struct {
 	isHeld atomic.Bool
 	// busyTime is that of the iterations since windowStart.
 	windowStart, busyTime time.Duration
+	isHostBusy            bool
 }
 
 // isActive accepts nil.
@@ -144,8 +147,12 @@ func (l *Loop) updateReservation() {
 	}
 	end := time.Since(clockOrigin)
 	start := l.now
+	if end-r.windowStart >= utilizationWindow {
+		r.isHostBusy = l.thread.others.steal.GetPercent() >= maxPollingStealPercent
+	}
 	// While the packet budget paces the intake, packets wait for milliseconds and need the CPU that polling would take.
-	if l.intake.FixedInterval > l.intake.Stage.MaxInterval {
+	// A busy host would take that time from the machine's other threads.
+	if r.isHostBusy || l.intake.FixedInterval > l.intake.Stage.MaxInterval {
 		start = end
 	}
 	if r.recordIteration(start, end) {
