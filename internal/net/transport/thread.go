@@ -113,7 +113,10 @@ const (
 	// below releaseUtilization. So polling uses less CPU than 2.4 times the loop's own work, and none when idle.
 	reserveUtilization, releaseUtilization = 0.5, 0.3
 	utilizationWindow                      = 200 * time.Millisecond
-	maxPollingStealPercent                 = 12
+	// Where CPU is scarce, packets and other threads need the time that polling would take. Only a loop that has little
+	// time left to poll reserves its CPUs then.
+	scarceReserveUtilization, scarceReleaseUtilization = 0.85, 0.7
+	scarceStealPercent                                 = 12
 )
 
 // reservation is a loop's claim to its CPUs. Only that loop changes it.
@@ -122,7 +125,8 @@ type reservation struct {
 	isHeld atomic.Bool
 	// busyTime is that of the iterations since windowStart.
 	windowStart, busyTime time.Duration
-	isHostBusy            bool
+	// isCPUScarce is set if the packet budget paces the intake, or the host takes scarceStealPercent.
+	isCPUScarce bool
 }
 
 // isActive accepts nil.
@@ -136,7 +140,11 @@ func (r *reservation) recordIteration(start, end time.Duration) (hasChanged bool
 	}
 	utilization, wasHeld := float64(r.busyTime)/float64(end-r.windowStart), r.isHeld.Load()
 	r.windowStart, r.busyTime = end, 0
-	r.isHeld.Store(utilization >= reserveUtilization || wasHeld && utilization >= releaseUtilization)
+	reserveAt, releaseAt := reserveUtilization, releaseUtilization
+	if r.isCPUScarce {
+		reserveAt, releaseAt = scarceReserveUtilization, scarceReleaseUtilization
+	}
+	r.isHeld.Store(utilization >= reserveAt || wasHeld && utilization >= releaseAt)
 	return r.isHeld.Load() != wasHeld
 }
 
@@ -146,16 +154,11 @@ func (l *Loop) updateReservation() {
 		return
 	}
 	end := time.Since(clockOrigin)
-	start := l.now
 	if end-r.windowStart >= utilizationWindow {
-		r.isHostBusy = l.thread.others.steal.GetPercent() >= maxPollingStealPercent
+		isPaced := l.intake.FixedInterval > l.intake.Stage.MaxInterval
+		r.isCPUScarce = isPaced || l.thread.others.steal.GetPercent() >= scarceStealPercent
 	}
-	// While the packet budget paces the intake, packets wait for milliseconds and need the CPU that polling would take.
-	// A busy host would take that time from the machine's other threads.
-	if r.isHostBusy || l.intake.FixedInterval > l.intake.Stage.MaxInterval {
-		start = end
-	}
-	if r.recordIteration(start, end) {
+	if r.recordIteration(l.now, end) {
 		l.updateBackgroundAffinity()
 	}
 }

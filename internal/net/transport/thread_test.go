@@ -51,9 +51,13 @@ func TestLoopsArePinnedAndPrioritized(t *testing.T) {
 func TestReservationFollowsTheUtilization(t *testing.T) {
 	r, now := &reservation{}, time.Duration(0)
 	for _, step := range []struct {
-		utilization float64
-		isExpected  bool
-	}{{0.4, false}, {0.6, true}, {0.4, true}, {0.2, false}, {0.4, false}} {
+		utilization          float64
+		isScarce, isExpected bool
+	}{
+		{0.4, false, false}, {0.6, false, true}, {0.4, false, true}, {0.2, false, false}, {0.4, false, false},
+		{0.8, true, false}, {0.9, true, true}, {0.8, true, true}, {0.6, true, false},
+	} {
+		r.isCPUScarce = step.isScarce
 		wasActive := r.isActive()
 		now += utilizationWindow
 		hasChanged := r.recordIteration(now-time.Duration(step.utilization*float64(utilizationWindow)), now)
