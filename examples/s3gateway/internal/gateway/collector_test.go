@@ -272,6 +272,25 @@ func TestInvalidEntryDoesNotStopCollector(t *testing.T) {
 	require.NoError(t, zephyr.AckGarbage(ctx, client.AckGarbageRequest{Entries: invalid.Entries}))
 }
 
+func TestIntentThatCannotBeDeletedDoesNotStopCollector(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	gateway := f.startGateway(interceptedMetadata{beforeCall: func(request any) error {
+		_, isPut := request.(client.PutRequest)
+		return map[bool]error{true: client.ErrUnavailable}[isPut]
+	}})
+	for _, key := range []string{"failing", "later"} {
+		require.Equal(t, unknownOutcome, getErrorCode(gateway.PutObject(ctx, f.newPutInput(key, "body"))))
+	}
+	collector := f.openCatalog(interceptedMetadata{beforeCall: func(request any) error {
+		write, _ := request.(client.WriteAttachmentsRequest)
+		return map[bool]error{true: client.ErrUnavailable}[write.Key == "failing"]
+	}})
+	require.ErrorIs(t, collector.ExpireAttachments(ctx, time.Now().Add(catalog.IntentLifetime+time.Minute)), client.ErrUnavailable)
+	require.Len(t, f.listBlobs(), 1)
+	f.collectAfterCrash()
+	require.Empty(t, f.listFiles())
+}
+
 // skewedMetadata lists garbage as a cluster whose clocks have jumped far ahead.
 type skewedMetadata struct{ *client.Client }
 
