@@ -66,7 +66,15 @@ One job per iteration first had no escape. With 4,000 ranges an iteration took i
 | Short rounds for the ranges beside a flood | See below. |
 | Stores in fixed groups of three | Six stores would then cost what three do, but a rebuild could use only two. |
 
-[The performance page](../docs/performance.md#other-layouts) has the results.
+[The performance page](../docs/performance.md#other-layouts) has the results. The runs that they replace had 20 million keys, except the third:
+
+| Flags | Arrivals/s | Steal | Get p50 / p99, ms | Write p99, ms | LIST p99, ms | Server µs per op |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--caches 2` | 456,000 | 4.4% | 2.8 / 16 | 32 | 26 | 21.6 |
+| `--stores 6` | 390,000 | 1.4% | 2.7 / 7.9 | 38 | 23 | 26.3 |
+| `--ranges 500` | 420,000 | 0.7% | 2.8 / 7.7 | 48 | 28 | 24.7 |
+
+Beside a flood on three stores, the others' get and write p99 were 7.5 and 28 ms with random keys, and 12 and 24 with ascending ones. With 4,000 ranges, 86,000 changes per second arrived with a lag p99 of 13.8 s.
 
 ## What stands in the way
 
@@ -78,3 +86,5 @@ One job per iteration first had no escape. With 4,000 ranges an iteration took i
   the cache's writer, the proposer and the log. Those cost what they did before the flood, an estimated third of a CPU per store, and the flood leaves no more than that.
 - **Six stores beside a flood.** A store then has one CPU for its loop, its workers and a witness, and needs nearly all of it for 100,000 writes per second. Until the parts have spread it is offered twice that.
 - **Six stores.** A round has 2.5 times the peers on twice the stores, and a client needs several caches. Sending took 1.3 µs per operation of the stores' loops and 5.0 of the caches'.
+- **One store on 16 cores** is not shown. The generator needs more CPU per operation than the servers, so a machine of 32 cores cannot load such a process. At 50,000 operations per core, each store would apply 390,000 writes
+  per second. In the floods a write took about 1.6 µs of a store's loop without its apply, and 1.3 µs under the engine's lock. Both are serial, and would be 50 to 65% busy. The most that a store has applied is 300,000 per second, on two CPUs.
