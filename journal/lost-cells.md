@@ -27,7 +27,7 @@ The controller of a replaced cell also stops its cleaner. It would otherwise del
 
 ## What stands in the way
 
-- A lost cell that boots without reaching any other cell, or resumes from suspension, serves its old data to the clients that reach it.
+- A lost cell that boots without reaching any other cell, or resumes from suspension, serves its old data to the clients that reach it, [until it reaches the root](bugs/replaced-cell-forgets-its-replacement.md).
 - If the target cell is rebuilt between the root's decision and the creation of the ranges, it creates none, because it cannot know which exist.
 - If the only copy of a new range is lost before its followers have their snapshots, `recover` finds no survivor.
 - A range whose outgoing replicas are left in another cell must be recovered from those, although the backup may be newer. The command refuses to choose.

@@ -17,6 +17,12 @@ import (
 // identity is reset, so opening it again joins the cluster as a new store.
 var ErrRetired = errors.New("the store's ID is retired")
 
+// ErrCellReplaced means that other cells have taken over the keys of the store's cell. Its data stays as it is.
+var ErrCellReplaced = errors.New("the store would serve outdated data")
+
+// replacedCellExitDelay keeps the controller running until it has committed the replacement, and every store has heard of it.
+const replacedCellExitDelay = 2 * time.Second
+
 // drainStallTicks ends a drain in which no transfer completes. A transfer waits for a commit, which may need a witness
 // that has stopped with this store's machine, and returns only with it.
 const drainStallTicks = int(time.Second / tickInterval)
@@ -95,6 +101,14 @@ func (s *Store) fail(err error) {
 	if !s.workers.IsHalted() {
 		s.halt()
 		s.config.OnFatal(err)
+	}
+}
+
+// handleCellReplaced ends a store that may be serving. After a restart, its replicas wait for the controller and form no quorum.
+func (s *Store) handleCellReplaced(failure *wire.Error) {
+	if s.controllers.hasHeardController {
+		err := fmt.Errorf("%w: %s", ErrCellReplaced, failure.Message)
+		s.loop.After(replacedCellExitDelay, func() { s.fail(err) })
 	}
 }
 

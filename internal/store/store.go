@@ -116,7 +116,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.link = member.NewLink(s.loop, member.LinkConfig{
 		Node: s.config.Node, Identity: s.config.Identity, JoinAddresses: s.config.JoinAddresses, ClusterID: s.config.ClusterID, Logger: s.logger,
 		FillHeartbeat: s.fillHeartbeat,
-		OnResponse:    s.handleControllerResponse,
+		OnResponse:    s.handleControllerResponse, OnCellReplaced: s.handleCellReplaced,
 	})
 	s.reporter = newReporter(s.resources, s.link)
 

@@ -7,6 +7,9 @@ writes since the backup. If not, it served old objects and acknowledged writes, 
 
 **Fix.** The record of a replaced cell has the highest version of its epoch. A higher epoch would make the root refuse the cell's reports, from which a cell that has booted in isolation learns of it.
 
+That exposed a second case. A cell that had booted in isolation or resumed from suspension kept serving after it had learned of its replacement, because only its controller fell silent.
+The first fault had hidden that, by deleting the replicas. The controller's refusal now makes each store exit that a controller has answered since its start.
+
 **Found by** an independent model-run test on real processes. It passes with one boot.
 
-**Test.** `TestReplacedCellServesNothingAfterFurtherBoots`.
+**Tests.** `TestReplacedCellServesNothingAfterFurtherBoots`, `TestReplacedCellThatHasBootedAloneStopsServingOnceItReachesTheRoot`.

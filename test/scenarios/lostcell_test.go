@@ -168,6 +168,27 @@ func TestReplacedCellServesNothingAfterFurtherBoots(t *testing.T) {
 	}
 }
 
+func TestReplacedCellThatHasBootedAloneStopsServingOnceItReachesTheRoot(t *testing.T) {
+	l := newLostCell(t, nil)
+	l.orderReplacement()
+	l.finishReplacement()
+	isolation := l.holdMessages(func(packet *simloop.Packet) bool {
+		control := packet.Message.GetControl()
+		return control.GetCellReport().GetCell().GetId() == 2 || control.GetListCells() != nil
+	})
+	isServing := func() bool {
+		return l.waitForReply(l.startCall(l.cache, newGetOfRightKey(), time.Second)).GetError() == nil
+	}
+	l.StartAll()
+	l.pollUntil("the cell serves its old data", isServing)
+	isolation.release()
+	l.RunFor(20 * time.Second)
+	for range 10 {
+		require.False(t, isServing())
+		l.RunFor(3 * time.Second)
+	}
+}
+
 func TestReplacementOutlastsTheStoreThatWasToCreateTheRange(t *testing.T) {
 	l := newLostCell(t, nil)
 	var creator *node

@@ -235,11 +235,12 @@ func (n *Node) startStore() error {
 // handleFatalError restarts a store whose ID is retired. No injected fault justifies another error.
 func (n *Node) handleFatalError(process *simloop.Process, err error) {
 	n.logger.Info("simulation: fatal error", "error", err)
-	if !errors.Is(err, store.ErrRetired) {
+	if errors.Is(err, store.ErrRetired) {
+		n.cluster.losses.checkRetirement(n, process.GetIdentity().NodeID, err)
+	} else if !errors.Is(err, store.ErrCellReplaced) {
 		n.cluster.Failf("%s failed: %w", n.Name, err)
 		return
 	}
-	n.cluster.losses.checkRetirement(n, process.GetIdentity().NodeID, err)
 	n.cluster.After(0, func() {
 		if !process.IsCrashed() {
 			n.Kill()

@@ -21,7 +21,7 @@ import (
 //  4. "zephyr restore" loads and opens the ranges.
 //
 // If the lost cell boots again, its controller asks the other cells first, and then answers no node. So its stores
-// form no quorum, its witnesses get no lease, and its disks stay as they are.
+// form no quorum, its witnesses get no lease, and its disks stay as they are. Stores that were serving before it knew exit.
 
 const (
 	// replacementGenerationGap allows for 256 recoveries of which the directory knows nothing.
@@ -105,7 +105,9 @@ func newReplacementSet(c *cellController) *replacementSet {
 func (s *replacementSet) checkOwnCell() *wire.Message {
 	switch cell := s.cell.term.Cell; {
 	case s.cell.directory.GetCell(cell).GetReplacement() != nil:
-		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, `cell %d was declared lost, and "zephyr restore" has given its keys to other cells; stop its nodes`, cell)
+		failure := rpc.NewError(wire.Code_CODE_UNAVAILABLE, `cell %d was declared lost, and "zephyr restore" has given its keys to other cells; stop its nodes`, cell)
+		failure.GetError().IsCellReplaced = true
+		return failure
 	case s.pendingAnswerCount > 0:
 		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the controller of cell %d is starting", cell)
 	}

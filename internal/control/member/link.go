@@ -50,6 +50,8 @@ type LinkConfig struct {
 	// as read before the heartbeat was sent. If is_retired is set, it must reset the identity,
 	// or have more to report.
 	OnResponse func(response *wire.HeartbeatResponse, sentSinceBoot time.Duration, sentWallTime time.Time)
+	// OnCellReplaced, unless it is nil, receives each refusal with is_cell_replaced.
+	OnCellReplaced func(failure *wire.Error)
 	// OnClusterFound receives the cluster of a cache, once, before any routing update.
 	OnClusterFound func(clusterID uint64)
 	// OnRoutingUpdate receives the updates that the controller pushes to a cache.
@@ -290,6 +292,9 @@ func (l *Link) finishHeartbeat(interval time.Duration) {
 }
 
 func (l *Link) handleFailure(failure *wire.Error) {
+	if failure.GetIsCellReplaced() && l.config.OnCellReplaced != nil {
+		l.config.OnCellReplaced(failure)
+	}
 	now := l.loop.Now()
 	if l.search == nil {
 		l.search = &search{startedAt: now, queue: l.getSeeds(), tried: []string{l.address}}

@@ -209,8 +209,10 @@ type Error struct {
 	NeedsLaterVersion bool `protobuf:"varint,9,opt,name=needs_later_version,json=needsLaterVersion,proto3" json:"needs_later_version,omitempty"`
 	// In a witness's redirect: the controller has answered the witness's last heartbeat.
 	ReachesController bool `protobuf:"varint,20,opt,name=reaches_controller,json=reachesController,proto3" json:"reaches_controller,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From the controller of a cell whose keys other cells have taken over. Requires cluster version 5.
+	IsCellReplaced bool `protobuf:"varint,180,opt,name=is_cell_replaced,json=isCellReplaced,proto3" json:"is_cell_replaced,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -306,11 +308,18 @@ func (x *Error) GetReachesController() bool {
 	return false
 }
 
+func (x *Error) GetIsCellReplaced() bool {
+	if x != nil {
+		return x.IsCellReplaced
+	}
+	return false
+}
+
 var File_zephyr_wire_v1_error_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/error.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"\xa6\x03\n" +
+	"\x1azephyr/wire/v1/error.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"\xd1\x03\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.zephyr.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x128\n" +
@@ -320,7 +329,8 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x12is_cache_saturated\x18\x06 \x01(\bR\x10isCacheSaturated\x12.\n" +
 	"\x06reason\x18\b \x01(\x0e2\x16.zephyr.wire.v1.ReasonR\x06reason\x12.\n" +
 	"\x13needs_later_version\x18\t \x01(\bR\x11needsLaterVersion\x12-\n" +
-	"\x12reaches_controller\x18\x14 \x01(\bR\x11reachesControllerJ\x04\b\a\x10\b*\x9e\x02\n" +
+	"\x12reaches_controller\x18\x14 \x01(\bR\x11reachesController\x12)\n" +
+	"\x10is_cell_replaced\x18\xb4\x01 \x01(\bR\x0eisCellReplacedJ\x04\b\a\x10\b*\x9e\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x1c\n" +
