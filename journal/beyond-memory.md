@@ -135,3 +135,84 @@ A store of 16 cores at 50,000 operations per second each would apply 384,000 wri
 | The flusher | 19% | 26% |
 
 A write then took 18.8 µs on all nodes together, without polling: 5.1 to apply it three times, 3.2 for flushes and merges, 5.3 in the cache, 1.1 in the witnesses and 4.1 for Raft, its messages and the log.
+
+## Where the time goes
+One run of 25 s at 120,000 arrivals/s, on an EPYC guest of family 25 with 0.1% steal, with [the same tracing and profile](time-budget.md#method) as in memory. It had the first two changes against backlogs, and the first four against garbage, which follow below.
+
+```sh
+zephyr bench --local --workload workloads/main.json --import --skip-read-back \
+  --server-cpus 0-5 --server-memory 1400MiB --rate 120000 --ramp-up 5s --warmup 15s --duration 25s
+```
+
+### Limits
+| Resource | Need per operation | Limit | Arrivals/s at 100% |
+| --- | --- | --- | --- |
+| The virtual disk | 0.52 reads, of which about 0.45 are for gets | 110,000 to 133,000 reads/s | 210,000 to 255,000 |
+| Three cache loops | 19.4 µs, of which packets take 7.2 and the submission of reads 2.8 | 3 CPUs | 155,000 |
+| Stores, workers and witnesses | 13.5 µs | 3 CPUs | 220,000 |
+
+So the cache loops are the limit. They are 78% busy at 120,000, which is about the most that the latency limits allow, and 150,000 would need 97%. Each of the 256 clients sends a cache a request every 6 ms, so almost no packet has two.
+The disk's interrupts ran on a CPU outside the six, and are not counted.
+
+A process has 410 MiB. About 78 hold cache entries, 41 to 53 pages, 6 to 9 indexes and filters, 19 memtables and 9 the deduplication index. The binary takes 45, the rest of the live heap about 45, and garbage up to 85.
+Its peak is 355 to 376. Memory cannot remove most reads: the gets of `cold` and of missing keys are 0.16 per operation, and `web` reads 7 million keys with a flat tail. Twice the entries would save an estimated tenth of the reads, or 0.6 µs.
+
+| µs per operation | Computing | Sending and receiving | Disk | Waking and sleeping | Sum | Without work |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cache loops | 9.1 | 7.2 | 2.8 | 0.3 | 19.4 | 5.1, polling |
+| Store loops | 3.3 | 1.65 | 0 | 0.8 | 5.7 | |
+| Workers | 3.0 | 0.3 | 1.0 | 0.8 | 5.1 | |
+| Witnesses | 1.2 | 0.8 | 0 | 0.6 | 2.6 | |
+| The three CPUs of the last three rows | | | | | 13.5 | 10.8, idle |
+
+### Requests
+Each cell is the mean in µs of the typical requests, and then of those at the p99.
+
+| Stage | Get, hit | Get, miss | Write | LIST |
+| --- | --- | --- | --- | --- |
+| The generator and the client | 89 / 625 | 92 / 727 | 104 / 609 | 106 / 239 |
+| In the socket, until the cache's iteration starts | 637 / 798 | 706 / 803 | 655 / 687 | 635 / 1,001 |
+| In that iteration, until the check or the write leaves | 258 / 611 | 254 / 648 | 2,402 / 3,704 | 267 / 390 |
+| The witnesses' check | 401 / 978 | 395 / 902 | | 405 / 705 |
+| The disk after the check, the commit, or the scan | 0 / 1 | 430 / 1,434 | 3,998 / 8,257 | 1,346 / 3,917 |
+| The reply waits, and returns | 257 / 1,131 | 263 / 1,179 | 2,892 / 3,971 | 704 / 2,745 |
+| **p50 / p99, ms** | **1.6 / 4.1** | **2.1 / 5.4** | **10.1 / 17.2** | **3.5 / 8.7** |
+
+1.0% of the gets took over 5 ms, and **two thirds of those were near a garbage collection.** A store collected every 10 s, for 20 to 30 ms. A runtime trace shows why that hurts a loop with a CPU of its own: a mark worker
+suspends it to scan its stack, loses the shared CPU, and resumes it 6 ms later. A loop that is 78% busy then needs 20 ms to catch up.
+
+## Backlogs that did not end
+At 150,000 arrivals/s on the family 26, a stall of the disk left the cluster at 95,000 operations per second for good. Each request of a backlog cost more than one without:
+
+| Cause | Share in that state | Change |
+| --- | --- | --- |
+| A loop had 128 reads in flight, and gave the rest to workers | 7.5% of the shared CPU | They wait in the loop's queue, which takes no lock and allocates nothing. |
+| Lookups and scans shared an admission queue, so each free slot cost a pass over all waiting flows | About a tenth of a loop | One queue for each. |
+| The pools of operations and flows overflowed at each sweep, and the heap was at its limit | A collection every 0.15 s | A pool keeps as many items as are in use. |
+
+After the first two, three stores were paused together for 0.2 s at 130,000 arrivals/s, once with each build. The old one served 91,000 to 123,000 per second for the remaining 10 s, and failed 207,000 gets. The new one had caught up after 3 s, and failed one.
+
+**That was not enough on the slower family 25.** A run of 300 s at 120,000 fell behind in its warm-up, with 3.2% steal, and served 76,000 per second to the end. A store collected over 2,200 times, with 100 MB live and a goal of 116.
+The third change followed. With builds that were slowed by `-gcflags=-N`, at 150,000 arrivals/s on the family 26, it took the goodput from 115,000 to 121,000, and the collections since the preload began from 68 to 46, in one run each.
+
+| Tried | Result |
+| --- | --- |
+| `--cache-max-in-flight` of 4,096 or 1,024 | At 190,000 offered, 100,000 and 130,000 served instead of 95,000. With the slowed build, which had the third change, 113,000 and 90,000 instead of 121,000. The fair queue then prefers the accounts that miss, and the disk saturates at 0.7 to 0.8 reads per operation. A low limit would also hold gets behind the writes of an election. Not changed. |
+| One cache for each client, so that replies share packets | The hit rate fell from 35% to 21%, the reads rose to 0.64, and the loops were no less busy. |
+| Caching a page only at its second miss | 0.518 reads instead of 0.520, and at most 0.2 µs less. It would double the reads of a client that walks a directory. Not kept. |
+| `GODEBUG=gcstoptheworld=1` | Each pause took over 18 ms, and the run collapsed. The marking is real work, of 17 to 27 ms on a busy host. |
+
+## Less garbage
+A store allocated 10 MB/s at 120,000 arrivals/s, and collected every 7 s. Shares are those of a heap profile. The changes were not timed apart.
+
+| Source | Share | Change |
+| --- | --- | --- |
+| Buffers of Raft batches | 17% | A heartbeat is copied, because its peer kept the recycled buffer of the largest batch with it. A connection takes a pooled buffer from 2 KiB on. |
+| The names of busy accounts, which a loop also sorted each second | 9% | Their tables are reused, and the busiest are selected. |
+| Buffers of LIST pages | 9%, then 1% | A small cache keeps four times as many. |
+| Compressors for the status that the benchmark polls | 7% | Admin replies below 64 KiB are not compressed. |
+| The overwrite sampler, and scratch memory in `sync.Pool` | 9% | Package `scratch` keeps four objects for all processors. |
+
+With the first four, a store collected every 10 s. The rest is flat, and no source exceeds 4%.
+
+A scan also reads the first pages of all runs with one submission now. That was not timed apart: disk reads were 3.3% of the shared CPUs before, and 2.6% after, in profiles of different runs.

@@ -51,3 +51,15 @@ fill most of the cache. The cause was that the cache got only what the memtables
 
 Now a store does not borrow the last 5 MiB of the cache, which is about that sixteenth in a store of 256 MiB. Smaller stores do not promise to stay within `--memory`, and
 these grew from 71 to 76 MB. Here the cache kept 2.1 MB, a 500th of the data. The original test would have an 800th, and was not repeated at its full size.
+
+## One large read instead of two small ones
+Larger pages have a smaller index, so a get could take one read even at 1,100 times the memory. The format allows them. `BenchmarkGet` of package `table` compared them with a cache of that share, twice each on a shared EPYC, without a delta:
+
+| Page | Reads per get | Bytes read per get | CPU per get in batches of 16, µs | Alone, µs |
+| --- | --- | --- | --- | --- |
+| **4 KiB** | 1.58 | 6.5 KB | 15.7, 15.5 | 65, 69 |
+| 16 KiB | 1.10 | 17 KB | 14.5, 17.3 | 42, 58 |
+| 32 KiB | 1.00 | 33 KB | 15.5, 18.0 | 45, 64 |
+
+A loaded store batches its reads, so it would gain no CPU, and read five times the bytes. Imports and copies pass their pages on, so those would have to be rewritten too. **Not built:** it would only improve the count.
+A sparse index in memory over the present pages would read the same bytes. So the limit stays two reads, from about 500 times the memory on.

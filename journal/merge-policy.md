@@ -112,3 +112,53 @@ They had the first version of the policy and of the page encoding, and did not c
 
 So the CPU was equal, not lower. In a profile with 5 million keys, one store spent 0.17 cores on gets, 0.13 on the engine's part of listings, 0.10 on commits,
 0.06 on flushes and 0.04 on merges. Whether the pacing keeps a p99 of 5 ms could not be seen on that host.
+
+## Disk under sustained writes
+The benchmark reported 153 to 164 bytes per key after long runs, against 117 after an import. **Wrong guess: the delta.** With `--skip-read-back` it divided by the preloaded keys, and a run of 300 s adds a quarter to them. It now counts them from the checker's state.
+
+| Run | Bytes per live key and replica |
+| --- | --- |
+| In memory, 540,000 arrivals/s for 62 s, twice | 127, 127; 129 with the earlier pacing |
+| Beyond memory, 120,000 arrivals/s for 165 s | 121 |
+
+By estimate, the deduplication records of the last 35 s are 6 bytes of the first row. The rest above 117 is the debt. Its price, in `BenchmarkMainJob` with 3 million keys, 5 million writes and memtables of 40 MB, one run each:
+
+| Debt limit | Into the base | Within the delta | Flush and merge, µs per write | Bytes per key |
+| --- | --- | --- | --- | --- |
+| 1/2 | 2.0 | 1.1 | 1.01 | 121.9 |
+| **1/3** | 2.6 | 1.1 | 1.35 | 119.7 |
+| 1/4 | 2.9 | 1.0 | 1.33 | 117.5 |
+| 1/6 | 4.5 | 0.9 | 1.50 | 114.6 |
+
+The amplifications are exact, and the times vary by 15%. A quarter would save 2 bytes for 3% more rewriting. It has not been run on a cluster, so the limit stays a third.
+
+## An even pace
+Background work ran at least a fifth of the time, and a flush sped up with the fill of the next memtable. One that needs 8% of a CPU on average thus rose to 46%, and ended when that table was a quarter full, on all replicas at once.
+A flush now compares its own progress with that fill, and aims to end at two thirds. In the model of `TestFlushRunsEvenlyAndEndsBeforeTheNextMemTableIsFull` it stays within 1.55 times its mean. Merges start at 5%, and rise with the square of the excess runs.
+
+Alternating runs of 48 s at 540,000 arrivals/s, on 12 cores of an EPYC of family 25:
+
+| Pacing | Steal | Get p99, ms | Seconds with a p99 above 10 ms |
+| --- | --- | --- | --- |
+| Old | 2.4%, 1.1% | 150, 14.5 | 15, 11 |
+| New | 0.9%, 2.2% | 7.4, 24.6 | 4, 9 |
+
+The new pacing had fewer bad seconds in both pairs, but the p99 followed the steal, so **its gain is not proven.** Both had a median second of 4.1 to 6.0 ms after the first sixth.
+
+## Overwrites in the memtable
+Each write counted as a new key of at least 160 bytes. With 500 active ranges, the applied positions therefore took two fifths of a memtable. A further version now counts its own bytes, and `BenchmarkApplyAcrossRanges` fills 10 memtables
+instead of 14, against 8 with ten ranges. Its time per write varied by 30% with both builds.
+
+## Large records
+A record that exceeds a block has a page of its own, which merges and exports now pass on. In two alternating runs of `benchmarks/changes` with 8 KiB of metadata on 9 shared cores, in µs of all nodes per put:
+
+| | Plain | Conditional | Versioned | Labelled |
+| --- | --- | --- | --- | --- |
+| Before | 203, 279 | 227, 258 | 416, 423 | 394, 405 |
+| After | 198, 208 | 230, 232 | 364, 334 | 627, 397 |
+
+So a versioned put costs 1.4 to 1.6 times a conditional one, and a labelled one **still 1.7 times or more.** It stores three times the bytes, and its profile is mostly copies and page faults.
+
+## What stands in the way
+Merges are three quarters of the background CPU, and their profile is flat at about 0.35 µs per record. A lookup takes 0.9 µs in a compacted tree and 1.4 µs under four runs and a memtable, in `BenchmarkCachedLookups`, so it still
+grows in the first minute of a run. Half of it is within the page, where [five attempts](lookups-and-insertions.md#the-page-two-more-failures) have failed.
