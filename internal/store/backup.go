@@ -4,6 +4,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/exporter"
 )
 
@@ -17,7 +18,23 @@ func (s *Store) handleExportPart(c call, r *localReplica, request *zephyrv1.Expo
 	})
 }
 
-// findLedRange is restorer.Config.FindLedRange.
+// Restorer loads the files of a backup into the ranges that the store leads. It has connections of its own, and so
+// cannot be part of the protocol code.
+type Restorer interface {
+	HandleRequest(call rpc.IncomingCall, request *wire.LoadParts)
+	Close()
+}
+
+// absentRestorer makes the command read the files itself.
+type absentRestorer struct{}
+
+func (absentRestorer) HandleRequest(call rpc.IncomingCall, _ *wire.LoadParts) {
+	call.Fail(wire.Code_CODE_REPOSITORY_FAILED, "the store has no Config.NewRestorer")
+}
+
+func (absentRestorer) Close() {}
+
+// findLedRange is the argument of Config.NewRestorer.
 func (s *Store) findLedRange(key []byte) (rangeID uint64, self *wire.Member) {
 	if r := s.replicas.findByKey(key); r != nil && r.leader != nil {
 		rangeID = r.GetRangeID()

@@ -13,7 +13,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
-	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/datadir"
@@ -72,8 +71,9 @@ type Config struct {
 	BackupPartBytes int
 	// OpenBackupRepository defaults to repository.Open.
 	OpenBackupRepository repository.OpenFunc
-	// Credentials are those of the node, with which it loads a backup into its ranges. They are nil without TLS.
-	Credentials *certs.Credentials
+	// NewRestorer is called once. findLedRange runs on the loop, and rangeID is 0 unless the store leads the range of the
+	// user key. If NewRestorer is nil, the store loads no backup by itself.
+	NewRestorer func(findLedRange func(key []byte) (rangeID uint64, self *wire.Member)) Restorer
 	// DeadTimeout is how long a replica that waits for evidence may keep the store from being ready.
 	DeadTimeout time.Duration
 	// AbsenceDelay is the silence after which a leader records a voter as absent, so that later

@@ -16,7 +16,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/readpath"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
-	"github.com/zephyrline/zephyr/internal/store/restorer"
 	"github.com/zephyrline/zephyr/internal/store/snapshot"
 	"github.com/zephyrline/zephyr/internal/store/staging"
 	"github.com/zephyrline/zephyr/internal/store/worker"
@@ -48,7 +47,7 @@ type Store struct {
 	sender           *snapshot.Sender
 	receiver         *snapshot.Receiver
 	exporter         *exporter.Exporter
-	restorer         *restorer.Restorer
+	restorer         Restorer
 	uploads          *staging.Receiver
 	rangeIDs         *rangeIDAllocator
 	load             *loadMonitor
@@ -145,9 +144,10 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.repairer = &repairer{resources: s.resources, peers: s.peers, receiver: s.receiver, restartReplica: s.restartReplica}
 	s.uploads = staging.NewReceiver(stagingHost{s.replicas, s.calls, s.disk}, s.machine, s.workers, s.config.MemoryBytes)
 	s.exporter = exporter.New(s.loop, s.workers, s.machine, s.config.OpenBackupRepository, s.config.BackupPartBytes)
-	s.restorer = restorer.New(s.loop, restorer.Config{
-		Credentials: s.config.Credentials, OpenRepository: s.config.OpenBackupRepository, MemoryBytes: s.config.MemoryBytes, FindLedRange: s.findLedRange,
-	})
+	s.restorer = absentRestorer{}
+	if s.config.NewRestorer != nil {
+		s.restorer = s.config.NewRestorer(s.findLedRange)
+	}
 	queuemeter.Start(s.loop, s.workers, s.engine, s.config.Metrics)
 	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, readIndexBatcher: s.readIndexBatcher}
 	s.controllers.epochs = s.config.Identity.Get().SystemEpochs

@@ -18,6 +18,7 @@ const modulePrefix = "github.com/zephyrline/zephyr/"
 var layers = [][]string{
 	{"cmd/zephyr"},
 	{"internal/bench", "internal/server/node", "internal/client/backupclient"},
+	{"internal/server/restorer"},
 	{"internal/bench/localcluster", "internal/client/importer"},
 	{"client", "internal/proxy", "internal/control/bootstrap", "internal/control/rebuild", "internal/client/adminclient", "internal/client/bulkjob", "internal/server/httpapi", "internal/server/admin", "internal/server/statuspage"},
 	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
@@ -28,7 +29,7 @@ var layers = [][]string{
 	{"internal/storage/lsm", "internal/storage/storagetest"},
 	{"internal/storage/table", "internal/net/listing", "internal/backup"},
 	{"internal/storage/page", "internal/control/settings"},
-	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/store/importhistory", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
+	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/store/importhistory", "internal/store/versionedkeys", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
 	{"internal/health", "internal/store/raft", "internal/store/layout", "internal/storage/blockio"},
 	{
 		"internal/base/routing", "internal/net/rpc",

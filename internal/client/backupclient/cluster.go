@@ -14,6 +14,7 @@ import (
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -146,6 +147,9 @@ func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReq
 		response, err = c.Admin.ExportPart(ctx, connect.NewRequest(request))
 		return err
 	})
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded && listed.GetRestoringCell() != 0 { // The last attempt has ended before the store said why.
+		err = fmt.Errorf("%w: %w", routing.ErrRestoring, err)
+	}
 	// The error alone shows no outage of the range. A stopped endpoint, a busy store and a slow repository cause it too.
 	mayLackLeader := listed.GetState() == "leaderless" || listed.GetState() == "unavailable"
 	isOutage := mayLackLeader && connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable

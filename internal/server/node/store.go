@@ -16,6 +16,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/server/restorer"
 	"github.com/zephyrline/zephyr/internal/storage/blockio"
 	"github.com/zephyrline/zephyr/internal/store"
 )
@@ -48,7 +49,7 @@ func openStoreService(env *environment) (service, error) {
 		JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID, CPUCount: usableCPUCount,
 		MemoryBytes: env.config.MemoryBytes, EngineBytes: env.config.getTableBytes(), OnBorrow: env.process.memoryLimiter.borrowedBytes.Store,
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, DeadTimeout: settings.DeadTimeout,
-		Credentials: env.credentials, GetStealPercent: new(cpuset.StealMeter).GetPercent,
+		NewRestorer: s.newRestorer, GetStealPercent: new(cpuset.StealMeter).GetPercent,
 		AppliesOnLoop: env.config.hasColocatedCache(),
 		StartController: controller.NewStarter(env.loops[0], controller.Config{
 			DeadTimeout: settings.DeadTimeout, LeaseDuration: settings.WitnessLease,
@@ -166,4 +167,8 @@ func (s *storeService) Close(done func()) {
 	if s.store != nil {
 		s.closeStore(s.onClosed)
 	}
+}
+
+func (s *storeService) newRestorer(findLedRange func(key []byte) (uint64, *wire.Member)) store.Restorer {
+	return restorer.New(s.loops[0], restorer.Config{Credentials: s.credentials, MemoryBytes: s.config.MemoryBytes, FindLedRange: findLedRange})
 }

@@ -38,9 +38,8 @@ func (e notLeaderError) Error() string {
 // Config configures a [Restorer].
 type Config struct {
 	// Credentials is nil for plaintext.
-	Credentials    *certs.Credentials
-	OpenRepository repository.OpenFunc
-	MemoryBytes    int64
+	Credentials *certs.Credentials
+	MemoryBytes int64
 	// FindLedRange runs on the store's loop. rangeID is 0 unless the store leads the range of the user key.
 	FindLedRange func(key []byte) (rangeID uint64, self *wire.Member)
 }
@@ -82,7 +81,7 @@ func (r *Restorer) HandleRequest(call rpc.IncomingCall, request *wire.LoadParts)
 		call.Shed("the store is loading other parts of a backup")
 		return
 	}
-	files, err := r.config.OpenRepository(request.GetLocation())
+	files, err := repository.Open(request.GetLocation())
 	if err == nil && r.loader == nil {
 		r.loader, err = importer.NewLoader(r.config.Credentials, retryTimeout, r.findLeader)
 	}
