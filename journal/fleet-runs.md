@@ -214,3 +214,26 @@ Caches whose hosts took over half of their time got a tenth of their share, and 
 ## Run 13: 500 machines of one core again
 
 **Question.** Now that a client is served after one handshake, does the cold start of run 7 have no errors, and does a paused zone cost none after 2 s? Generator 0 no longer reads the metrics of all nodes, which took its core in that run.
+
+| Clients | Arrivals/s per cell | Seconds | Errors | Get p50 / p99, ms | Echo p50 / p99, ms | Steal of a cache |
+| --- | --- | --- | --- | --- | --- | --- |
+| [492 behind proxies](fleet-results/500x1-second-cold15.json), cold caches | 15,000 | 14 | 0.63% | 98 / 1,982 | 4 / 63 | 0.23 |
+| [492 behind proxies, a zone paused for 10 s](fleet-results/500x1-second-zone.json) | 9,000 | 22 | 176 calls | 49 / 487 | 3 / 46 | 0.22 |
+| [149 direct](fleet-results/500x1-second-cold30.json) | 30,000 | 14 | 0.09% | 91 / 958 | 4 / 62 | 0.26 |
+
+**Both are still missed,** and no run had a violation. The cold start had 93 errors after its sixth second, and none after its ninth. The generators had 4% idle time, and the slowest 1% of gets spent 1.3 s in failed attempts. The tunnel took 46% of a cache's machine and 36% of a generator's, of which an idle generator's echo requests caused up to 18 points. The zone's errors were refusals 4 to 13 s after its pause began. No controller named a node outside that zone as unreachable.
+
+## Run 14: colocated caches on busy hosts
+
+**Question.** A pinned loop now polls only when it is nearly saturated, if its host takes 12% or the packet budget paces it. Does the default layout then cost what one unpinned loop does?
+
+Four cells of three machines took 480,000 arrivals per second from 160 clients behind eight proxies. The layouts alternated, for 10 s each. No run had an error or a violation, and **all four met `loaded-fleet`.**
+
+| Layout | Get p50 / p99, ms | Write p99, ms | Echo p50 / p99, ms | Server µs per op | Steal |
+| --- | --- | --- | --- | --- | --- |
+| [The default](fleet-results/20x4-colocated.json), two pinned loops | 10 / 39; 11 / 35 | 59; 55 | 3 / 15; 3 / 23 | 39; 39 | 9%; 16% |
+| [`--cache-threads 1`](fleet-results/20x4-one-loop.json) | 9 / 28; 8 / 22 | 38; 32 | 2 / 15; 2 / 12 | 26; 26 | 10%; 7% |
+
+**It does not.** The default no longer has errors, but with few senders the packet budget seldom paces, and a loop on a quiet host still polls. Two loops also send a quarter to a half more packets than one. A better signal would be the round trip to the witnesses, since polling saves 0.1 ms of 2. It was not built.
+
+**A wrong guess** on the way: that a paced loop should never reserve its CPU. The reservation also enables the offload of pages, and without it the goodput of one machine beyond its capacity fell from 77,300 to 59,800 per core.

@@ -48,7 +48,7 @@ the cache seldom returned to one whose silent store it knew. It now asks a cell 
 - A forwarded request is not hedged between the caches of its cell.
 
 ## The production shape
-`go test ./test/fleet -v -timeout 0 -run ProductionShape -production-divisor 1` has 200 cells, 370,000 ranges and 5,000 front ends, with datagrams and [the measured costs](fleet-runs.md#run-1-one-cell). One cell has its whole share of 6 million operations per second, and **the others a hundredth**. It took 9 minutes of CPU time, in one seed.
+`go test ./test/fleet -v -timeout 0 -run ProductionShape -production-divisor 1` has 200 cells, 370,000 ranges and 5,000 front ends, with datagrams and [the measured costs](fleet-runs.md#run-1-one-cell). One cell has its whole share of 6 million operations per second, and **the others a hundredth**. It took 9 minutes of CPU time, in one seed. A repetition after clients came to be served after one handshake had the same failures, and latencies within 3 ms outside the second of the loss.
 
 | Event | Failures | Get p99 |
 | --- | --- | --- |

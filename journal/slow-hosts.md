@@ -10,6 +10,8 @@ In [the first run at the full size](fleet-time-budget.md), hosts took over 35% o
 ## Placement
 A store reports its steal, and its capacity shrinks by that share. The mean rises within 10 s and falls within a minute, because a host takes little from a machine that has just been relieved. Steal is the only such cause that it measures: a slower processor still counts as a whole one.
 
+In [the second run](fleet-time-budget.md#second-run), the cell that took the most had a slow disk. So a cell with a store that is unfit to lead takes no load. The two changes ran together with others, so the gain of each is unknown.
+
 ## Caches and witnesses
 The model of one cell behind proxies, at an eighth of the size. Its get p99 is 55 to 90 ms. Then a host takes 55% of one cache's and its witness's machine, in slices of 3, 10 or 25 ms. The table has the get p99 in ms of those three, with two seeds.
 
