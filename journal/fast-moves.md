@@ -75,4 +75,12 @@ Logs of the controllers showed why a flood was still served badly, and why 25 ce
 | The part's own writes took the CPU from its copy. | They wait for the move, for at most 1.5 s, if the store is saturated. The first moves then took 1.0 to 1.4 s instead of 2.0 to 3.2, in one pair of runs. |
 | A receiver with a sibling part had its parent's deduplication records already. To see that, it read and decoded one blob per record. | It reads each blob once, which is about 25 times fewer. |
 
+With `hot-prefix-cells.json`, two pairs of clusters ran side by side, with and without the pause. They served 79% and 55% with 0.8% steal, and 55% and 54% with 5.7%. A further run with the pause served 80%.
+The other changes were not timed one by one, and no run compares all of them with the earlier build. On 25 cells with 16% steal, of which some were overloaded, a build with most of these changes made 250 exports for load in 6 minutes.
+
+### What remains
+
+For about 3 s after a new prefix, the flood is served at 10,000 to 27,000 per second, which is under half of what its cell can do. The likely causes are that the paused parts hold the clients' credit, and that the cell's caches take and shed the whole flood.
+Detection takes 0.7 s, the children's elections and the plan 0.7 to 1.3 s, and the moves 0.9 to 1.6 s. A flood that splits into too few parts gets a second wave, whose moves take 6 s.
+
 A saturated store still takes its slow syncs for a slow disk, because it times them on its loop. It then hands off its leaderships, which abandons its moves. A paused move is exempt from that.

@@ -87,4 +87,4 @@ Beside a flood on three stores, the others' get and write p99 were 7.5 and 28 ms
 - **Six stores beside a flood.** A store then has one CPU for its loop, its workers and a witness, and needs nearly all of it for 100,000 writes per second. Until the parts have spread it is offered twice that.
 - **Six stores.** A round has 2.5 times the peers on twice the stores, and a client needs several caches. Sending took 1.3 µs per operation of the stores' loops and 5.0 of the caches'.
 - **One store on 16 cores** is not shown. The generator needs more CPU per operation than the servers, so a machine of 32 cores cannot load such a process. At 50,000 operations per core, each store would apply 390,000 writes
-  per second. In the floods a write took about 1.6 µs of a store's loop without its apply, and 1.3 µs under the engine's lock. Both are serial, and would be 50 to 65% busy. The most that a store has applied is 300,000 per second, on two CPUs.
+  per second. In the floods a write took 1.9 µs of a store's loop without its apply, a part of it per round, and 1.4 µs in the engine's commit. Both are serial, and would be 55 to 70% busy. The most that a store has applied is 300,000 per second, on two CPUs.
