@@ -23,8 +23,6 @@ const (
 	// fails, and no request fails later than maxRecoveryTime after it.
 	minGoodputShare            = 0.9
 	onsetTime, maxRecoveryTime = 2 * time.Second, 2 * time.Second
-	// A flood that serves over maxGoodputShare of the capacity is repeated with its goodput as that.
-	maxGoodputShare, maxFloodCount = 1.15, 3
 	// floodTimeout is the default of the Go client.
 	floodTimeout            = 5 * time.Second
 	quietRate               = 30
@@ -207,16 +205,13 @@ func (s *series) measureOverload(ctx context.Context, output io.Writer) (err err
 		if capacityErr != nil {
 			return fmt.Errorf("%s: %w", flood.name, capacityErr)
 		}
-		var result floodResult
 		// A flood fills larger batches than the closed loop, so its goodput can show a higher capacity.
-		for range maxFloodCount {
-			var floodErr error
-			if result, floodErr = s.runFlood(ctx, quiet, flood.send, max(capacity, result.goodput)); floodErr != nil {
-				return fmt.Errorf("%s: %w", flood.name, floodErr)
-			}
-			if result.goodput <= maxGoodputShare*result.capacity {
-				break
-			}
+		result, floodErr := s.runFlood(ctx, quiet, flood.send, capacity, min(s.floodDuration, capacityDurationFactor*s.duration))
+		if floodErr == nil {
+			result, floodErr = s.runFlood(ctx, quiet, flood.send, max(capacity, result.goodput), s.floodDuration)
+		}
+		if floodErr != nil {
+			return fmt.Errorf("%s: %w", flood.name, floodErr)
 		}
 		fmt.Fprintf(output, "%-9s  %5d  %-9s  %8.0f  %7.1f  %8.0f  %14d  %13d  %14.1f  %14.1f  %11.2f  %11.2f\n",
 			s.interfaceName, s.metadataBytes, flood.name, result.capacity, result.offered/result.capacity, 100*result.goodput/result.capacity,
@@ -245,8 +240,8 @@ type floodResult struct {
 }
 
 // runFlood offers overloadFactor times capacity, and then half of it.
-func (s *series) runFlood(ctx context.Context, quiet *series, send operation, capacity float64) (floodResult, error) {
-	floodDuration, totalDuration := s.floodDuration, s.floodDuration+recoveryDurationFactor*s.duration
+func (s *series) runFlood(ctx context.Context, quiet *series, send operation, capacity float64, floodDuration time.Duration) (floodResult, error) {
+	totalDuration := floodDuration + recoveryDurationFactor*s.duration
 	onset, floodEnd := min(onsetTime, floodDuration/2), time.Now().Add(floodDuration)
 	heavy := &outcomes{countedFrom: time.Now().Add(onset), countedUntil: floodEnd}
 	heavy.offerLoad(s.callers, s.clientCount, send, totalDuration, func(elapsed time.Duration) float64 {
