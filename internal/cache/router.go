@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
@@ -23,6 +24,8 @@ const maxUnlistedCacheCount = 8
 type router struct {
 	// onStoreWait is the admission.Sender.OnWait of each store.
 	onStoreWait func(wait time.Duration)
+	// witnessWait is that of the latest check, which ended at witnessWaitAt.
+	witnessWait, witnessWaitAt time.Duration
 
 	loop event.Loop
 	// cell and address are those of this cache.
@@ -221,11 +224,19 @@ func (r *router) getCache(address string) *remoteCache {
 	return r.caches[address]
 }
 
+// getLocalWait returns the wait of the checks. A witness has no queue of its own, so they wait behind the packets of clients.
+func (r *router) getLocalWait() time.Duration {
+	if r.loop.Now()-r.witnessWaitAt > admission.MaxStandingWait {
+		return 0
+	}
+	return r.witnessWait
+}
+
 func (r *router) getStore(store *wire.Member) *storeClient {
 	client := r.stores[store.GetId()]
 	if client == nil {
 		client = newStoreClient(r.loop, store.GetId(), r.peers.GetMember(store))
-		r.stores[client.id], client.sender.OnWait = client, r.onStoreWait
+		r.stores[client.id], client.sender.OnWait, client.sender.GetLocalWait = client, r.onStoreWait, r.getLocalWait
 	}
 	return client
 }

@@ -59,7 +59,11 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 	w.slowLog = slowLog{logger: config.Logger, threshold: settings.SlowRequestTime.Default}
 	w.admitter = newAdmitter(loop, config)
 	w.poller = newPoller(loop)
-	w.checker.onWait, w.router.onStoreWait = w.load.packets.RecordWait, w.load.packets.RecordWait
+	w.router.onStoreWait = w.load.packets.RecordWait
+	w.checker.onWait = func(wait time.Duration) {
+		w.load.packets.RecordWait(wait)
+		w.router.witnessWait, w.router.witnessWaitAt = wait, loop.Now()
+	}
 	w.fetcher = newFetcher(w, config)
 	w.writer = newWriter(loop, w.router, &w.load, config)
 	w.getPool, w.writePool = newPool[get](config), newPool[write](config)

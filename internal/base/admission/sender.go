@@ -19,6 +19,8 @@ const (
 	maxSendInterval = 1500 * time.Millisecond
 	// A round trip includes up to ownIterationCount iterations of the sender's loop, which no credit can shorten.
 	ownIterationCount = 3
+	// A flow may overdraw with at most one in maxOverdraftFlowCount of the backlog, among at most as many flows.
+	maxOverdraftFlowCount = 16
 	// replySmoothing is the inverse weight of a reply in Sender.replyBytes.
 	replySmoothing = 4
 )
@@ -43,9 +45,8 @@ type SenderConfig[T any] struct {
 	Send func(item T, ticket Ticket, wait time.Duration)
 	// IgnoresSendInterval makes the sender hold no request for the sake of larger packets.
 	IgnoresSendInterval bool
-	// IsOneOfMany makes packets at least three quarters of the receiver's lateness apart. The send interval lags behind a
-	// sudden queue by the wait in it, and the initial credit of thousands of senders would keep filling it meanwhile.
-	IsOneOfMany bool
+	// AllowsOverdraft is for one of many senders. See checkOverdraft.
+	AllowsOverdraft bool
 }
 
 // Sender spends the credit of one outbound connection, and queues the requests for which there is none.
@@ -56,6 +57,8 @@ type SenderConfig[T any] struct {
 type Sender[T any] struct {
 	// OnWait, if set, gets the round trip of each packet, less that of the idle path and the receiver's held time.
 	OnWait func(wait time.Duration)
+	// GetLocalWait, if set, returns how long packets now wait on the sender's own machine. No credit can shorten that.
+	GetLocalWait func() time.Duration
 
 	config SenderConfig[T]
 	queue  *Queue[waitingItem[T]]
@@ -176,18 +179,7 @@ func (s *Sender[T]) Extract(isSelected func(item T) bool) (items []T) {
 func (s *Sender[T]) getUsedCost() int { return s.spentCost - s.returnedCost }
 
 func (s *Sender[T]) getNextPacketAt() time.Duration {
-	interval := s.sendInterval * time.Duration(s.intervalPercent) / 100
-	if s.config.IsOneOfMany && !s.config.IgnoresSendInterval {
-		var latency time.Duration
-		if s.sendInterval > 0 {
-			latency = s.roundTrip
-		}
-		if s.getUsedCost() > 0 {
-			latency = max(latency, s.config.Loop.Now()-s.returnedAt)
-		}
-		interval = max(interval, min(latency-s.config.Peer.GetPathRoundTrip()-pipelineTarget/2, 2*MaxStandingWait)*3/4)
-	}
-	return s.sentAt + interval
+	return s.sentAt + s.sendInterval*time.Duration(s.intervalPercent)/100
 }
 
 func (s *Sender[T]) checkCredit(work Work) Verdict {
@@ -195,6 +187,21 @@ func (s *Sender[T]) checkCredit(work Work) Verdict {
 		return ResourceFull
 	}
 	if !s.flows.HasCredit(work) {
+		return FlowBlocked
+	}
+	return Started
+}
+
+// checkOverdraft decides about waiting work without credit. The connections of one receiver can have very different limits, and
+// the lowest serves less than a quiet account needs. So a flow that is far lighter than a flood may exceed it,
+// unless the receiver lacks CPU for further packets.
+func (s *Sender[T]) checkOverdraft(work Work) Verdict {
+	if !s.config.AllowsOverdraft || s.sendInterval > 0 || s.getUsedCost() >= s.pipeline.GetLimit()+initialPipelineCost ||
+		len(s.queue.flows) > maxOverdraftFlowCount || !s.queue.hasExpiredFlow() {
+		return ResourceFull
+	}
+	f := s.queue.flows[work.getFlowKey()]
+	if work.Class == ClassBackground || f.cost*maxOverdraftFlowCount > s.queue.GetCost() || !s.flows.HasCredit(work) {
 		return FlowBlocked
 	}
 	return Started
@@ -278,7 +285,11 @@ func (s *Sender[T]) adjustPipeline(ticket *Ticket, grant Grant, now time.Duratio
 	passage := ticket.passage
 	// Version 4 does not say how long it has held a request, and a commit can take that long.
 	s.roundTrip = max(0, now-ticket.sentAt-cmp.Or(grant.heldTime, maxBaseLatency))
-	wait := max(0, s.roundTrip-s.config.Peer.GetPathRoundTrip()-ownIterationCount*s.config.Peer.GetLoopLateness())
+	var localWait time.Duration
+	if s.GetLocalWait != nil && s.GetLocalWait() > 2*pipelineTarget { // A shorter one is common, and takes little credit.
+		localWait = s.GetLocalWait()
+	}
+	wait := max(0, s.roundTrip-s.config.Peer.GetPathRoundTrip()-max(localWait, ownIterationCount*s.config.Peer.GetLoopLateness()))
 	if !s.config.IgnoresSendInterval && ticket.sentAt > s.backedOffAt {
 		s.sendInterval = grant.sendInterval
 	}
@@ -291,7 +302,7 @@ func (s *Sender[T]) adjustPipeline(ticket *Ticket, grant Grant, now time.Duratio
 	}
 	passage.IsAlone = ticket.spentCost == s.aloneCost && grant.sendInterval == 0
 	s.pipeline.RecordLatency(passage, s.getUsedCost(), wait, now)
-	s.queue.batchDelay = s.sendInterval + 2*(s.pipeline.baseLatency+s.config.Peer.GetPathRoundTrip())
+	s.queue.batchDelay = s.sendInterval + 2*(s.pipeline.baseLatency+s.config.Peer.GetPathRoundTrip()+localWait)
 }
 
 // backOff doubles the send interval once for all requests that time out together, which a mere pause also causes.
@@ -326,10 +337,12 @@ func (s *Sender[T]) serve() {
 	}
 	s.queue.Serve(now, func(waiting waitingItem[T], wait time.Duration) Verdict {
 		verdict := s.checkCredit(waiting.work)
+		if isFull = verdict == ResourceFull; isFull {
+			verdict = s.checkOverdraft(waiting.work)
+		}
 		if verdict == Started {
 			s.config.Send(waiting.item, s.spend(waiting.work), wait)
 		}
-		isFull = verdict == ResourceFull
 		return verdict
 	})
 	if s.queue.IsEmpty() {

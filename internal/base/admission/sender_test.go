@@ -43,7 +43,7 @@ func newSenderFixture() *senderFixture {
 	loop := f.world.StartProcess("sender")
 	f.peer = rpc.NewPeer(loop, "receiver")
 	f.sender = admission.NewSender(admission.SenderConfig[uint32]{
-		Loop: loop, Peer: f.peer, MaxCost: math.MaxInt, MaxWait: admission.MaxStandingWait, Send: f.send,
+		Loop: loop, Peer: f.peer, MaxCost: math.MaxInt, MaxWait: admission.MaxStandingWait, Send: f.send, AllowsOverdraft: true,
 		Shed: func(account uint32, _ time.Duration) { f.shedCounts[account]++ },
 	})
 	return f
@@ -154,4 +154,23 @@ func TestDistanceShedsNothing(t *testing.T) {
 	f.runLoad(3*time.Second, 50)
 	require.Empty(t, f.shedCounts)
 	require.Less(t, f.longestWaits[heavyAccount], time.Millisecond)
+}
+
+// The wait never ends, as when other senders keep a queue full. So the limit falls below the cost of one page.
+func TestQuietFlowIsServedOnAConnectionWithTheLeastCredit(t *testing.T) {
+	const pageCount, pageCost, wait = 15, 22, 700 * time.Millisecond
+	f := newSenderFixture()
+	f.serve = func(_ uint32, reply func(heldTime, queueWait time.Duration)) { f.receiver.After(wait, func() { reply(0, 0) }) }
+	offerFlood := func(duration time.Duration) {
+		for range duration / time.Millisecond {
+			f.sender.Enqueue(admission.Work{Account: heavyAccount, Cost: 9, Deadline: f.world.Now() + time.Second}, heavyAccount)
+			f.world.RunFor(time.Millisecond)
+		}
+	}
+	offerFlood(5 * time.Second)
+	for range pageCount {
+		f.sender.Enqueue(admission.Work{Account: quietAccount, Cost: pageCost, Deadline: f.world.Now() + time.Second}, quietAccount)
+		offerFlood(200 * time.Millisecond)
+	}
+	require.Equal(t, pageCount, f.sentCounts[quietAccount])
 }

@@ -17,7 +17,7 @@ import (
 const largeWriteBytes = 1500
 
 // crowdedDelay is the send interval, or the time of a handshake, from which a cache counts as crowded.
-const crowdedDelay = 50 * time.Millisecond
+const crowdedDelay = 100 * time.Millisecond
 
 // cacheConn is the connection to one cache, with the attempts in flight on it.
 type cacheConn struct {
@@ -74,7 +74,7 @@ func newCacheConn(client *Client, address string) *cacheConn {
 	}
 	// Config.MaxOutstanding and latestStart bound the queue.
 	c.sender = admission.NewSender(admission.SenderConfig[*Operation]{
-		Loop: c.loop, Peer: peer, MaxCost: math.MaxInt, MaxWait: math.MaxInt64, IsOneOfMany: true, IgnoresSendInterval: client.batcher.maxDelay < 0,
+		Loop: c.loop, Peer: peer, MaxCost: math.MaxInt, MaxWait: math.MaxInt64, AllowsOverdraft: true, IgnoresSendInterval: client.batcher.maxDelay < 0,
 		Send: func(o *Operation, ticket admission.Ticket, _ time.Duration) { c.callPeer(o, ticket) }, Shed: c.shedAttempt,
 	})
 	return c
