@@ -39,6 +39,22 @@ Each figure is the worst class's p99 in the median second. The floods had 4,000 
 Background pages and the import miss the target that the p99 at most doubles. A page's cost follows from its request, and understates a page of 1,000 objects.
 Backups and imports do not pass the queues. Only the low priority of their threads, and the pacing of a backup's reads, hold them back.
 
+### A second measurement
+
+After the servers' work per request had fallen, the same kinds of work ran beside `main.json` with 2.4 million keys on 6 EPYC CPUs. The background work had three other CPUs. Each cell has the get and the write p99 of all classes, in ms, in the median second of one run.
+
+| Beside the main job | At 130,000/s | At 260,000/s |
+| --- | --- | --- |
+| Nothing | 3.9, 12 | 4.1, 12 |
+| An import of 3 million keys, in 5 to 6 s | 4.5, 15 | 4.3, 18 |
+| 3,000 background pages of 1,000 per second | 4.5, 14 | 4.5, 17 |
+| A full backup, in 9 and 14 s | 4.6, 15 | 4.8, 17 |
+| Background puts, 106,000/s in the first run | 5.5, 21 | 5.2, 18, for the last 3 s only |
+
+So all meet the target without any further limit, and a rate for background pages was not built. Single seconds do not: the first of each backup had a get p99 of 60 and 23 ms. Its cause is unknown, and the first touch of the export's buffers is the suspect.
+
+Backups and imports became background work in the store's write queue after these runs. That matters only while writes wait, which these runs did not measure. Strict priority would let one account's flood stop a backup, so a step waits for at most 250 ms. The records of an import now take tokens of the merges.
+
 ## Slow requests
 
 Timestamps at each stage would cost every get some stores and a larger operation. The poller already visits exactly the operations that are slow, so it samples their stage. The price is a resolution of 24 ms.

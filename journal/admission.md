@@ -111,3 +111,24 @@ The main workload at 350,000 per second on 12 cores, with separate caches, in th
 The servers' CPU is unchanged, and the client's rose by 0.5 µs. The p99 follows the steal, so a loss of up to 0.5 ms cannot be excluded.
 
 Two tests have wider limits. A store whose only queue is its socket now delays a quiet account by 108 ms, where the old limit was 60. And a slow cache loses 0.138 of the keys instead of 0.129, as the mean of four seeds, which the send interval causes. The old code exceeded that test's limit of 0.14 per period on two of those seeds.
+
+## Floods of 60 s
+
+Floods of 7.5 s had served 58 to 103% of the puts. The servers' goodput varies by a factor of two from one second to the next, with flushes and merges, so a capacity from 7.5 s and a flood of 7.5 s compare different states. In a flood of 8 KiB puts, the loops had 43% of the CPU, the stores' workers 26%, sockets 14% and the scheduler 13%. The caches shed one put for every four that they served, which costs about 3% by estimate. Over 60 s, the goodput was at least the capacity, without any change.
+
+**A quiet account failed on a shared client** 51 times in 60 s of 8 KiB gets. By reading the code, the limits of the connections to one cache do not converge: one that has measured its base latency during the flood keeps a high limit, and the others fall to 12. With large replies no request is small enough to measure it again. Such a connection serves a few calls per second. A light flow may now overdraw, once a flood expires in its client. An overdraft at any time, at caches, or beside a send interval failed tests of slow links and of crowded caches. `TestQuietFlowIsServedOnAConnectionWithTheLeastCredit` sends 1 of 15 quiet pages without that. The limits themselves are still uneven, and a quiet account's p50 is 200 to 290 ms instead of the 50 per hop that credit aims at.
+
+**`unavailable` after 1 s.** Closed loops of 8 KiB puts got it twice. It recurred in all of five clusters that started together on a new virtual machine, and in none of the 18 that followed there. Those were gRPC puts of `benchmarks/callers`, and the two original runs were not repeated. In a profile of that phase on another machine, zeroing new pages took 39% of the CPU: the host maps a guest's memory at its first touch. So the stores were responsive, but a commit took over 1 s, and the cache gave up on a write that was then applied. It now waits until the deadline. A get still fails after 1 s, since another cache may be faster.
+
+## Count after the gate
+
+| | Before | After |
+| --- | --- | --- |
+| Feedback algorithms | 2 | 2. The gate uses the credit rule of flows. |
+| Types of queue, and kinds of resource | 1 and 4 | 1 and 5 |
+| Other limiters | The turns of HTTP/2 readers, the share for pages, the budgets for stalled operations and `MaxOutstanding` | The last two, and the gate's share of memory |
+| Work outside the queues | Backups, imports, and HTTP calls until they were decoded | None |
+| Batching delays for a flood | None | Paced reads and shared writes of refusals |
+| Tuned values | 44 | 62 |
+
+Three values went. Of the 21 new ones, 13 belong to the gate and HTTP/2, 4 to the client and its credit, 3 to handshakes and 1 to backups and imports. Sizes that only estimate memory are not counted.

@@ -1,5 +1,69 @@
 # A gate for floods over gRPC and JSON
 
+[The manual](../docs/overload.md#callers-without-credit) describes the design, and [the performance page](../docs/performance.md#four-times-the-capacity) has its results. [The bug's entry](bugs/http-floods.md) has the earlier attempts. All runs here had every node on one EPYC CPU, with TLS and objects of 64 bytes. Each figure is one run.
+
+## Where the time went
+
+These are shares of one CPU, from `perf` samples of 3 s. The last column had a tenth of the memory for running calls.
+
+| Share of the servers' CPU | Closed loop, 66,000 gets/s | Flood before, Go's `net/http` | Flood with the gate, 175,000 offered |
+| --- | --- | --- | --- |
+| Reading frames, and refusals | 10% | 15% | 21% |
+| Handlers | 47% | 27% | 38% |
+| Event loops | 18% | 12% | 17% |
+| Scheduler | 16% | 13% | 15% |
+| Socket calls | 7% | 7% | 5% |
+| Handshakes | 0 | 15% | 0 |
+
+The servers were not the place where a flood waited. With a timeout of 5 s, they served their capacity for 6 to 7 s and then nothing at all: 38,000 gets or 17,000 puts per second fell to 0. Earlier floods of 7.5 s had averaged over that edge, which is why they showed 82%. The excess was behind the limit of 250 streams, in the caller. Go's library then also opens more connections, which caused the handshakes.
+
+| Share of a caller's 13 CPUs, in a flood of gets through `net/http` and Connect | |
+| --- | --- |
+| Idle, behind its own locks and the collector | 46% |
+| Page faults, for the stacks and buffers of waiting calls | 13% |
+| Garbage collection | 11% |
+| Scheduler | 10% |
+| The calls themselves, and the rest | 20% |
+
+That library takes 60 to 150 µs per call, and collapses by itself at about 90,000 calls per second in one process. The servers were then up to 70% idle. So `benchmarks/callers` has a caller that only encodes frames, `grpc-frames`, with the queue and the shared writes of grpc-go. grpc-go itself was not run.
+
 ## The bound
 
-A caller that keeps its excess in a queue, first in and first out, has goodput only while the server takes calls as fast as they arrive. Otherwise the queue grows to the timeout, and every call that leaves it is about to expire. Draining it in bursts gains nothing: a burst of refusals buys as much time as its calls took to arrive, so at four times the capacity each success still needs three refusals. If a refusal costs r of an answer, the server serves at most (1 - 4r) / (1 - r) of its capacity.
+A caller that keeps its excess in a queue, first in and first out, has goodput only while the server takes calls as fast as they arrive. Otherwise the queue grows to the timeout, and every call that leaves it is about to expire. The timeout in its header does not show that, because libraries compute it before the wait. A quiet account in the same queue fails like the flood, and the queue outlasts the flood by the timeout.
+
+Draining it in bursts gains nothing: a burst of refusals buys as much time as its calls took to arrive, so at four times the capacity each success still needs three refusals. If a refusal costs r of an answer, the server serves at most (1 - 4r) / (1 - r) of its capacity. So 90% needs r below 0.032, and any goodput needs it below 0.25. Withholding credit, by a stream limit, a window or an unread socket, only moves the excess into that queue. It is right for a caller with a bounded queue, and the server cannot tell the two apart.
+
+| Call | Answer in a closed loop, µs | Least refusal, µs | r | Bound |
+| --- | --- | --- | --- | --- |
+| gRPC get, from a caller that shares its writes | 15 to 20 | 1.2 | 0.06 to 0.08 | 74 to 81% |
+| gRPC put | 54 to 68 | 1.2 | 0.02 | 94% |
+| gRPC listing | 110 to 160 | 1.2 | 0.01 | 97% |
+| JSON get over HTTP/1.1 | 49 | 12 to 22 | 0.25 to 0.44 | 0 |
+
+The refusals of puts and listings are assumed to equal that of a get. The last one is the share of an answer that its own socket calls take, and the earlier prototype's measurement. HTTP/1.1 has one call per packet, so nothing can be shared. A flood can exceed a bound, because its answers share more packets than those of a closed loop.
+
+Over HTTP/1.1 a put or a listing has a bound above 0, but the cache sees only as many calls as the caller has connections. They look like a closed loop, whose calls it must not refuse. With 1,024 connections, floods of 12 s were served 18% (gets), 27% (puts) and 57% (listings), all of it in the first 7 s. A quiet account with its own connections had no error.
+
+One way around the bound remains: to serve some callers fully and read nothing from the others. It was not built. It fails whole front ends with all their accounts, and callers behind one address cannot be told apart.
+
+## Steps
+
+Gets through `grpc-frames` on 8 connections, for 6 s.
+
+| Change | Served | What limited it |
+| --- | --- | --- |
+| 65,536 streams. The reader finds the account, and refuses a full flow on arrival. At most 1,024 calls may be unstarted. | 0 to 5% | Handlers piled up behind 16 KiB of output per pass of the run queue. The list of their waits was quadratic, and the budget closed the connections. |
+| A handler writes a full buffer itself, and waits are counted in groups | 45% | Thousands of handlers formed a convoy on the connection's mutex, in which the reader got one frame per round. |
+| A call counts until it waits for the backend, and again from its reply. The limit is 64. Small responses never wait. | 70%, and no quiet failure | The bound. |
+| The newest stream stays out of the map, and one clock reading serves a buffer | Reading fell from 1.5 to 1.2 µs per call. The goodput was within the noise. | |
+| A flow whose replies are unread waits apart | Before it, 2 quiet calls in a flood of listings met the connection's memory limit. | |
+
+The paced reads, the shared writes of refusals and the own header decoder were in the first step, and were not measured alone.
+
+**Wrong guess:** that thousands of running calls made each one slower, by cache misses. A tenth of the memory for them changed nothing.
+
+## What stands in the way
+
+Gets miss 90% because of r. Of a refusal's 1.2 µs, HPACK takes about 0.3, the framer and TLS 0.25, and the stream's record 0.25. A decoder that skips the fields of a refused call might halve that, which gives about 85%.
+
+Without a goroutine for each call, an answer would cost about a third, by estimate. That serves far more calls, but raises r to 0.2. It is the better next step for the product, and the worse one for this ratio.

@@ -1,6 +1,6 @@
 # Floods of gRPC and JSON calls keep the goodput low
 
-**Found by** the fleet simulation, as a remainder of [the saturated caches](saturated-caches.md), and then shown on real processes. **It is open.**
+**Found by** the fleet simulation, as a remainder of [the saturated caches](saturated-caches.md), and then shown on real processes. **It is fixed** for HTTP/2 by [a gate](../http-gate.md), whose entry also shows why HTTP/1.1 cannot follow. The rest of this entry predates that.
 
 **Symptom.** One cache with TLS had a sixth of a CPU, under `nice` beside a busy loop. grpc-go and net/http offered gets of missing keys at a fixed rate, with a deadline of 1 s. The capacity is what 256 sequential gRPC callers, or 64 JSON callers, got just before: 2,900 to 5,500 per second, and 1,760. The table has the goodput of a flood of 10 s as a share of that, over 1, 8 and 32 connections. Each figure is one run on a busy host, and the capacity is an underestimate.
 

@@ -36,11 +36,17 @@ These are the seconds until a restarted cache served a write. The cluster and th
 
 The first restart began 4 s into the flood. A store with more slots needs longer to detect it.
 
-## Still open
+## What the second fix left open
 
 The token does not help against a sender that has `ca.crt`, which may be public. It is invalid behind a proxy or source NAT, and between nodes whose `ca.crt` start with different certificates. In those cases a node's chance is its share of the attempts, as a client's is. A signature of the node's key would cover the first case, but was not built: the accepting goroutine would verify certificate chains that anybody can send. A firewall in front of the native port covers all.
 
-`TestKnownBugFloodOfHandshakesHasNodesAtItsAddressRefused` shows the refusals without a token.
+## Third fix
+
+The token is now a random nonce with its HMAC, which a listener accepts once. So it is valid behind a proxy or NAT, and Go clients send it too. A listener remembers at least 8,192 nonces, and a recorded token passes once per that many dials. During an upgrade, the tokens of the two releases do not match.
+
+A listener with an empty queue refused connections before their token had arrived. It now sets `TCP_DEFER_ACCEPT`, only during a flood. It also closes connections that have waited for 4.5 s: with a queue longer than the dialers' timeout of 5 s, it would otherwise answer only those that are about to leave. Both follow from reasoning, and were not measured alone.
+
+`TestFloodOfHandshakesRefusesNoNodeOrClientAtItsAddress` replays a ClientHello with a valid token on real sockets, and requires that a node and two clients behind a relay connect at their first attempt. The floods of thousands of sockets above were not repeated. A sender with `ca.crt`, and callers of the HTTP port, remain limits in the guarantees.
 
 ## Wrong guesses
 
