@@ -160,7 +160,9 @@ func TestDistanceShedsNothing(t *testing.T) {
 func TestQuietFlowIsServedOnAConnectionWithTheLeastCredit(t *testing.T) {
 	const pageCount, pageCost, wait = 15, 22, 700 * time.Millisecond
 	f := newSenderFixture()
-	f.serve = func(_ uint32, reply func(heldTime, queueWait time.Duration)) { f.receiver.After(wait, func() { reply(0, 0) }) }
+	f.serve = func(_ uint32, reply func(heldTime, queueWait time.Duration)) {
+		f.receiver.After(wait, func() { reply(0, 0) })
+	}
 	offerFlood := func(duration time.Duration) {
 		for range duration / time.Millisecond {
 			f.sender.Enqueue(admission.Work{Account: heavyAccount, Cost: 9, Deadline: f.world.Now() + time.Second}, heavyAccount)
