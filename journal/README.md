@@ -22,6 +22,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [A fenced witness counts as an acknowledgement](fenced-witnesses.md)
 - [Maintenance: who decides that a machine may stop](maintenance.md)
 - [One health monitor, and leaders with slow disks](health-monitor.md)
+- [The slowest requests when a node fails and returns](node-return.md)
 - [Hedges and failure detection](failover.md)
 - [Binding connections to a cluster](cluster-identity.md)
 

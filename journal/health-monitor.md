@@ -50,9 +50,9 @@ A get of a key whose write is in flight can still wait as long as that write, on
 
 No store handed off a range in two runs of 17 s that saturated those CPUs, one of the main job and one of an ascending flood. The stores shared one disk, so the thresholds are untested on separate disks under compaction.
 
-## Open: slow gets when a colocated cache returns
+## Slow gets when a colocated cache returns
 
-The kill of a colocated node delays gets by about 40 ms, which is one hedge. Its return gave a slowest get of 39 to 133 ms in 12 runs at 150,000 to 170,000 arrivals/s. No cache logged such a get, so the time passes before a cache has read it. The three that were traced came 100 to 230 ms after the restart. Two had waited 60 ms in the client before their first attempt, and one was hedged only after 60 ms. The guess is that the new cache is busy with every client's handshake. It was not tested.
+The kill of a colocated node delays gets by about 40 ms, which is one hedge. Its return gave a slowest get of 39 to 133 ms in 12 runs at 150,000 to 170,000 arrivals/s. No cache logged such a get, so the time passes before a cache has read it. The three that were traced came 100 to 230 ms after the restart. Two had waited 60 ms in the client before their first attempt, and one was hedged only after 60 ms. The guess is that the new cache is busy with every client's handshake. [A later trace](node-return.md) found four causes.
 
 ## Tests
 
@@ -66,7 +66,7 @@ A run on 20 machines, with a zone cut off for 12 s, showed three.
   again, but the kernel keeps retransmitting the closed one. Its old heartbeats and its FIN then arrived after those of the new connection, and the
   receiver took them for the current state. The controller suspected a witness in the same way. Numbering the connections would have needed a rule in each receiver.
   Instead a dialer discards the output of a connection that it closes while TCP is retransmitting. The simulation still delivers such messages by default,
-  because no safety rule may depend on this. With that default `TestNoNodeIsSuspectedAfterAPartitionHasHealed` counts 16 false verdicts, and with the discarding none.
+  because no safety rule may depend on this. With that default `TestNoNodeIsSuspectedAfterAPartitionHasHealed` counts 16 false verdicts, and with the discarding none. On real processes, a trial with two partitions had 8 to 10 before, and afterwards none in nine trials and 2 in one.
 - **A controller that was cut off or paused logged live nodes as suspect, and began revocations** that it could not commit. It now logs a silent node, and counts
   a probe's ping, only after a ReadIndex round. In the simulation it had named all 11 other members.
 - **A lone sync of 200 to 250 ms handed off six leaderships.** One store of six had five such syncs in two minutes. No store can know how long a running sync
