@@ -75,7 +75,7 @@ unavailable.`,
 		if response.RetirementError == "" {
 			fmt.Fprintf(writer, "%s is removed\n", name)
 		} else {
-			fmt.Fprintf(writer, "%s is declared lost, but not retired yet: %s\n", name, escapeMessage(response.RetirementError))
+			fmt.Fprintf(writer, "%s is declared lost, but not retired yet: %s\nrepeat the command once its cell has a controller\n", name, escapeMessage(response.RetirementError))
 		}
 		if len(response.UninformedStores) > 0 {
 			fmt.Fprintf(writer, "%s did not answer; repeat the command if \"zephyr status\" shows that they wait for %s\n",
