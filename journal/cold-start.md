@@ -22,7 +22,9 @@
 | A further dial at random times | None on 8 seeds. But 500 busy clients stayed unbalanced after a flood. | 9 s |
 | **One call in 64 dials** | None on 8 seeds | 9 to 10 s |
 
-An earlier variant ran once at the full size, without a failure. After 100 s, clients have about five sixths of their further connections. Until then hit rates are lower, and the loss of a zone needs handshakes. Neither was measured, and no real machines ran this.
+An earlier variant ran once at the full size, without a failure. After 100 s, clients have about five sixths of their further connections. Until then hit rates are lower, and the loss of a zone needs handshakes. Neither was measured.
+
+[On 500 real machines](fleet-runs.md) with 39 cells, errors fell only from 2.9% to 0.63%. There each sender has no idle CPU, and a cell has no connection at all when its first call comes. A simulation of two such senders, up to four times slower and with dials of up to 2 s, had no error. Sending those calls through a connected cell is the next thing to try.
 
 The first handshakes still take 9 s, since they get a quarter of the CPU once calls arrive. A caller of `Dial` waits for that.
 
