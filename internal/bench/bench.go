@@ -238,7 +238,7 @@ func (b *benchmark) prepareChecker(ctx context.Context) error {
 			return err
 		}
 	}
-	isDirty, err := b.driver.IsDirty()
+	isDirty, err := b.driver.IsDirty(b.StartAt)
 	if err != nil {
 		return err
 	}
@@ -251,7 +251,7 @@ func (b *benchmark) prepareChecker(ctx context.Context) error {
 		OnViolation: func(description string) { fmt.Fprintf(b.Progress, "VIOLATION %s\n", description) },
 	})
 	if !b.StartAt.IsZero() {
-		// A late generator catches up in the warm-up. The others' marker can make it check less, as after an earlier run.
+		// A late generator catches up in the warm-up.
 		if startDelay := time.Since(b.StartAt); startDelay > b.Workload.Warmup.ToDuration()/2 {
 			return fmt.Errorf("the generator was ready %v after the start time, which is over half of the warm-up", startDelay.Round(time.Millisecond))
 		}
@@ -261,8 +261,9 @@ func (b *benchmark) prepareChecker(ctx context.Context) error {
 	}
 	if isDirty {
 		b.driver.ReseedWorkers()
+		return b.driver.MarkDirty(time.Time{})
 	}
-	return b.driver.MarkDirty()
+	return b.driver.MarkDirty(b.StartAt)
 }
 
 // finishChecking reads the keys back, and adds the outcome of all trials' checks to measurement.

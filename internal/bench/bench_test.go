@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -159,6 +160,15 @@ func runGenerators(t *testing.T, defect defect) *report.Result {
 		})
 	}
 	require.NoError(t, group.Wait())
+	// A late generator has seen the others' marker by the time it gives up. Only that of another run may weaken its checker.
+	for offset, isWeakened := range map[time.Duration]bool{0: false, time.Nanosecond: true} {
+		var progress strings.Builder
+		late := common
+		late.Share, late.StartAt, late.Progress = keyspace.Share{Count: generatorCount}, common.StartAt.Add(offset), &progress
+		_, err := bench.Run(t.Context(), late)
+		require.ErrorContains(t, err, "after the start time")
+		require.Equal(t, isWeakened, strings.Contains(progress.String(), "an earlier run wrote"))
+	}
 	merged, err := report.MergeFiles(paths)
 	require.NoError(t, err)
 	require.Empty(t, merged.Failures)

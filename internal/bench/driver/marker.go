@@ -19,7 +19,8 @@ import (
 // the checker what it may assume about keys that the run has not written yet.
 const (
 	markerBucket = "zephyr-bench"
-	// dirtyMarker exists if the buckets may hold anything but one preload.
+	// dirtyMarker exists if the buckets may hold anything but one preload. Its size is the common start time, in
+	// nanoseconds, if only the generators of that one run have written since the preload.
 	dirtyMarker = "dirty"
 	// datasetMarker has the digest of the latest preload that started as its checksum.
 	datasetMarker = "dataset"
@@ -31,14 +32,21 @@ const (
 	maxConcurrentMarkerReads = 32
 )
 
-// IsDirty reports whether an earlier run or another dataset has written to the cluster.
-func (d *Driver) IsDirty() (bool, error) {
+// IsDirty reports whether another dataset, or another run than that with the common start time startAt, has written to the cluster.
+func (d *Driver) IsDirty(startAt time.Time) (bool, error) {
 	marker, err := d.readMarker(dirtyMarker)
-	return marker != nil, err
+	return marker != nil && (startAt.IsZero() || marker.Size != uint64(startAt.UnixNano())), err
 }
 
-// MarkDirty must precede the first write of a run.
-func (d *Driver) MarkDirty() error { return d.writeMarker(&zephyrv1.PutRequest{Key: dirtyMarker}) }
+// MarkDirty must precede the first write of a run. cleanStartAt is the run's common start time, or zero if it
+// has none or IsDirty was true.
+func (d *Driver) MarkDirty(cleanStartAt time.Time) error {
+	request := &zephyrv1.PutRequest{Key: dirtyMarker}
+	if !cleanStartAt.IsZero() {
+		request.Size = uint64(cleanStartAt.UnixNano())
+	}
+	return d.writeMarker(request)
+}
 
 // beginPreload marks the cluster as dirty if it has seen the preload of another dataset. Other
 // generators than the first wait until the first has done so.
@@ -49,7 +57,7 @@ func (d *Driver) beginPreload(ctx context.Context) error {
 	}
 	marker, err := d.readMarker(datasetMarker)
 	if err == nil && marker != nil && !bytes.Equal(marker.Checksum, digest) {
-		err = d.MarkDirty()
+		err = d.MarkDirty(time.Time{})
 	}
 	if err != nil {
 		return err
