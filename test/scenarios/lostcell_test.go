@@ -89,6 +89,7 @@ func (l *lostCell) orderReplacement() {
 	require.Equal(l.t, wire.Code_CODE_FAILED_PRECONDITION, l.callReplaceCell(1).GetError().GetCode())
 	require.Nil(l.t, l.callController(&wire.Control{Cell: 1, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: 2}}}).GetError())
 	l.pollUntil("cell 1 has no objection", func() bool { return l.callReplaceCell(1).GetError() == nil })
+	l.ReplacedCell = 2
 	require.Nil(l.t, l.callReplaceCell(0).GetError())
 }
 

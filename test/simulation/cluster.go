@@ -98,6 +98,8 @@ type Cluster struct {
 	History *History
 	// Backups is the repository that all stores write to.
 	Backups *backuptest.Repository
+	// ReplacedCell is set by a script that replaces a cell. Only its stores may end with store.ErrCellReplaced.
+	ReplacedCell uint32
 
 	id uint64
 	// namePrefix starts the addresses of all processes.

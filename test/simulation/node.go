@@ -232,12 +232,12 @@ func (n *Node) startStore() error {
 	return nil
 }
 
-// handleFatalError restarts a store whose ID is retired. No injected fault justifies another error.
+// handleFatalError restarts a store whose ID is retired, or whose cell is ReplacedCell. No injected fault justifies another error.
 func (n *Node) handleFatalError(process *simloop.Process, err error) {
 	n.logger.Info("simulation: fatal error", "error", err)
 	if errors.Is(err, store.ErrRetired) {
 		n.cluster.losses.checkRetirement(n, process.GetIdentity().NodeID, err)
-	} else if !errors.Is(err, store.ErrCellReplaced) {
+	} else if !errors.Is(err, store.ErrCellReplaced) || n.Cell != n.cluster.ReplacedCell {
 		n.cluster.Failf("%s failed: %w", n.Name, err)
 		return
 	}
