@@ -116,7 +116,11 @@ Two tests have wider limits. A store whose only queue is its socket now delays a
 
 Floods of 7.5 s had served 58 to 103% of the puts. The servers' goodput varies by a factor of two from one second to the next, with flushes and merges, so a capacity from 7.5 s and a flood of 7.5 s compare different states. In a flood of 8 KiB puts, the loops had 43% of the CPU, the stores' workers 26%, sockets 14% and the scheduler 13%. The caches shed one put for every four that they served, which costs about 3% by estimate. Over 60 s, the goodput was at least the capacity, without any change.
 
-**A quiet account failed on a shared client** 51 times in 60 s of 8 KiB gets. By reading the code, the limits of the connections to one cache do not converge: one that has measured its base latency during the flood keeps a high limit, and the others fall to 12. With large replies no request is small enough to measure it again. Such a connection serves a few calls per second. A light flow may now overdraw, once a flood expires in its client. An overdraft at any time, at caches, or beside a send interval failed tests of slow links and of crowded caches. `TestQuietFlowIsServedOnAConnectionWithTheLeastCredit` sends 1 of 15 quiet pages without that. The limits themselves are still uneven, and a quiet account's p50 is 200 to 290 ms instead of the 50 per hop that credit aims at.
+**A quiet account failed on a shared client** 51 times in 60 s of 8 KiB gets. A trace of the expired calls showed only pages, on connections with a send interval of 200 to 360 ms and a credit of 48 to 146. A get took 9 of that credit but only 1 of its flow's turn, and a page 22 of both. So the pages got a tenth of the credit. A flow now pays for its replies in the queue too, and the next run had no failure.
+
+**Wrong guess:** that some connections had too little credit for anyone. Letting a light flow overdraw left 13 to 15 failures. Without further conditions, it failed tests of slow links and of crowded caches. The commit "Keep a cache's credit behind clients' packets, and serve quiet flows" has it.
+
+A quiet account's p50 is still 200 to 290 ms in these floods. The caches take the wait for their one CPU for a queue of packets, and set that send interval although they have only 32 clients.
 
 **`unavailable` after 1 s.** Closed loops of 8 KiB puts got it twice. It recurred in all of five clusters that started together on a new virtual machine, and in none of the 18 that followed there. Those were gRPC puts of `benchmarks/callers`, and the two original runs were not repeated. In a profile of that phase on another machine, zeroing new pages took 39% of the CPU: the host maps a guest's memory at its first touch. So the stores were responsive, but a commit took over 1 s, and the cache gave up on a write that was then applied. It now waits until the deadline. A get still fails after 1 s, since another cache may be faster.
 
@@ -129,6 +133,6 @@ Floods of 7.5 s had served 58 to 103% of the puts. The servers' goodput varies b
 | Other limiters | The turns of HTTP/2 readers, the share for pages, the budgets for stalled operations and `MaxOutstanding` | The last two, and the gate's share of memory |
 | Work outside the queues | Backups, imports, and HTTP calls until they were decoded | None |
 | Batching delays for a flood | None | Paced reads and shared writes of refusals |
-| Tuned values | 44 | 62 |
+| Tuned values | 44 | 61 |
 
-Three values went. Of the 21 new ones, 13 belong to the gate and HTTP/2, 4 to the client and its credit, 3 to handshakes and 1 to backups and imports. Sizes that only estimate memory are not counted.
+Three values went. Of the 20 new ones, 13 belong to the gate and HTTP/2, 3 to the client and credit, 3 to handshakes and 1 to backups and imports. Sizes that only estimate memory are not counted.

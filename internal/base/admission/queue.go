@@ -319,16 +319,6 @@ func (q *Queue[T]) isOverdue(f *flow[T], now time.Duration) bool {
 		isHeavy && (f.lateness.isStanding || q.lateness.isStanding) && wait >= q.maxWait
 }
 
-// hasExpiredFlow reports whether the backlog of some flow has grown to its deadlines.
-func (q *Queue[T]) hasExpiredFlow() bool {
-	for _, f := range q.flows {
-		if f.hasExpired || f.maxCost > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // hasDeadlineBefore reports whether some item must start before limit.
 func (q *Queue[T]) hasDeadlineBefore(limit time.Duration) bool {
 	if q.deadlineBound < limit {

@@ -19,8 +19,6 @@ const (
 	maxSendInterval = 1500 * time.Millisecond
 	// A round trip includes up to ownIterationCount iterations of the sender's loop, which no credit can shorten.
 	ownIterationCount = 3
-	// A flow may overdraw with at most one in maxOverdraftFlowCount of the backlog, among at most as many flows.
-	maxOverdraftFlowCount = 16
 	// replySmoothing is the inverse weight of a reply in Sender.replyBytes.
 	replySmoothing = 4
 )
@@ -45,8 +43,6 @@ type SenderConfig[T any] struct {
 	Send func(item T, ticket Ticket, wait time.Duration)
 	// IgnoresSendInterval makes the sender hold no request for the sake of larger packets.
 	IgnoresSendInterval bool
-	// AllowsOverdraft is for one of many senders. See checkOverdraft.
-	AllowsOverdraft bool
 }
 
 // Sender spends the credit of one outbound connection, and queues the requests for which there is none.
@@ -192,21 +188,6 @@ func (s *Sender[T]) checkCredit(work Work) Verdict {
 	return Started
 }
 
-// checkOverdraft decides about waiting work without credit. The connections of one receiver can have very different limits, and
-// the lowest serves less than a quiet account needs. So a flow that is far lighter than a flood may exceed it,
-// unless the receiver lacks CPU for further packets.
-func (s *Sender[T]) checkOverdraft(work Work) Verdict {
-	if !s.config.AllowsOverdraft || s.sendInterval > 0 || s.getUsedCost() >= s.pipeline.GetLimit()+initialPipelineCost ||
-		len(s.queue.flows) > maxOverdraftFlowCount || !s.queue.hasExpiredFlow() {
-		return ResourceFull
-	}
-	f := s.queue.flows[work.getFlowKey()]
-	if work.Class == ClassBackground || f.cost*maxOverdraftFlowCount > s.queue.GetCost() || !s.flows.HasCredit(work) {
-		return FlowBlocked
-	}
-	return Started
-}
-
 // hasCredit starts a packet only with credit for the whole backlog or half of the limit, so that packets stay large.
 func (s *Sender[T]) hasCredit(deadline time.Duration) bool {
 	now, limit, backlog := s.config.Loop.Now(), s.pipeline.GetLimit(), s.queue.GetCost()
@@ -220,8 +201,12 @@ func (s *Sender[T]) hasCredit(deadline time.Duration) bool {
 	return isDue && freeCost >= min(packetCost+backlog, packetCost+limit/2, limit)
 }
 
+func (s *Sender[T]) getReplyCost(work Work) int {
+	return s.replyBytes[work.Lane%kindCount] / BytesPerCost
+}
+
 func (s *Sender[T]) spend(work Work) Ticket {
-	now, cost := s.config.Loop.Now(), work.Cost+s.replyBytes[work.Lane%kindCount]/BytesPerCost
+	now, cost := s.config.Loop.Now(), work.Cost+s.getReplyCost(work)
 	isIdle, isSmall := s.getUsedCost() == 0, cost == 1
 	if isIdle {
 		s.returnedAt = now
@@ -337,10 +322,10 @@ func (s *Sender[T]) serve() {
 	}
 	s.queue.Serve(now, func(waiting waitingItem[T], wait time.Duration) Verdict {
 		verdict := s.checkCredit(waiting.work)
-		if isFull = verdict == ResourceFull; isFull {
-			verdict = s.checkOverdraft(waiting.work)
-		}
-		if verdict == Started {
+		if isFull = verdict == ResourceFull; verdict == Started {
+			reply := waiting.work // Otherwise a flow with large replies would take most of the credit.
+			reply.Cost = s.getReplyCost(reply)
+			s.queue.Charge(reply)
 			s.config.Send(waiting.item, s.spend(waiting.work), wait)
 		}
 		return verdict

@@ -18,10 +18,11 @@ const quietAccount, heavyAccount = 1, 2
 
 // senderFixture is a Sender and a scripted receiver. A request has its account as its hop_count.
 type senderFixture struct {
-	world    *simloop.World
-	sender   *admission.Sender[uint32]
-	receiver *simloop.Process
-	peer     *rpc.Peer
+	world           *simloop.World
+	sender          *admission.Sender[uint32]
+	receiver        *simloop.Process
+	peer            *rpc.Peer
+	heavyReplyBytes int
 	// serve calls reply, or does not.
 	serve func(account uint32, reply func(heldTime, queueWait time.Duration))
 
@@ -36,6 +37,9 @@ func newSenderFixture() *senderFixture {
 	f.receiver.Listen(rpc.Serve(simloop.HandlerFunc(func(conn event.Conn, request *wire.Message) {
 		f.serve(request.HopCount, func(heldTime, queueWait time.Duration) {
 			reply := &wire.Message{}
+			if request.HopCount == heavyAccount && f.heavyReplyBytes > 0 {
+				reply.Body = &wire.Message_GetReply{GetReply: &wire.GetReply{Value: make([]byte, f.heavyReplyBytes)}}
+			}
 			admission.WriteGrant(reply, heldTime, queueWait, 0)
 			rpc.Reply(conn, request, reply)
 		})
@@ -43,7 +47,7 @@ func newSenderFixture() *senderFixture {
 	loop := f.world.StartProcess("sender")
 	f.peer = rpc.NewPeer(loop, "receiver")
 	f.sender = admission.NewSender(admission.SenderConfig[uint32]{
-		Loop: loop, Peer: f.peer, MaxCost: math.MaxInt, MaxWait: admission.MaxStandingWait, Send: f.send, AllowsOverdraft: true,
+		Loop: loop, Peer: f.peer, MaxCost: math.MaxInt, MaxWait: admission.MaxStandingWait, Send: f.send,
 		Shed: func(account uint32, _ time.Duration) { f.shedCounts[account]++ },
 	})
 	return f
@@ -156,23 +160,26 @@ func TestDistanceShedsNothing(t *testing.T) {
 	require.Less(t, f.longestWaits[heavyAccount], time.Millisecond)
 }
 
-// The wait never ends, as when other senders keep a queue full. So the limit falls below the cost of one page.
-func TestQuietFlowIsServedOnAConnectionWithTheLeastCredit(t *testing.T) {
-	const pageCount, pageCost, wait = 15, 22, 700 * time.Millisecond
+// The receiver answers 40 requests per second. One page takes the credit of three gets, and the turns of 22.
+func TestFlowWithLargeRepliesTakesOnlyItsShareOfTheCredit(t *testing.T) {
+	const pageCount, pageCost, pageLane = 4, 22, 1
 	f := newSenderFixture()
+	f.heavyReplyBytes = 8 << 10
+	var busyUntil time.Duration
 	f.serve = func(_ uint32, reply func(heldTime, queueWait time.Duration)) {
-		f.receiver.After(wait, func() { reply(0, 0) })
+		busyUntil = max(busyUntil, f.receiver.Now()) + 25*time.Millisecond
+		f.receiver.After(busyUntil-f.receiver.Now(), func() { reply(0, 0) })
 	}
 	offerFlood := func(duration time.Duration) {
 		for range duration / time.Millisecond {
-			f.sender.Enqueue(admission.Work{Account: heavyAccount, Cost: 9, Deadline: f.world.Now() + time.Second}, heavyAccount)
+			f.sender.Enqueue(admission.Work{Account: heavyAccount, Cost: 1, Deadline: f.world.Now() + time.Second}, heavyAccount)
 			f.world.RunFor(time.Millisecond)
 		}
 	}
-	offerFlood(5 * time.Second)
+	offerFlood(8 * time.Second)
 	for range pageCount {
-		f.sender.Enqueue(admission.Work{Account: quietAccount, Cost: pageCost, Deadline: f.world.Now() + time.Second}, quietAccount)
-		offerFlood(200 * time.Millisecond)
+		f.sender.Enqueue(admission.Work{Account: quietAccount, Lane: pageLane, Cost: pageCost, Deadline: f.world.Now() + time.Second}, quietAccount)
 	}
+	offerFlood(time.Second)
 	require.Equal(t, pageCount, f.sentCounts[quietAccount])
 }

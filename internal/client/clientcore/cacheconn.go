@@ -74,7 +74,7 @@ func newCacheConn(client *Client, address string) *cacheConn {
 	}
 	// Config.MaxOutstanding and latestStart bound the queue.
 	c.sender = admission.NewSender(admission.SenderConfig[*Operation]{
-		Loop: c.loop, Peer: peer, MaxCost: math.MaxInt, MaxWait: math.MaxInt64, AllowsOverdraft: true, IgnoresSendInterval: client.batcher.maxDelay < 0,
+		Loop: c.loop, Peer: peer, MaxCost: math.MaxInt, MaxWait: math.MaxInt64, IgnoresSendInterval: client.batcher.maxDelay < 0,
 		Send: func(o *Operation, ticket admission.Ticket, _ time.Duration) { c.callPeer(o, ticket) }, Shed: c.shedAttempt,
 	})
 	return c
