@@ -63,6 +63,22 @@ func TestStaleCopyOfDirectoryIsRefusedUntilItIsAdopted(t *testing.T) {
 	require.Equal(t, []string{"before"}, copied.listV2("", "", 1000))
 }
 
+// The gateway crashes after the PUT, before it has advanced the generation.
+func TestKnownBugCopyThatLacksTheLastObjectPassesForCurrent(t *testing.T) {
+	ctx := t.Context()
+	f := &fixture{t: t, endpoint: startPrivateCluster(t), directory: t.TempDir(), bucket: new("clips")}
+	f.startGateways()
+	require.NoError(t, f.collector.CreateBucket(ctx, *f.bucket, catalog.Settings{}))
+	f.putAndAdvance(f.collector, "before")
+	copied := f.copyDirectory()
+	require.NoError(t, f.putThroughCatalog(f.collector, "last"))
+
+	_, err := catalog.AdoptDirectory(ctx, f.dialZephyr(), copied.directory, catalog.Adoption{})
+	require.ErrorIs(t, err, catalog.ErrMissingBlobs)
+	_, err = catalog.Open(ctx, f.dialZephyr(), copied.directory)
+	require.NoError(t, err, "the copy should be refused as stale")
+}
+
 func TestRunningGatewayChangesNothingOnceItHasFoundItsDirectoryStale(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.putObject("key", "replaced")
