@@ -124,7 +124,7 @@ func (c *Cache) Link() *member.Link { return c.membership.link }
 // IsReady reports whether the cache has its routing tables, has registered, is not stopping, and has
 // not long been without an answer from any store.
 func (c *Cache) IsReady() bool {
-	return c.membership.isServing() && !c.membership.isIsolated.Load() && !c.membership.isCutOff.Load()
+	return c.membership.isServing() && !c.membership.isIsolated.Load() && !c.membership.isUnlisted.Load()
 }
 
 // Drain stops advertising the cache, gives clients time to move, refuses new requests, and calls

@@ -44,8 +44,8 @@ type membership struct {
 	isStopping        atomic.Bool
 	// isIsolated means that no store has answered for a long time.
 	isIsolated atomic.Bool
-	// isCutOff means that a store is unreachable or the monitor has a fault, and that the controller lists other caches in place of this one.
-	isCutOff atomic.Bool
+	// isUnlisted means that a store is unreachable or the monitor has a fault, and that the controller lists other caches in place of this one.
+	isUnlisted atomic.Bool
 	// clusterID is 0 until the link has found the cluster, and then never changes.
 	clusterID atomic.Uint64
 

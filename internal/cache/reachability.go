@@ -18,7 +18,7 @@ func (m *membership) updateUnreachableStores() {
 		m.report.UnreachableStoreIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(idsByWorker...))))
 		listed := m.workers[0].router.cells.GetCell(m.node.Cell).GetCacheAddresses()
 		hasFault := len(m.report.UnreachableStoreIds) > 0 || m.monitor.HasReportedFault()
-		m.isCutOff.Store(hasFault && len(listed) > 0 && !slices.Contains(listed, m.node.Address))
+		m.isUnlisted.Store(hasFault && len(listed) > 0 && !slices.Contains(listed, m.node.Address))
 	})
 }
 

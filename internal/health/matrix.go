@@ -18,9 +18,9 @@ type StoreRow struct {
 	IsWorking, IsLive bool
 	// IsSystemVoter means that each search tries the store.
 	IsSystemVoter bool
-	// IsCutOff means that earlier verdicts have excluded the store for IsMissedByCaches.
-	IsCutOff bool
-	// HasFollower means that a working replica of a user range follows the store. It is read only if IsCutOff or not IsWorking.
+	// IsUnreachable means that earlier verdicts have excluded the store for IsMissedByCaches.
+	IsUnreachable bool
+	// HasFollower means that a working replica of a user range follows the store. It is read only if IsUnreachable or not IsWorking.
 	HasFollower bool
 	// IsDegraded means that the store's monitor has excluded it.
 	IsDegraded bool
@@ -70,7 +70,7 @@ func DeriveVerdict(m *ConnectivityMatrix) Verdict {
 		isNamed := m.countReporters(store) > 0
 		isFaulty := m.mustHandOff(store) || areNamedStoresFaulty && store.IsWorking && isNamed
 		// A leader may reach no successor, or be out of the controller's reach.
-		isHandOffPending := store.IsCutOff && store.HasFollower
+		isHandOffPending := store.IsUnreachable && store.HasFollower
 		for index, cache := range m.Caches {
 			if isNamed && cache.missesStore(store) && (!isFaulty || isHandOffPending) {
 				verdict.IsCacheBlamed[index] = true

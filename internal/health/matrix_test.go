@@ -21,7 +21,7 @@ func newMatrix(unreachableStoreIDs ...[]uint32) *ConnectivityMatrix {
 func TestVerdictBlamesOneEndOfEachFailure(t *testing.T) {
 	stopped, pending, searched := newMatrix([]uint32{0}, []uint32{0}), newMatrix([]uint32{0}, nil), newMatrix(nil)
 	stopped.Stores[0] = StoreRow{}
-	pending.Stores[0].IsCutOff, pending.Stores[0].HasFollower = true, true
+	pending.Stores[0].IsUnreachable, pending.Stores[0].HasFollower = true, true
 	searched.Searches = [][]uint32{{1, 2}}
 	for name, testCase := range map[string]struct {
 		matrix                       *ConnectivityMatrix

@@ -142,7 +142,7 @@ func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, is
 		p.countReply(m, reply)
 		done(reply)
 	}
-	if member := p.group.Members[index]; isNative && member.IsCutOff() {
+	if member := p.group.Members[index]; isNative && member.HasNoConnection() {
 		finishCall(rpc.NewError(wire.Code_CODE_UNAVAILABLE, cutOffMessage))
 	} else {
 		member.Call(m, request, rpc.GetTimeout(request), finishCall)

@@ -104,7 +104,7 @@ func (s *Store) handleAssignIdentity(c call, request *wire.AssignIdentity) {
 		isForeign := func(clusterID uint64) bool { return clusterID != 0 && clusterID != request.GetClusterId() }
 		switch {
 		case identity.NodeId != 0 || identity.Incarnation != request.GetIncarnation() || identity.Cell != routing.GetIssuingCell(request.GetNodeId()):
-			return errors.New("the data directory is not the empty one that was surveyed")
+			return errors.New("the data directory is not the empty one that the plan has described")
 		case isForeign(identity.ClusterId) || isForeign(s.config.ClusterID):
 			return fmt.Errorf("the store is not meant for cluster %016x", request.ClusterId)
 		}

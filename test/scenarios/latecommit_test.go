@@ -101,14 +101,14 @@ func TestReadSettlesAWriteFromTheEndOfItsRetryWindow(t *testing.T) {
 			write, old := s.newLateWrite()
 			stopped.Process.Pause()
 			maxIndex := s.readGroup(leader, leftKey).Commit + uint64(sentCount)
-			isCutOff, announcementCount := false, 0
+			isUnreachable, announcementCount := false, 0
 			cut := s.holdMessages(func(p *simloop.Packet) bool {
 				if p.From != leader.Address || p.To == s.writerCache.Address || p.To == s.readerCache.Address {
 					return false
 				}
 				announcementCount += len(p.Message.GetAnnounceRequest().GetAnnouncements())
-				isCutOff = isCutOff || announcementCount > sentCount*routing.WitnessCount || hasEntryAbove(p, maxIndex)
-				return isCutOff
+				isUnreachable = isUnreachable || announcementCount > sentCount*routing.WitnessCount || hasEntryAbove(p, maxIndex)
+				return isUnreachable
 			})
 			s.startWrite(s.writer, write)
 			s.RunFor(2 * time.Second)

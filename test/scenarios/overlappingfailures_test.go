@@ -33,11 +33,11 @@ type overlap struct {
 // overlappingFailures end with a running majority of every range.
 var overlappingFailures = map[string]func(o *overlap){
 	"zones are partitioned in turn": func(o *overlap) {
-		o.setCutOff(o.getZone(o.lagging), true)
+		o.setUnreachable(o.getZone(o.lagging), true)
 		o.RunFor(10 * time.Second)
 		o.writeLastValue()
-		o.setCutOff(o.getZone(o.lagging), false)
-		o.setCutOff(o.getZone(o.lost), true)
+		o.setUnreachable(o.getZone(o.lagging), false)
+		o.setUnreachable(o.getZone(o.lost), true)
 	},
 	"machines are down in turn": func(o *overlap) {
 		cutPower(o.getMachine(o.lagging))
@@ -179,13 +179,13 @@ func (s *scenario) getZone(store *node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.Nodes), func(n *node) bool { return n.Zone != store.Zone })
 }
 
-// setCutOff blocks or unblocks all traffic between group and the other nodes.
-func (s *scenario) setCutOff(group []*node, isCutOff bool) {
+// setUnreachable blocks or unblocks all traffic between group and the other nodes.
+func (s *scenario) setUnreachable(group []*node, isUnreachable bool) {
 	for _, inside := range group {
 		for _, other := range s.Nodes {
 			if !slices.Contains(group, other) {
-				s.SetPartition(inside.Address, other.Address, isCutOff)
-				s.SetPartition(other.Address, inside.Address, isCutOff)
+				s.SetPartition(inside.Address, other.Address, isUnreachable)
+				s.SetPartition(other.Address, inside.Address, isUnreachable)
 			}
 		}
 	}

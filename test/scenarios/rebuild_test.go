@@ -348,7 +348,7 @@ func TestRebuiltControllerWaitsForTheOldLeases(t *testing.T) {
 	for _, witness := range l.getRoute(rightKey).Range.Witnesses {
 		group = append(group, l.FindNode(witness.Id))
 	}
-	l.setCutOff(group, true)
+	l.setUnreachable(group, true)
 	for _, store := range l.stores[:2] {
 		store.Wipe()
 		store.Start()

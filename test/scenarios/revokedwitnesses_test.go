@@ -110,12 +110,12 @@ func TestFencedWitnessCountsAsAnAcknowledgement(t *testing.T) {
 	caches := s.GetNodes(1, simulation.RoleCache)
 	cache := caches[slices.IndexFunc(caches, func(n *node) bool { return n.Zone == witnesses[2].Zone })]
 	s.reader, s.writer = s.NewPinnedClient(cache), s.NewPinnedClient(cache)
-	s.setCutOff(first, true)
+	s.setUnreachable(first, true)
 	s.RunFor(time.Minute)
 	latest := s.putValue(leftKey)
 
-	s.setCutOff(first, false)
-	s.setCutOff(second, true)
+	s.setUnreachable(first, false)
+	s.setUnreachable(second, true)
 	s.requireWriteWithin(rightKey, maxOverlapOutage)
 	require.Equal(t, latest, s.getValue(leftKey))
 }

@@ -7,7 +7,7 @@ var healthMutants = []mutant{
 	{"cache-with-fault-stays-listed", scenariosPackage, replace("control/controller", "cache.exclusion.IsActive() || len(cache.health.GetFaults()) > 0", "cache.exclusion.IsActive()")},
 	{"search-awaits-silent-store", "internal/control/member", replace("control/member:callController", "if l.search != nil {", "if false {")},
 	{"search-timeout-stays-short", "internal/control/member", replace("control/member", "+(l.loop.Now()-l.search.startedAt)/searchPingDivisor", "")},
-	{"survey-probes-once", "internal/control/member", replace("control/member", "s.done != nil && s.loop.Now() < s.deadline", "false")},
+	{"collector-probes-once", "internal/control/member", replace("control/member", "s.done != nil && s.loop.Now() < s.deadline", "false")},
 }
 
 func init() { mutants = append(mutants, healthMutants...) }

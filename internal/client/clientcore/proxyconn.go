@@ -149,8 +149,8 @@ func (p *proxyConn) tryEndBypass() bool {
 	return true
 }
 
-// IsCutOff reports whether every connection to a cache has failed. A cache that is only slow keeps its connection.
-func (c *Client) IsCutOff() bool {
+// HasNoConnection reports whether every connection to a cache has failed. A cache that is only slow keeps its connection.
+func (c *Client) HasNoConnection() bool {
 	for _, cache := range c.router.caches {
 		if cache.peer.CheckResponsiveness() || cache.peer.GetLastError() == nil {
 			return false

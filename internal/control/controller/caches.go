@@ -141,6 +141,6 @@ func (s *cacheSet) publishCell() {
 	}
 	record.Version++
 	s.published = record
-	c.uplink.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{s.published}})
-	c.uplink.scheduleUrgentReport()
+	c.rootClient.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{s.published}})
+	c.rootClient.scheduleUrgentReport()
 }

@@ -37,7 +37,7 @@ type cellController struct {
 	ranges      *rangeTable
 	coverage    *coverage
 	pins        *pinSet
-	uplink      *uplink
+	rootClient  *rootClient
 	stores      *storeCaller
 	scheduler   *scheduler
 	operator    *operator
@@ -74,7 +74,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.revoker = &revoker{cell: c, members: c.members, excludedUntil: map[string]time.Duration{}}
 	c.revoker.start(state.membership == nil)
 	c.caches = newCacheSet(c)
-	c.uplink = newUplink(c)
+	c.rootClient = newRootClient(c)
 	c.verifier = newVerifier(c)
 	c.migrations = &migrationLog{cell: c, spans: state.migrations, sources: map[uint64]*wire.Descriptor{}, isConfirming: map[uint64]bool{}}
 	c.recoveries = newRecoverySet(c, state.recoveries)
@@ -135,7 +135,7 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 	case *wire.Control_Heartbeat:
 		c.handleHeartbeat(r, body.Heartbeat)
 	case *wire.Control_AnnounceRoot:
-		c.uplink.announcedRootAddresses = proto.CloneOf(body.AnnounceRoot).GetAddresses()
+		c.rootClient.announcedRootAddresses = proto.CloneOf(body.AnnounceRoot).GetAddresses()
 		r.send(&wire.Message{})
 	case *wire.Control_ListCells:
 		c.directory.handleListCells(r, body.ListCells)
@@ -198,7 +198,7 @@ func (c *cellController) redirectRequest(r request, cell uint32) {
 	if cell != rootCell && c.directory.GetCell(cell) == nil {
 		reply = rpc.NewError(wire.Code_CODE_NOT_LEADER, "cell %d is unknown; it needs \"zephyr init\"", cell)
 	} else {
-		reply.GetError().RedirectAddresses = c.uplink.getSeeds(cell)
+		reply.GetError().RedirectAddresses = c.rootClient.getSeeds(cell)
 	}
 	r.send(reply)
 }
@@ -247,6 +247,6 @@ func (c *cellController) handleClose(conn event.Conn) {
 
 func (c *cellController) stop() {
 	c.stores.peers.Close()
-	c.uplink.caller.Close()
+	c.rootClient.caller.Close()
 	c.metrics.clearCell()
 }

@@ -47,7 +47,7 @@ func (c *cellController) countRemainingRanges() int {
 // findDrainBlocker returns what the drain waits for apart from the migrations, or "".
 func (c *cellController) findDrainBlocker() string {
 	if c.countRemainingRanges() > 0 {
-		if c.uplink.total.GetStoreCount() == 0 {
+		if c.rootClient.total.GetStoreCount() == 0 {
 			return "the root controller knows no other cell with enough live stores and witnesses, or does not answer"
 		}
 		return ""
@@ -97,7 +97,7 @@ func (t cellTarget) setDraining(isDraining bool) {
 	if isDraining {
 		c.members.record.CellState = wire.CellState_CELL_STATE_DRAINING
 	}
-	c.uplink.migrationTargets = nil // They were chosen for the other state.
+	c.rootClient.migrationTargets = nil // They were chosen for the other state.
 }
 
 // getProgress never reports the end, because that is the root's record of the removal.

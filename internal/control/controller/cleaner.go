@@ -90,7 +90,7 @@ func (l *cleaner) cleanRange(rangeID uint64) (count int) {
 		if !routing.IsSystem(foreign) && hasVoterInCell(foreign, c.term.Cell) { // Its stores in that cell may all be lost.
 			lookup.MigratingRange, lookup.RestoreVersion = foreign, c.members.record.RestoreVersion
 		}
-		c.uplink.lookUpRange(c.directory.findCell(foreign), lookup)
+		c.rootClient.lookUpRange(c.directory.findCell(foreign), lookup)
 		count++
 	}
 	return count

@@ -17,7 +17,7 @@ func (c *rootController) getClusterVersion() clusterversion.Version {
 }
 
 func (c *cellController) getClusterVersion() clusterversion.Version {
-	return max(c.uplink.clusterVersion, c.loop.GetIdentity().ClusterVersion)
+	return max(c.rootClient.clusterVersion, c.loop.GetIdentity().ClusterVersion)
 }
 
 func (c *rootController) handleFinalizeUpgrade(r request, finalize *wire.FinalizeUpgrade) {

@@ -88,10 +88,10 @@ func (c *cellController) newConnectivityMatrix(stores []*node, caches []*cacheNo
 	matrix := &health.ConnectivityMatrix{Searches: c.caches.listLastingSearches()}
 	for _, n := range stores {
 		row := health.StoreRow{
-			ID: n.Id, IsWorking: n.isWorking(), IsLive: n.state == placement.Live, IsCutOff: n.cacheExclusion.IsActive(),
+			ID: n.Id, IsWorking: n.isWorking(), IsLive: n.state == placement.Live, IsUnreachable: n.cacheExclusion.IsActive(),
 			IsSystemVoter: routing.FindReplicaOnStore(c.term.Range.GetDescriptor(), n.Id) != nil, IsDegraded: len(n.health.GetFaults()) > 0,
 		}
-		row.HasFollower = (row.IsCutOff || !row.IsWorking) && c.liveness.hasWorkingFollower(n.Id)
+		row.HasFollower = (row.IsUnreachable || !row.IsWorking) && c.liveness.hasWorkingFollower(n.Id)
 		for _, link := range n.brokenLinks {
 			if link.reportedAt-link.startedAt >= cutOffDelay {
 				row.DownStoreIDs = append(row.DownStoreIDs, link.storeID)
@@ -136,16 +136,16 @@ func (c *cellController) updateConnectivity() {
 }
 
 func (c *cellController) applyStoreVerdict(store *node, verdict health.StoreVerdict) {
-	previous, wasCutOff := store.verdict, store.cacheExclusion.IsActive()
+	previous, wasUnreachable := store.verdict, store.cacheExclusion.IsActive()
 	store.verdict = verdict
 	store.cacheExclusion.Update(verdict.IsMissedByCaches, c.uptime)
-	if store.cacheExclusion.IsActive() && !wasCutOff {
+	if store.cacheExclusion.IsActive() && !wasUnreachable {
 		c.events.add("suspect", 0, "store %s leads no range, because caches cannot reach it", store.getName())
 	}
 	if verdict.IsDegraded && !previous.IsDegraded {
 		c.events.add("suspect", 0, "store %s hands off its ranges, because %s", store.getName(), describeFaults(store.health))
 	}
-	if store.cacheExclusion.IsActive() != wasCutOff || verdict.IsDegraded != previous.IsDegraded ||
+	if store.cacheExclusion.IsActive() != wasUnreachable || verdict.IsDegraded != previous.IsDegraded ||
 		!slices.Equal(verdict.UnreachableStoreIDs, previous.UnreachableStoreIDs) {
 		c.scheduler.requestPlan()
 	}
@@ -161,8 +161,8 @@ func (t *livenessTracker) hasWorkingFollower(leaderStoreID uint32) bool {
 	})
 }
 
-// isUnfitToLead reports whether the ranges that a working store leads would take no write, or be slow.
-func (m *membership) isUnfitToLead(storeID uint32) bool {
+// isLeaderIneligible reports whether the ranges that a working store leads would take no write, or be slow.
+func (m *membership) isLeaderIneligible(storeID uint32) bool {
 	n := m.find(storeID)
 	return n != nil && (n.cacheExclusion.IsActive() || n.verdict.IsDegraded) || m.isFenced(storeID)
 }

@@ -93,7 +93,7 @@ func (v *coverage) isComplete() bool {
 // It examines every route.
 func (v *coverage) isConfirmed() bool {
 	c := v.cell
-	isConfirmed := v.isComplete() && c.uplink.isDirectoryCurrent
+	isConfirmed := v.isComplete() && c.rootClient.isDirectoryCurrent
 	c.ranges.routes.Ascend(nil, func(route *wire.Route) bool {
 		isConfirmed = isConfirmed && (c.ranges.isHeldByQuorum(route.Range) || !v.isExpected(route))
 		return isConfirmed

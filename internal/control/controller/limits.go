@@ -28,7 +28,7 @@ func (s *cacheSet) getLimitUsages() []*wire.LimitUsage {
 	for index, usage := range usages {
 		indexes[limitKey{usage.Account, usage.Kind}] = index
 	}
-	for _, total := range s.cell.uplink.limitUsages {
+	for _, total := range s.cell.rootClient.limitUsages {
 		switch index, isUsed := indexes[limitKey{total.Account, total.Kind}]; {
 		case !isUsed:
 			usages = append(usages, total)

@@ -231,7 +231,7 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.getPlacementState(),
 			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, ReserveBytes: n.reserveBytes, IsFull: n.isFull,
 			CPUCount: n.load.cpuCount, StealPercent: n.load.stealPercent, IsSaturated: n.load.isSaturated, IsOverloadLasting: n.load.isOverloadLasting,
-			IsBulkLoading: n.isBulkLoading, IsUnfitToLead: m.isUnfitToLead(n.Id), IsCutOffFromCaches: n.cacheExclusion.IsActive(),
+			IsBulkLoading: n.isBulkLoading, IsLeaderIneligible: m.isLeaderIneligible(n.Id), IsUnreachableFromCaches: n.cacheExclusion.IsActive(),
 			UnreachableStores: n.verdict.UnreachableStoreIDs, IsInMaintenance: n.isInMaintenance && !n.IsDraining,
 		}
 		if n.isStore() {

@@ -97,6 +97,6 @@ func (o *operator) getMergeRequest(right *wire.Descriptor) *wire.StoreRequest {
 		}
 	}
 	// The left range may have left the cell before a delayed freeze applied.
-	c.uplink.lookUpRange(c.directory.FindCellIDBefore(right.StartKey), &wire.LookupRange{Key: right.StartKey, IsBefore: true})
+	c.rootClient.lookUpRange(c.directory.FindCellIDBefore(right.StartKey), &wire.LookupRange{Key: right.StartKey, IsBefore: true})
 	return nil
 }

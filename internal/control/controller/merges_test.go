@@ -13,7 +13,7 @@ import (
 func TestMergeIsNotCommittedOnRemainderOfOutdatedDescriptor(t *testing.T) {
 	const leftID, middleID, rightID = 1, 2, 3
 	c := &cellController{directory: newDirectory()}
-	c.ranges, c.uplink = newRangeTable(c), &uplink{cell: c}
+	c.ranges, c.rootClient = newRangeTable(c), &rootClient{cell: c}
 	setLeft := func(d *wire.Descriptor) {
 		route := &wire.Route{Range: d}
 		c.ranges.routes.Update(route)

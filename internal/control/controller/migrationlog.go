@@ -71,7 +71,7 @@ func (l *migrationLog) lookUpMissingRoute(rangeID uint64, span *wire.Span) {
 	for key := span.StartKey; bytes.Compare(key, span.EndKey) < 0; {
 		d := c.ranges.routes.Find(key).GetRange()
 		if d == nil {
-			c.uplink.lookUpRange(span.Cell, &wire.LookupRange{Key: key})
+			c.rootClient.lookUpRange(span.Cell, &wire.LookupRange{Key: key})
 			return
 		}
 		key = d.EndKey
@@ -89,7 +89,7 @@ func (l *migrationLog) requestConfirmation(rangeID uint64, span *wire.Span) {
 	c, source := l.cell, span.CloneVT()
 	source.Cell, l.isConfirming[rangeID] = c.term.Cell, true
 	control := &wire.Control{Cell: span.Cell, Body: &wire.Control_ConfirmMigration{ConfirmMigration: source}}
-	c.uplink.caller.Call(control, offerTimeout, func(reply *wire.Message) {
+	c.rootClient.caller.Call(control, offerTimeout, func(reply *wire.Message) {
 		delete(l.isConfirming, rangeID)
 		if reply.GetError() == nil && l.spans[rangeID] == span {
 			c.storage.commit(l.removeSpan(rangeID))
@@ -205,7 +205,7 @@ func (l *migrationLog) askCells(r request, d *wire.Descriptor, cells []uint32, s
 		return
 	}
 	cell, query := cells[0], &wire.ListRanges{StartKey: startKey}
-	l.cell.uplink.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_ListRanges{ListRanges: query}}, offerTimeout, func(reply *wire.Message) {
+	l.cell.rootClient.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_ListRanges{ListRanges: query}}, offerTimeout, func(reply *wire.Message) {
 		page := reply.GetControlResponse().GetListRanges()
 		newerIndex := slices.IndexFunc(page.GetRanges(), func(other *zephyrv1.RangeStatus) bool {
 			return routing.IsSupersededBy(d, &wire.Span{StartKey: other.StartKey, EndKey: other.EndKey, Generation: other.Generation})

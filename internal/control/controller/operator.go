@@ -62,7 +62,7 @@ func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 		o.cell.scheduler.requestPlan()
 		return
 	}
-	if action.Kind == placement.Transfer && o.cell.members.isUnfitToLead(action.Target.Leader) {
+	if action.Kind == placement.Transfer && o.cell.members.isLeaderIneligible(action.Target.Leader) {
 		return
 	}
 	switch action.Kind {
@@ -251,13 +251,13 @@ func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.
 		offer.PinnedKey = d.StartKey
 	}
 	o.beginOperation(record, placement.Placement{}, true, reason)
-	c.uplink.caller.Call(&wire.Control{
+	c.rootClient.caller.Call(&wire.Control{
 		Cell: cell, Body: &wire.Control_OfferRange{OfferRange: offer},
 	}, offerTimeout, func(reply *wire.Message) {
 		change := reply.GetControlResponse().GetOfferRange()
 		if change == nil {
 			// A refusal says nothing about the range, so the target waits and the range does not.
-			c.uplink.dropMigrationTarget(cell)
+			c.rootClient.dropMigrationTarget(cell)
 			o.runningCount--
 			o.setOperation(record, nil)
 			return
@@ -284,7 +284,7 @@ func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.
 func (o *operator) withdrawOffer(rangeID uint64, cell uint32) {
 	if o.cell.getClusterVersion() >= clusterversion.V5 {
 		offer := &wire.OfferRange{Load: &wire.RangeLoad{RangeId: rangeID}, IsWithdrawal: true}
-		o.cell.uplink.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_OfferRange{OfferRange: offer}}, offerTimeout, func(*wire.Message) {})
+		o.cell.rootClient.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_OfferRange{OfferRange: offer}}, offerTimeout, func(*wire.Message) {})
 	}
 }
 

@@ -158,7 +158,7 @@ func (t *rangeTable) reviewSpan(span *wire.Span) {
 func (t *rangeTable) reviewRoute(route *wire.Route) {
 	c, d := t.cell, route.Range
 	c.cleaner.enqueue(d.RangeId)
-	c.uplink.reportMove(d)
+	c.rootClient.reportMove(d)
 	record := t.records[d.RangeId]
 	if c.directory.findCell(d) != c.term.Cell && !c.migrations.isStranded(d) {
 		if record != nil && record.route != nil {

@@ -228,10 +228,10 @@ func TestRecoverUsesOnlyTheConfirmedReplica(t *testing.T) {
 func TestRepeatedRecoveryOutranksAnInterruptedOne(t *testing.T) {
 	f, first, request := newFixtureWithTwoSurvivors(t)
 	// The first survivor creates its range, and nobody learns of it.
-	isCutOff := false
+	isUnreachable := false
 	f.Filter = func(packet *simloop.Packet) bool {
-		isCutOff = isCutOff || len(packet.Message.GetStoreRequest().GetRecover().GetStores()) > 0
-		return !isCutOff || packet.From != first.Address
+		isUnreachable = isUnreachable || len(packet.Message.GetStoreRequest().GetRecover().GetStores()) > 0
+		return !isUnreachable || packet.From != first.Address
 	}
 	f.sendRecover(request)
 	f.waitUntilDead(first)

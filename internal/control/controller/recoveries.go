@@ -347,7 +347,7 @@ func (a *recoveryAttempt) informNextCell() {
 		return
 	}
 	c.storage.runAfterCommits(func() {
-		c.uplink.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_AddRecovery{AddRecovery: a.getSpan()}}, offerTimeout, func(reply *wire.Message) {
+		c.rootClient.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_AddRecovery{AddRecovery: a.getSpan()}}, offerTimeout, func(reply *wire.Message) {
 			finish(reply.GetError() == nil)
 		})
 	})

@@ -89,11 +89,11 @@ func newReplacementSet(c *cellController) *replacementSet {
 		}
 		s.pendingAnswerCount++
 		query := &wire.Control{Cell: other.Id, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{BriefForCell: new(c.term.Cell)}}}
-		c.uplink.caller.Call(query, bootCheckTimeout, func(reply *wire.Message) {
+		c.rootClient.caller.Call(query, bootCheckTimeout, func(reply *wire.Message) {
 			s.pendingAnswerCount--
 			for _, record := range reply.GetControlResponse().GetListCells().GetRecords() {
 				if record.Id == c.term.Cell && record.Replacement != nil {
-					c.uplink.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{record.CloneVT()}})
+					c.rootClient.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{record.CloneVT()}})
 				}
 			}
 		})
@@ -142,7 +142,7 @@ func (s *replacementSet) findObjection(lostCell uint32) (failure *wire.Message) 
 		s.haveLeasesEnded[lostCell] = false
 		c.revoker.runAfterLeases(func() { s.haveLeasesEnded[lostCell] = true })
 	}
-	if !s.haveLeasesEnded[lostCell] || !c.uplink.isDirectoryCurrent || len(c.uplink.unconfirmedSpans) > 0 {
+	if !s.haveLeasesEnded[lostCell] || !c.rootClient.isDirectoryCurrent || len(c.rootClient.unconfirmedSpans) > 0 {
 		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cell %d waits for the leases of cell %d to run out, and for the root range", c.term.Cell, lostCell)
 	}
 	isOutsideLostCell := func(member *wire.Replica) bool { return routing.GetIssuingCell(member.Store.Id) != lostCell }

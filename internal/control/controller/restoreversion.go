@@ -39,7 +39,7 @@ func (p *restoreVersionPublisher) publishVersion(version uint64) {
 		if cell.Id != c.term.Cell && !c.migrations.isCellLost(cell.Id) {
 			pendingCount++
 			control := &wire.Control{Cell: cell.Id, Body: &wire.Control_RaiseRestoreVersion{RaiseRestoreVersion: version}}
-			c.uplink.caller.Call(control, offerTimeout, func(reply *wire.Message) { finishCell(reply.GetError() == nil) })
+			c.rootClient.caller.Call(control, offerTimeout, func(reply *wire.Message) { finishCell(reply.GetError() == nil) })
 		}
 	}
 	c.restores.raiseRestoreVersion(version)

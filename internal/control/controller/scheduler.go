@@ -91,12 +91,12 @@ func (s *scheduler) isFullyAvailable() bool {
 // isAssessmentComplete reports whether the assessment has the current members and every key of the cell.
 func (s *scheduler) isAssessmentComplete() bool {
 	c := s.cell
-	return s.assessedMembershipVersion == c.members.record.Version && c.coverage.isComplete() && c.uplink.isDirectoryCurrent
+	return s.assessedMembershipVersion == c.members.record.Version && c.coverage.isComplete() && c.rootClient.isDirectoryCurrent
 }
 
 // getTotalUsage returns the usage of the cluster, or else that of the cell, or else nil.
 func (s *scheduler) getTotalUsage() *wire.CellUsage {
-	if total := s.cell.uplink.total; total != nil || s.assessment == nil {
+	if total := s.cell.rootClient.total; total != nil || s.assessment == nil {
 		return total
 	}
 	return s.assessment.Usage
@@ -132,8 +132,8 @@ func (s *scheduler) startPlan() {
 	c := s.cell
 	summary := &placement.Summary{
 		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: c.getReplicaCount(),
-		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, MigrationTargets: c.uplink.migrationTargets,
-		LoadTargets: c.uplink.loadTargets, IsScattering: c.uptime < c.pins.scatterEndsAt,
+		Ranges: slices.Clone(c.ranges.summaries), Total: c.rootClient.total, MigrationTargets: c.rootClient.migrationTargets,
+		LoadTargets: c.rootClient.loadTargets, IsScattering: c.uptime < c.pins.scatterEndsAt,
 		PeakLoad: s.peakLoad.get(), SaturatedLoad: s.saturatedLoad.get(),
 		IsOverloadLasting: s.overload.getDuration(c.uptime) >= lastingOverloadPeriod, IsDraining: !c.isInService(),
 	}

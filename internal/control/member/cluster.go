@@ -23,28 +23,28 @@ const reprobeDelay = 100 * time.Millisecond
 // stores that answer with one. loop must not have a cluster ID.
 func FindCluster(loop event.Loop, joinAddresses []string, done func(clusterID uint64, err error)) {
 	peers := rpc.NewPool(loop)
-	surveyClusters(loop, peers, joinAddresses, func(clusterID uint64, err error) {
+	pollClusters(loop, peers, joinAddresses, func(clusterID uint64, err error) {
 		peers.Close()
 		done(clusterID, err)
 	})
 }
 
-// surveyClusters is FindCluster on connections that stay open. A handshake with a busy store can outlast
+// pollClusters is FindCluster on connections that stay open. A handshake with a busy store can outlast
 // probeTimeout, so a caller that tries again must not start it anew.
-func surveyClusters(loop event.Loop, peers *rpc.Pool, joinAddresses []string, done func(clusterID uint64, err error)) {
+func pollClusters(loop event.Loop, peers *rpc.Pool, joinAddresses []string, done func(clusterID uint64, err error)) {
 	addresses := appendMissing(nil, joinAddresses...)
 	if len(addresses) == 0 {
 		loop.Post(func() { done(0, errors.New("no join address is configured")) })
 		return
 	}
-	s := &clusterSurvey{loop: loop, peers: peers, deadline: loop.Now() + probeTimeout, done: done, votes: rpc.ClusterIDVotes{}, failures: map[string]string{}}
+	s := &clusterPoll{loop: loop, peers: peers, deadline: loop.Now() + probeTimeout, done: done, votes: rpc.ClusterIDVotes{}, failures: map[string]string{}}
 	for _, address := range addresses {
 		s.probe(address)
 	}
 }
 
-// clusterSurvey is one call of surveyClusters.
-type clusterSurvey struct {
+// clusterPoll is one call of pollClusters.
+type clusterPoll struct {
 	loop     event.Loop
 	peers    *rpc.Pool
 	deadline time.Duration
@@ -56,14 +56,14 @@ type clusterSurvey struct {
 	failures map[string]string
 }
 
-func (s *clusterSurvey) probe(address string) {
+func (s *clusterPoll) probe(address string) {
 	s.pendingCount++
 	request := &wire.StoreRequest{Operation: &wire.StoreRequest_Probe{Probe: &wire.Probe{}}}
 	s.peers.Get(address).Call(&wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: request}}, s.deadline-s.loop.Now(),
 		func(reply *wire.Message) { s.handleReply(address, reply) })
 }
 
-func (s *clusterSurvey) handleReply(address string, reply *wire.Message) {
+func (s *clusterPoll) handleReply(address string, reply *wire.Message) {
 	if s.done == nil {
 		return
 	}
@@ -92,7 +92,7 @@ func (s *clusterSurvey) handleReply(address string, reply *wire.Message) {
 	}
 }
 
-func (s *clusterSurvey) finish(clusterID uint64, err error) {
+func (s *clusterPoll) finish(clusterID uint64, err error) {
 	done := s.done
 	s.done = nil
 	done(clusterID, err)

@@ -66,7 +66,7 @@ func (l *Link) queryWitnesses() {
 	}
 	query := &wire.Control{Cell: l.config.Node.Cell, Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{}}}
 	for _, address := range addresses {
-		l.surveyPeers.Get(address).Call(&wire.Message{Body: &wire.Message_Control{Control: query}}, heartbeatTimeout, l.recordWitnessAnswer)
+		l.pollPeers.Get(address).Call(&wire.Message{Body: &wire.Message_Control{Control: query}}, heartbeatTimeout, l.recordWitnessAnswer)
 	}
 }
 

@@ -86,9 +86,9 @@ type Link struct {
 	address string
 	// peers holds the heartbeat connections. A response closes all but its own.
 	peers map[string]*rpc.Peer
-	// surveyPeers has connections from the first probe of the join addresses until a cluster is found, and
+	// pollPeers has connections from the first probe of the join addresses until a cluster is found, and
 	// those of queryWitnesses until the controller is.
-	surveyPeers *rpc.Pool
+	pollPeers *rpc.Pool
 	// search is nil while heartbeats succeed.
 	search   *search
 	warnedAt time.Duration
@@ -106,7 +106,7 @@ type Link struct {
 // NewLink returns a link that sends its first heartbeat in a later iteration.
 func NewLink(loop event.Loop, config LinkConfig) *Link {
 	l := &Link{loop: loop, config: config, logger: cmp.Or(config.Logger, slog.Default()), peers: map[string]*rpc.Peer{}}
-	l.surveyPeers, l.startedAt = rpc.NewPool(loop), loop.WallTime().UnixNano()
+	l.pollPeers, l.startedAt = rpc.NewPool(loop), loop.WallTime().UnixNano()
 	if config.Identity == nil {
 		// A cache's link to a second cell keeps the cluster that the first has found.
 		l.cacheIdentity = &wire.Identity{Incarnation: max(1, loop.Rand().Uint64()), ClusterId: loop.GetIdentity().ClusterID}
@@ -146,7 +146,7 @@ func (l *Link) GetSettings() *wire.Settings { return l.getIdentity().Settings }
 // Close stops the heartbeats and the callbacks of the configuration.
 func (l *Link) Close() {
 	l.isClosed = true
-	l.surveyPeers.Close()
+	l.pollPeers.Close()
 	l.closePeersExcept("")
 }
 
@@ -192,7 +192,7 @@ func (l *Link) chooseCluster() {
 			l.handleFailure(&wire.Error{Message: err.Error()})
 			return
 		}
-		l.surveyPeers.Close()
+		l.pollPeers.Close()
 		l.candidateClusterID = clusterID
 		if l.config.Identity == nil {
 			l.cacheIdentity.ClusterId = clusterID
@@ -206,7 +206,7 @@ func (l *Link) chooseCluster() {
 	if l.config.ClusterID != 0 {
 		proceed(l.config.ClusterID, nil)
 	} else {
-		surveyClusters(l.loop, l.surveyPeers, l.config.JoinAddresses, proceed)
+		pollClusters(l.loop, l.pollPeers, l.config.JoinAddresses, proceed)
 	}
 }
 
@@ -252,7 +252,7 @@ func (l *Link) sendHeartbeat() {
 		}
 		l.recordStoreAnswer("")
 		l.closePeersExcept(l.address)
-		l.surveyPeers.Close()
+		l.pollPeers.Close()
 		l.saveIdentity(identity.Incarnation, response, func() {
 			l.bindLoop()
 			if l.config.OnResponse != nil && l.getIdentity().Incarnation == identity.Incarnation {

@@ -229,7 +229,7 @@ func (p *planner) isOfferUseful(offer *wire.OfferRange, load Load) bool {
 		to.load = max(to.load, p.PeakLoad)
 	}
 	if offer.IsForLoad { // A slow cell serves little, so it looks idle to the others.
-		hasSlowStore := slices.ContainsFunc(p.Stores, func(store Node) bool { return store.IsUnfitToLead })
+		hasSlowStore := slices.ContainsFunc(p.Stores, func(store Node) bool { return store.IsLeaderIneligible })
 		return !hasSlowStore && isLoadShiftUseful(from, to, delta.load) && (p.SaturatedLoad == 0 || to.load+delta.load <= p.SaturatedLoad)
 	}
 	return !p.usage.IsBulkLoading && getSpaceNeed(from, to, newCellBin(offer.Total, p.policy).getFill()) != needsNoRange && isSpaceShiftUseful(from, to, delta)

@@ -48,7 +48,7 @@ func (p *planner) balanceLeaders() (isPlanned bool) {
 func (p *planner) findTransfer(from *node, fraction float64, isEligible func(*Range) bool) (best *Range, bestTarget *node) {
 	high, bestScore := p.getLeaderLevel(from, usage{}), 0.0
 	isLower := func(to *node) bool {
-		return to.State == Live && !to.IsUnfitToLead && p.getLeaderLevel(to, usage{}) < high-max(minRelativeGap*high, minTransferGap)
+		return to.State == Live && !to.IsLeaderIneligible && p.getLeaderLevel(to, usage{}) < high-max(minRelativeGap*high, minTransferGap)
 	}
 	if !slices.ContainsFunc(p.stores.live, isLower) {
 		return nil, nil
@@ -95,7 +95,7 @@ func (p *planner) pickLeader(r *Range, stores []uint32) uint32 {
 func (p *planner) pickLeaderReaching(r *Range, stores, followers []uint32) (leader uint32) {
 	var bestLevel float64
 	for _, id := range stores {
-		if store := p.getNode(id); store.State == Live && !store.IsUnfitToLead && store.reachesAll(followers) {
+		if store := p.getNode(id); store.State == Live && !store.IsLeaderIneligible && store.reachesAll(followers) {
 			if level := p.getLeaderLevel(store, r.getLeaderUsage()); leader == 0 || level < bestLevel {
 				leader, bestLevel = id, level
 			}

@@ -17,7 +17,7 @@ func (p *planner) repairReplicas() {
 	for _, r := range p.Ranges {
 		switch leader := p.getNode(r.Leader); {
 		case !p.isAvailable(r) || !p.hasQuorum(r):
-		case leader.IsCutOffFromCaches && leader.State < Draining: // It would receive no request for a move.
+		case leader.IsUnreachableFromCaches && leader.State < Draining: // It would receive no request for a move.
 			p.handOffRange(r)
 		case len(r.Stores) != p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
 			urgency := p.getUrgency(r)
@@ -42,7 +42,7 @@ func (p *planner) repairReplicas() {
 
 func (p *planner) needsHandOff(r *Range) bool {
 	leader := p.getNode(r.Leader)
-	return leader.IsInMaintenance && leader.State == Draining || r.IsSystem && leader.IsCutOffFromCaches || !r.IsSystem && leader.IsUnfitToLead ||
+	return leader.IsInMaintenance && leader.State == Draining || r.IsSystem && leader.IsUnreachableFromCaches || !r.IsSystem && leader.IsLeaderIneligible ||
 		!leader.reachesAll(r.Stores) && p.pickLeaderReaching(r, r.Stores, r.Stores) != 0
 }
 

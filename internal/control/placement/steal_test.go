@@ -29,11 +29,11 @@ func TestCellWithASlowStoreTakesNoLoad(t *testing.T) {
 			cells[0].addRange(Load{Writes: 25_000, SizeBytes: mebibyte}, 1, 2, 3)
 		}
 		cells[1].addRange(Load{SizeBytes: 8 * mebibyte}, 1, 2, 3)
-		cells[1].Stores[2].IsUnfitToLead = isUnfit
+		cells[1].Stores[2].IsLeaderIneligible = isUnfit
 		for range 10 {
 			runFleetRound(t, cells)
 		}
 		hasLoad := slices.ContainsFunc(cells[1].Ranges, func(r *Range) bool { return r.Writes > 0 })
-		require.Equal(t, !isUnfit, hasLoad, "IsUnfitToLead is %t", isUnfit)
+		require.Equal(t, !isUnfit, hasLoad, "IsLeaderIneligible is %t", isUnfit)
 	}
 }

@@ -47,10 +47,10 @@ type Node struct {
 	IsOverloadLasting bool
 	// IsBulkLoading means that the store has recently received files from an importer.
 	IsBulkLoading bool
-	// IsUnfitToLead means that the store works as a follower, but that ranges under its leadership take no write, or are slow.
-	IsUnfitToLead bool
-	// IsCutOffFromCaches implies IsUnfitToLead, and means that the store must run no controller either.
-	IsCutOffFromCaches bool
+	// IsLeaderIneligible means that the store works as a follower, but that ranges under its leadership take no write, or are slow.
+	IsLeaderIneligible bool
+	// IsUnreachableFromCaches implies IsLeaderIneligible, and means that the store must run no controller either.
+	IsUnreachableFromCaches bool
 	// IsInMaintenance means that the node keeps its ranges and leads none. Its State is not Live.
 	IsInMaintenance bool
 	// UnreachableStores holds the working stores to which this one has no link.

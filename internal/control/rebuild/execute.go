@@ -31,7 +31,7 @@ func (p *Plan) Execute(loop event.Loop, done func(error)) {
 	}
 	// Only the rebuild that has fenced all members may issue the IDs.
 	for _, store := range p.emptyVoters {
-		assignment := &wire.AssignIdentity{Incarnation: store.Incarnation, ClusterId: p.clusterID, NodeId: store.Store.Id, ClusterVersion: p.survey.clusterVersion}
+		assignment := &wire.AssignIdentity{Incarnation: store.Incarnation, ClusterId: p.clusterID, NodeId: store.Store.Id, ClusterVersion: p.stateCollector.clusterVersion}
 		assignments = append(assignments, storeCall{store, &wire.StoreRequest{Operation: &wire.StoreRequest_AssignIdentity{AssignIdentity: assignment}}})
 		lateFences = append(lateFences, storeCall{store, fence})
 	}

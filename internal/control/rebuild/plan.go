@@ -41,9 +41,9 @@ type Options struct {
 
 // Plan is a rebuild that has changed nothing yet.
 type Plan struct {
-	survey    *survey
-	clusterID uint64
-	fence     *wire.EpochFence
+	stateCollector *stateCollector
+	clusterID      uint64
+	fence          *wire.EpochFence
 	// voters starts with the store that creates the ranges. An empty store's description has the ID that it gets.
 	voters, emptyVoters []*wire.StoreDescription
 	// members has the answering stores with an ID of their own.
@@ -56,7 +56,7 @@ type Plan struct {
 
 // MakePlan calls done with a plan, or with the reason why there is none. loop must have the ID of the cluster.
 func MakePlan(loop event.Loop, options Options, done func(*Plan, error)) {
-	startSurvey(loop, options.Cell, options.Addresses, func(s *survey) {
+	startStateCollector(loop, options.Cell, options.Addresses, func(s *stateCollector) {
 		seeds := slices.Concat(s.rootAddresses, options.Addresses)
 		for _, cell := range s.cells.Cells() {
 			seeds = append(seeds, cell.ControllerAddresses...)
@@ -73,7 +73,7 @@ func MakePlan(loop event.Loop, options Options, done func(*Plan, error)) {
 		askController(&wire.Control{Cell: options.Cell, Body: &wire.Control_ListRecoveries{ListRecoveries: cellQuery}}, func(hasController bool) {
 			askController(&wire.Control{Cell: rootCell, Body: rootQuery}, func(hasRoot bool) {
 				controllers.Close()
-				p := &Plan{survey: s, clusterID: loop.GetIdentity().ClusterID, isRootHere: options.HasRoot || s.showsRoot()}
+				p := &Plan{stateCollector: s, clusterID: loop.GetIdentity().ClusterID, isRootHere: options.HasRoot || s.showsRoot()}
 				p.fence = &wire.EpochFence{
 					Epoch: s.epoch + 1, IncludesCell: !hasController && !s.hasMajority(s.cell), IncludesRoot: !hasRoot && p.isRootHere && !s.hasMajority(rootCell),
 				}
@@ -88,13 +88,13 @@ func MakePlan(loop event.Loop, options Options, done func(*Plan, error)) {
 }
 
 // findSystemRange returns the newest descriptor of the system range of cell, or nil.
-func (s *survey) findSystemRange(cell uint32) *wire.Descriptor {
+func (s *stateCollector) findSystemRange(cell uint32) *wire.Descriptor {
 	start, _ := keys.GetSystemSpan(cell)
 	return s.routes.Find(start).GetRange()
 }
 
 // hasMajority reports whether a quorum of the system range of cell has answered with a replica that no fence has replaced.
-func (s *survey) hasMajority(cell uint32) bool {
+func (s *stateCollector) hasMajority(cell uint32) bool {
 	d := s.findSystemRange(cell)
 	if d == nil || slices.ContainsFunc(s.listStores(), func(store *wire.StoreDescription) bool { return routing.IsOfEarlierEpoch(d, store.SystemEpochs) }) {
 		return false
@@ -105,7 +105,7 @@ func (s *survey) hasMajority(cell uint32) bool {
 }
 
 // showsRoot reports whether an answer puts the root range in the cell.
-func (s *survey) showsRoot() bool {
+func (s *stateCollector) showsRoot() bool {
 	if d := s.findSystemRange(rootCell); d != nil {
 		return d.Cell == s.cell
 	}
@@ -114,7 +114,7 @@ func (s *survey) showsRoot() bool {
 }
 
 func (p *Plan) complete() error {
-	s := p.survey
+	s := p.stateCollector
 	p.members = slices.DeleteFunc(s.listStores(), func(store *wire.StoreDescription) bool { return store.Store.Id == 0 })
 	refusal := clusterversion.Require(clusterversion.Decode(s.clusterVersion), clusterversion.V5, `"zephyr rebuild"`)
 	switch {
@@ -147,9 +147,9 @@ func (p *Plan) complete() error {
 
 // chooseVoters prefers the stores with an ID. Only the rebuild of the cell's own range can issue one.
 func (p *Plan) chooseVoters() error {
-	candidates, voterCount := p.members, p.survey.getReplicaCount()
+	candidates, voterCount := p.members, p.stateCollector.getReplicaCount()
 	if p.fence.IncludesCell {
-		candidates = p.survey.listStores()
+		candidates = p.stateCollector.listStores()
 	}
 	nodes, costs := make([]placement.Node, len(candidates)), map[uint32]float64{}
 	for index, store := range candidates {
@@ -166,13 +166,13 @@ func (p *Plan) chooseVoters() error {
 	}
 	if len(p.voters) < voterCount {
 		return fmt.Errorf("the rebuild needs %d stores of cell %d, and has %s; start stores on empty directories, and list them in --join",
-			voterCount, p.survey.cell, strings.Join(listAddresses(candidates), ", "))
+			voterCount, p.stateCollector.cell, strings.Join(listAddresses(candidates), ", "))
 	}
 	return nil
 }
 
 // getReplicaCount returns 5 if most ranges have that many voters, and otherwise 3.
-func (s *survey) getReplicaCount() int {
+func (s *stateCollector) getReplicaCount() int {
 	balance := 0
 	s.routes.Ascend(nil, func(route *wire.Route) bool {
 		switch {
@@ -201,7 +201,7 @@ func listAddresses(stores []*wire.StoreDescription) (addresses []string) {
 func (p *Plan) String() string {
 	var ranges, sentences []string
 	if p.fence.IncludesCell {
-		ranges = append(ranges, fmt.Sprintf("the system range of cell %d", p.survey.cell))
+		ranges = append(ranges, fmt.Sprintf("the system range of cell %d", p.stateCollector.cell))
 	}
 	if p.fence.IncludesRoot {
 		ranges = append(ranges, "the root range")
@@ -222,7 +222,7 @@ func (p *Plan) String() string {
 
 // listCreations returns the requests that create the new ranges.
 func (p *Plan) listCreations() (creations []*wire.CreateSystemRange) {
-	s := p.survey
+	s := p.stateCollector
 	bootstrap := &wire.Bootstrap{ClusterId: p.clusterID, Cell: s.cell, ClusterVersion: s.clusterVersion}
 	for _, store := range p.voters {
 		bootstrap.Stores, bootstrap.Incarnations = append(bootstrap.Stores, store.Store), append(bootstrap.Incarnations, store.Incarnation)
@@ -250,7 +250,7 @@ func (p *Plan) listCreations() (creations []*wire.CreateSystemRange) {
 }
 
 // listForeignAddresses returns stores of other cells, which lead to the root.
-func (s *survey) listForeignAddresses() (addresses []string) {
+func (s *stateCollector) listForeignAddresses() (addresses []string) {
 	for _, cell := range s.cells.Cells() {
 		if cell.Id != s.cell && cell.State != wire.CellState_CELL_STATE_REMOVED && len(addresses) < maxJoinAddressCount {
 			addresses = append(addresses, cell.ControllerAddresses...)
@@ -260,7 +260,7 @@ func (s *survey) listForeignAddresses() (addresses []string) {
 }
 
 func (p *Plan) newMembership() *wire.MembershipRecord {
-	s := p.survey
+	s := p.stateCollector
 	// A lost replica may have merged with a range that was recovered once more than any known one.
 	record := &wire.MembershipRecord{LastIssuedId: p.fence.LastIssuedId, MaxMergedGeneration: s.maxGeneration + routing.RecoveryGenerationGap}
 	for _, surviving := range s.memberships {
@@ -279,7 +279,7 @@ func (p *Plan) newMembership() *wire.MembershipRecord {
 }
 
 // listRecoveries returns a wire.RecoveryList that supersedes every replica from before a recovery of its keys.
-func (s *survey) listRecoveries() (spans []*wire.Span) {
+func (s *stateCollector) listRecoveries() (spans []*wire.Span) {
 	s.routes.Ascend([]byte(keys.UserStart), func(route *wire.Route) bool {
 		d := route.Range
 		span := &wire.Span{StartKey: d.StartKey, EndKey: d.EndKey, Generation: routing.CountRecoveries(d.Generation) * routing.RecoveryGenerationGap}

@@ -73,7 +73,7 @@ func (s *service) discoverCells(ctx context.Context, key []byte) *wire.ListCells
 	if directory, err := s.listCells(ctx, &wire.ListCells{Key: key}, getProbeTimeout(ctx)); err == nil {
 		return directory
 	}
-	directory := &wire.ListCellsResponse{Cells: []uint32{s.self.Cell}, Records: s.surveyCell(ctx, s.self.Cell).ListCells()}
+	directory := &wire.ListCellsResponse{Cells: []uint32{s.self.Cell}, Records: s.collectCellStatus(ctx, s.self.Cell).ListCells()}
 	s.topology.setCells(directory.Records)
 	for _, record := range directory.Records {
 		if record.State != wire.CellState_CELL_STATE_REMOVED {

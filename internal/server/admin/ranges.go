@@ -111,7 +111,7 @@ func (s *service) listRanges(ctx context.Context, cells []uint32, query *wire.Li
 	return response
 }
 
-// listCellRanges reads the pages from the controller, and from a survey once that has failed.
+// listCellRanges reads the pages from the controller, and from a collector once that has failed.
 func (s *service) listCellRanges(ctx context.Context, cell uint32, query *wire.ListRanges) *zephyrv1.ListRangesResponse {
 	list := &zephyrv1.ListRangesResponse{}
 	var failure *outage
@@ -122,7 +122,7 @@ func (s *service) listCellRanges(ctx context.Context, cell uint32, query *wire.L
 		}
 		page := response.GetListRanges()
 		if failure != nil {
-			page, list.IncompleteCells = failure.survey.ListRanges(query), []*zephyrv1.IncompleteCell{{Cell: cell, Error: failure.status.Error}}
+			page, list.IncompleteCells = failure.collector.ListRanges(query), []*zephyrv1.IncompleteCell{{Cell: cell, Error: failure.status.Error}}
 		}
 		if list.Ranges = append(list.Ranges, page.GetRanges()...); len(page.GetNextKey()) == 0 || query.MaxCount > 0 {
 			list.NextKey = page.GetNextKey()

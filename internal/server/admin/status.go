@@ -43,8 +43,8 @@ func (s *service) getCellStatus(ctx context.Context, cell uint32) *zephyrv1.Cell
 
 // outage is what is known of a cell whose controller does not answer.
 type outage struct {
-	survey *controller.Survey
-	status *zephyrv1.CellStatus
+	collector *controller.StatusCollector
+	status    *zephyrv1.CellStatus
 }
 
 // queryCell sends a read-only request to a cell's controller. It waits for an election only if the
@@ -54,14 +54,14 @@ func (s *service) queryCell(ctx context.Context, control *wire.Control) (*wire.C
 	if err == nil {
 		return response, nil
 	}
-	survey := s.surveyCell(ctx, control.Cell)
-	status := survey.GetStatus()
+	collector := s.collectCellStatus(ctx, control.Cell)
+	status := collector.GetStatus()
 	s.topology.setNodes(status)
 	s.addAwaitedStores(ctx, status)
 	switch {
 	case len(status.AwaitedStores) > 0:
 		status.Error = fmt.Sprintf("the controller of cell %d does not answer, and its stores wait for evidence", control.Cell)
-	case !survey.CanElectController():
+	case !collector.CanElectController():
 		status.Error = fmt.Sprintf("the controller of cell %d does not answer, and no majority of its system range's stores is reachable", control.Cell)
 	default:
 		if response, err = s.callController(ctx, control, limitTimeout(ctx, electionTimeout, 1-probeFraction)); err == nil {
@@ -69,7 +69,7 @@ func (s *service) queryCell(ctx context.Context, control *wire.Control) (*wire.C
 		}
 		status.Error = getMessage(err)
 	}
-	return nil, &outage{survey: survey, status: status}
+	return nil, &outage{collector: collector, status: status}
 }
 
 // addAwaitedStores also counts as unavailable the ranges that have a running majority, and elect no leader because they wait.

@@ -56,26 +56,26 @@ func (t *topology) getSeeds(cell uint32) (addresses []string) {
 	return append(addresses, t.cells.GetCell(cell).GetControllerAddresses()...)
 }
 
-func (t *topology) newSurvey(cell uint32) *controller.Survey {
+func (t *topology) newStatusCollector(cell uint32) *controller.StatusCollector {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	survey := controller.NewSurvey(cell)
+	collector := controller.NewStatusCollector(cell)
 	for _, n := range t.members {
 		if n.Cell == cell {
-			survey.AddHint(n)
+			collector.AddHint(n)
 		}
 	}
 	for _, n := range t.nodes[cell] {
 		for _, role := range []wire.NodeRole{wire.NodeRole_NODE_ROLE_STORE, wire.NodeRole_NODE_ROLE_WITNESS, wire.NodeRole_NODE_ROLE_CACHE} {
 			if n.Role == member.FormatRole(role) {
-				survey.AddHint(&wire.Node{
+				collector.AddHint(&wire.Node{
 					Role: role, Name: n.Name, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Machine: n.Machine, Release: n.Release,
 				})
 			}
 		}
 	}
 	for _, record := range t.cells.Cells() {
-		survey.AddCell(record)
+		collector.AddCell(record)
 	}
-	return survey
+	return collector
 }

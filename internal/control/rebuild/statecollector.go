@@ -16,8 +16,8 @@ import (
 // probeTimeout is how long a node may take to answer from its memory.
 const probeTimeout = 3 * time.Second
 
-// survey collects what the stores of a cell know, and follows every address of the cell that they name.
-type survey struct {
+// stateCollector collects what the stores of a cell know, and follows every address of the cell that they name.
+type stateCollector struct {
 	cell  uint32
 	peers *rpc.Pool
 	// stores and isWitnessUp have an element for each address that has been asked. A silent store's is nil.
@@ -39,9 +39,9 @@ type survey struct {
 	clusterVersion      uint32
 }
 
-// startSurvey calls done once every node has answered or timed out. addresses must not be empty.
-func startSurvey(loop event.Loop, cell uint32, addresses []string, done func(*survey)) {
-	s := &survey{
+// startStateCollector calls done once every node has answered or timed out. addresses must not be empty.
+func startStateCollector(loop event.Loop, cell uint32, addresses []string, done func(*stateCollector)) {
+	s := &stateCollector{
 		cell: cell, peers: rpc.NewPool(loop), routes: routing.NewTable(),
 		stores: map[string]*wire.StoreDescription{}, isWitnessUp: map[string]bool{}, namedStores: map[uint32]string{},
 	}
@@ -52,7 +52,7 @@ func startSurvey(loop event.Loop, cell uint32, addresses []string, done func(*su
 	s.askStores(addresses...)
 }
 
-func (s *survey) call(address string, request *wire.Message, handleReply func(reply *wire.Message)) {
+func (s *stateCollector) call(address string, request *wire.Message, handleReply func(reply *wire.Message)) {
 	s.pendingCount++
 	s.peers.Get(address).Call(request, probeTimeout, func(reply *wire.Message) {
 		handleReply(reply.CloneVT())
@@ -63,7 +63,7 @@ func (s *survey) call(address string, request *wire.Message, handleReply func(re
 	})
 }
 
-func (s *survey) askStores(addresses ...string) {
+func (s *stateCollector) askStores(addresses ...string) {
 	for _, address := range addresses {
 		if _, isAsked := s.stores[address]; !isAsked {
 			s.stores[address] = nil
@@ -73,7 +73,7 @@ func (s *survey) askStores(addresses ...string) {
 }
 
 // requestPage counts a store as silent unless all its pages arrive. earlier has those so far, or is nil.
-func (s *survey) requestPage(address string, query *wire.Describe, earlier *wire.StoreDescription) {
+func (s *stateCollector) requestPage(address string, query *wire.Describe, earlier *wire.StoreDescription) {
 	s.call(address, wrapRequest(&wire.StoreRequest{Operation: &wire.StoreRequest_Describe{Describe: query}}), func(reply *wire.Message) {
 		page := reply.GetStoreDescription()
 		if page == nil {
@@ -96,14 +96,14 @@ func (s *survey) requestPage(address string, query *wire.Describe, earlier *wire
 	})
 }
 
-func (s *survey) askWitness(address string) {
+func (s *stateCollector) askWitness(address string) {
 	if _, isAsked := s.isWitnessUp[address]; !isAsked {
 		s.isWitnessUp[address] = false
 		s.call(address, &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, func(reply *wire.Message) { s.isWitnessUp[address] = reply.GetError() == nil })
 	}
 }
 
-func (s *survey) addDescription(description *wire.StoreDescription) {
+func (s *stateCollector) addDescription(description *wire.StoreDescription) {
 	records := controller.DecodeSurvivingRecords(description)
 	s.cells.UpdateCells(records.Cells...)
 	s.rootAddresses = append(s.rootAddresses, records.RootAddresses...)
@@ -139,14 +139,14 @@ func (s *survey) addDescription(description *wire.StoreDescription) {
 	}
 }
 
-func (s *survey) addStore(store *wire.Member) {
+func (s *stateCollector) addStore(store *wire.Member) {
 	if routing.GetIssuingCell(store.GetId()) == s.cell {
 		s.namedStores[store.Id], s.lastIssuedID = store.Address, max(s.lastIssuedID, store.Id)
 		s.askStores(store.Address)
 	}
 }
 
-func (s *survey) addReplica(d *wire.Descriptor) {
+func (s *stateCollector) addReplica(d *wire.Descriptor) {
 	s.routes.Update(&wire.Route{Range: d})
 	if routing.IsSystem(d) {
 		s.epoch = max(s.epoch, routing.GetEpoch(d))
@@ -164,7 +164,7 @@ func (s *survey) addReplica(d *wire.Descriptor) {
 }
 
 // listStores returns the answering stores of the cell, by address.
-func (s *survey) listStores() (stores []*wire.StoreDescription) {
+func (s *stateCollector) listStores() (stores []*wire.StoreDescription) {
 	for _, address := range slices.Sorted(maps.Keys(s.stores)) {
 		if description := s.stores[address]; description.GetCell() == s.cell {
 			stores = append(stores, description)
@@ -174,7 +174,7 @@ func (s *survey) listStores() (stores []*wire.StoreDescription) {
 }
 
 // findStore returns the description of store if it has answered under its ID, or nil.
-func (s *survey) findStore(store *wire.Member) *wire.StoreDescription {
+func (s *stateCollector) findStore(store *wire.Member) *wire.StoreDescription {
 	if description := s.stores[store.Address]; description.GetStore().GetId() == store.Id {
 		return description
 	}

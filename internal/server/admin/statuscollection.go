@@ -16,30 +16,30 @@ const (
 	probeFraction = 0.25
 )
 
-// surveyCell asks the nodes of a cell directly, and every further node that their answers name.
-func (s *service) surveyCell(ctx context.Context, cell uint32) *controller.Survey {
-	survey := s.topology.newSurvey(cell)
+// collectCellStatus asks the nodes of a cell directly, and every further node that their answers name.
+func (s *service) collectCellStatus(ctx context.Context, cell uint32) *controller.StatusCollector {
+	collector := s.topology.newStatusCollector(cell)
 	if cell == s.self.Cell {
-		survey.AddHint(s.self)
-		survey.AddAnswer(s.self.Address)
-		if !slices.ContainsFunc(survey.ListNodes(), isStore) {
+		collector.AddHint(s.self)
+		collector.AddAnswer(s.self.Address)
+		if !slices.ContainsFunc(collector.ListNodes(), isStore) {
 			for _, address := range s.joinAddresses {
-				survey.AddHint(&wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Address: address})
+				collector.AddHint(&wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Address: address})
 			}
 		}
 	}
 	// Each answer is followed up at once, so the timeouts of silent nodes overlap.
 	answers, isAsked, pendingCount := make(chan func()), map[string]bool{}, 0
 	for {
-		for _, n := range survey.ListNodes() {
+		for _, n := range collector.ListNodes() {
 			if address, role := n.Address, n.Role; !isAsked[address] {
 				isAsked[address] = true
 				pendingCount++
-				go func() { answers <- s.probeNode(ctx, survey, role, address) }()
+				go func() { answers <- s.probeNode(ctx, collector, role, address) }()
 			}
 		}
 		if pendingCount == 0 {
-			return survey
+			return collector
 		}
 		addAnswer := <-answers
 		addAnswer()
@@ -49,20 +49,20 @@ func (s *service) surveyCell(ctx context.Context, cell uint32) *controller.Surve
 
 func isStore(n *wire.Node) bool { return n.Role == wire.NodeRole_NODE_ROLE_STORE }
 
-// probeNode asks one node, and returns the function that adds its answer to survey.
-func (s *service) probeNode(ctx context.Context, survey *controller.Survey, role wire.NodeRole, address string) (addAnswer func()) {
+// probeNode asks one node, and returns the function that adds its answer to collector.
+func (s *service) probeNode(ctx context.Context, collector *controller.StatusCollector, role wire.NodeRole, address string) (addAnswer func()) {
 	if role != wire.NodeRole_NODE_ROLE_STORE {
 		_, err := s.callNode(ctx, address, &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, getProbeTimeout(ctx))
 		return func() {
 			if err == nil {
-				survey.AddAnswer(address)
+				collector.AddAnswer(address)
 			}
 		}
 	}
 	pages := s.describeStore(ctx, address)
 	return func() {
 		for _, page := range pages {
-			survey.AddDescription(address, page)
+			collector.AddDescription(address, page)
 		}
 	}
 }

@@ -13,13 +13,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
-// minReplicationFactor replaces the cell's own, which a survey does not learn.
+// minReplicationFactor replaces the cell's own, which a collector does not learn.
 const minReplicationFactor = 3
 
-// Survey assembles the status of a cell without its controller, from the descriptions of the stores
+// StatusCollector assembles the status of a cell without its controller, from the descriptions of the stores
 // that answer. The caller adds the nodes that it knows, asks each that ListNodes returns, and
-// repeats that until no new one appears. A Survey does no I/O and is not safe for concurrent use.
-type Survey struct {
+// repeats that until no new one appears. A StatusCollector does no I/O and is not safe for concurrent use.
+type StatusCollector struct {
 	cell uint32
 	// members holds the stores and witnesses by ID. hints holds, by address, the nodes whose ID is
 	// unknown. A member at the same address hides a hint.
@@ -33,9 +33,9 @@ type Survey struct {
 	answeringAddresses map[string]bool
 }
 
-// NewSurvey returns an empty survey of a cell.
-func NewSurvey(cell uint32) *Survey {
-	return &Survey{
+// NewStatusCollector returns an empty collector of a cell.
+func NewStatusCollector(cell uint32) *StatusCollector {
+	return &StatusCollector{
 		cell: cell, members: map[uint32]*node{}, hints: map[string]*node{}, directory: routing.NewSpanMap(), routes: routing.NewTable(),
 		answeringAddresses: map[string]bool{},
 	}
@@ -47,14 +47,14 @@ func NewDescribeRequest() *wire.Describe {
 }
 
 // AddHint adds a node that was once in the cell, unless its address is known under a name.
-func (s *Survey) AddHint(hint *wire.Node) {
+func (s *StatusCollector) AddHint(hint *wire.Node) {
 	if known := s.hints[hint.Address]; known == nil || known.getName() == hint.Address && !known.isWorking() {
 		s.hints[hint.Address] = newNode(&wire.MemberRecord{Node: hint}, 0)
 	}
 }
 
 // AddCell adds the directory's record of any cell.
-func (s *Survey) AddCell(record *wire.Cell) {
+func (s *StatusCollector) AddCell(record *wire.Cell) {
 	if s.directory.UpdateCells(record); record.Id != s.cell {
 		return
 	}
@@ -62,17 +62,17 @@ func (s *Survey) AddCell(record *wire.Cell) {
 	s.addHints(wire.NodeRole_NODE_ROLE_CACHE, record.CacheAddresses)
 }
 
-func (s *Survey) addHints(role wire.NodeRole, addresses []string) {
+func (s *StatusCollector) addHints(role wire.NodeRole, addresses []string) {
 	for _, address := range addresses {
 		s.AddHint(&wire.Node{Role: role, Address: address})
 	}
 }
 
 // AddAnswer records that the witness or cache at address is running.
-func (s *Survey) AddAnswer(address string) { s.answeringAddresses[address] = true }
+func (s *StatusCollector) AddAnswer(address string) { s.answeringAddresses[address] = true }
 
 // AddDescription adds one page from the store at address, which may be in another cell.
-func (s *Survey) AddDescription(address string, description *wire.StoreDescription) {
+func (s *StatusCollector) AddDescription(address string, description *wire.StoreDescription) {
 	delete(s.hints, address)
 	state := DecodeSurvivingRecords(description)
 	for _, record := range state.Cells {
@@ -96,7 +96,7 @@ func (s *Survey) AddDescription(address string, description *wire.StoreDescripti
 	}
 }
 
-func (s *Survey) addMember(role wire.NodeRole, member *wire.Member) *node {
+func (s *StatusCollector) addMember(role wire.NodeRole, member *wire.Member) *node {
 	n := s.members[member.GetId()]
 	if n == nil {
 		description := &wire.Node{Role: role, Address: member.GetAddress()}
@@ -114,7 +114,7 @@ func (s *Survey) addMember(role wire.NodeRole, member *wire.Member) *node {
 	return n
 }
 
-func (s *Survey) addReplica(store *node, route *wire.Route) {
+func (s *StatusCollector) addReplica(store *node, route *wire.Route) {
 	d := route.GetRange()
 	if d == nil {
 		return
@@ -137,11 +137,11 @@ func (s *Survey) addReplica(store *node, route *wire.Route) {
 	}
 }
 
-// ListCells returns the records of all cells that the survey has come across.
-func (s *Survey) ListCells() []*wire.Cell { return s.directory.Cells() }
+// ListCells returns the records of all cells that the collector has come across.
+func (s *StatusCollector) ListCells() []*wire.Cell { return s.directory.Cells() }
 
 // ListNodes returns the nodes that are known so far.
-func (s *Survey) ListNodes() (nodes []*wire.Node) {
+func (s *StatusCollector) ListNodes() (nodes []*wire.Node) {
 	for _, n := range s.listNodes() {
 		nodes = append(nodes, n.Node)
 	}
@@ -149,7 +149,7 @@ func (s *Survey) ListNodes() (nodes []*wire.Node) {
 }
 
 // listNodes returns the stores, then the witnesses, then the caches.
-func (s *Survey) listNodes() []*node {
+func (s *StatusCollector) listNodes() []*node {
 	nodes, isHidden := slices.Collect(maps.Values(s.members)), map[string]bool{}
 	for _, n := range nodes {
 		isHidden[n.Node.Address] = true
@@ -166,14 +166,14 @@ func (s *Survey) listNodes() []*node {
 }
 
 // findNode returns a copy of a member in its current state, or nil.
-func (s *Survey) findNode(id uint32) *node {
+func (s *StatusCollector) findNode(id uint32) *node {
 	if n := s.members[id]; n != nil {
 		return s.resolveState(*n)
 	}
 	return nil
 }
 
-func (s *Survey) resolveState(n node) *node {
+func (s *StatusCollector) resolveState(n node) *node {
 	if !n.isStore() && !n.IsRevoking && s.answeringAddresses[n.Node.Address] {
 		n.state = placement.Live
 	}
@@ -183,7 +183,7 @@ func (s *Survey) resolveState(n node) *node {
 	return &n
 }
 
-func (s *Survey) summarizeRange(route *wire.Route) *placement.Range {
+func (s *StatusCollector) summarizeRange(route *wire.Route) *placement.Range {
 	d := route.Range
 	summary := &placement.Range{ID: d.RangeId, Placement: getPlacement(route), IsSystem: routing.IsSystem(d)}
 	if summarizeReports(summary, route, s.findNode, nil); summary.IsLeaderUnconfirmed {
@@ -193,12 +193,12 @@ func (s *Survey) summarizeRange(route *wire.Route) *placement.Range {
 }
 
 // isCurrent reports whether route is the newest of a range of the cell.
-func (s *Survey) isCurrent(route *wire.Route) bool {
+func (s *StatusCollector) isCurrent(route *wire.Route) bool {
 	return route.Range.Cell == s.cell && s.routes.FindByID(route.Range.RangeId) == route
 }
 
 // CanElectController reports whether a majority of the voters of the cell's system range answered.
-func (s *Survey) CanElectController() bool {
+func (s *StatusCollector) CanElectController() bool {
 	start, _ := keys.GetSystemSpan(s.cell)
 	route := s.routes.Find(start)
 	return route != nil && !placement.AssessRange(s.summarizeRange(route), minReplicationFactor, func(id uint32) bool {
@@ -208,7 +208,7 @@ func (s *Survey) CanElectController() bool {
 }
 
 // resolveNodes returns copies of the nodes in their current states.
-func (s *Survey) resolveNodes() []*node {
+func (s *StatusCollector) resolveNodes() []*node {
 	nodes := s.listNodes()
 	for index, n := range nodes {
 		nodes[index] = s.resolveState(*n)
@@ -216,12 +216,12 @@ func (s *Survey) resolveNodes() []*node {
 	return nodes
 }
 
-func (s *Survey) summarizeNodes() (stores, witnesses []placement.Node) {
+func (s *StatusCollector) summarizeNodes() (stores, witnesses []placement.Node) {
 	return (&membership{nodes: slices.DeleteFunc(s.resolveNodes(), func(n *node) bool { return n.Id == 0 })}).summarize()
 }
 
 // GetStatus returns what is known of the cell.
-func (s *Survey) GetStatus() *zephyrv1.CellStatus {
+func (s *StatusCollector) GetStatus() *zephyrv1.CellStatus {
 	summary := &placement.Summary{Cell: s.cell, ReplicationFactor: minReplicationFactor}
 	s.routes.Ascend(nil, func(route *wire.Route) bool {
 		if s.isCurrent(route) {
@@ -249,7 +249,7 @@ func (s *Survey) GetStatus() *zephyrv1.CellStatus {
 }
 
 // ListRanges answers query as a controller does, from the replicas of the stores that answered.
-func (s *Survey) ListRanges(query *wire.ListRanges) *wire.ListRangesResponse {
+func (s *StatusCollector) ListRanges(query *wire.ListRanges) *wire.ListRangesResponse {
 	routes, nextKey := selectRoutes(s.routes, query)
 	response := &wire.ListRangesResponse{NextKey: nextKey}
 	topology := placement.NewTopology(s.summarizeNodes())

@@ -26,9 +26,9 @@ const (
 	maxFallbackCells = 3
 )
 
-// uplink reports the cell to the root controller, keeps the cell's copy of the directory current,
+// rootClient reports the cell to the root controller, keeps the cell's copy of the directory current,
 // and carries calls to other cells.
-type uplink struct {
+type rootClient struct {
 	cell   *cellController
 	caller *member.Caller
 	// unconfirmedSpans holds ranges whose cell has changed without the directory knowing. They
@@ -62,14 +62,14 @@ type uplink struct {
 	isInFlight, isUrgent bool
 }
 
-func newUplink(c *cellController) *uplink {
-	u := &uplink{cell: c}
+func newRootClient(c *cellController) *rootClient {
+	u := &rootClient{cell: c}
 	u.caller = member.NewCaller(c.loop, u.getSeeds)
 	return u
 }
 
 // getSeeds returns the stores most likely to run the controller of the given cell, or to know it.
-func (u *uplink) getSeeds(cell uint32) []string {
+func (u *rootClient) getSeeds(cell uint32) []string {
 	c := u.cell
 	if cell != rootCell {
 		return c.directory.GetCell(cell).GetControllerAddresses()
@@ -95,14 +95,14 @@ func (u *uplink) getSeeds(cell uint32) []string {
 }
 
 // scheduleUrgentReport sends the next report as soon as possible.
-func (u *uplink) scheduleUrgentReport() {
+func (u *rootClient) scheduleUrgentReport() {
 	if !u.isUrgent && !u.isInFlight {
 		u.scheduleReport(0)
 	}
 	u.isUrgent = true
 }
 
-func (u *uplink) scheduleReport(delay time.Duration) {
+func (u *rootClient) scheduleReport(delay time.Duration) {
 	u.timerID++
 	timerID := u.timerID
 	u.cell.loop.After(delay, func() {
@@ -112,7 +112,7 @@ func (u *uplink) scheduleReport(delay time.Duration) {
 	})
 }
 
-func (u *uplink) sendReport() {
+func (u *rootClient) sendReport() {
 	c := u.cell
 	u.isInFlight, u.isUrgent = true, false
 	report := &wire.CellReport{
@@ -134,7 +134,7 @@ func (u *uplink) sendReport() {
 	c.storage.runAfterCommits(func() { u.callRoot(report) })
 }
 
-func (u *uplink) callRoot(report *wire.CellReport) {
+func (u *rootClient) callRoot(report *wire.CellReport) {
 	c := u.cell
 	u.caller.Call(&wire.Control{
 		Cell: rootCell, SystemEpochs: c.getEpochs(), Body: &wire.Control_CellReport{CellReport: report},
@@ -159,7 +159,7 @@ func (u *uplink) callRoot(report *wire.CellReport) {
 	})
 }
 
-func (u *uplink) finishReport() {
+func (u *rootClient) finishReport() {
 	u.isInFlight = false
 	switch {
 	case u.isUrgent:
@@ -171,7 +171,7 @@ func (u *uplink) finishReport() {
 	}
 }
 
-func (u *uplink) handleResponse(response *wire.CellReportResponse) {
+func (u *rootClient) handleResponse(response *wire.CellReportResponse) {
 	c := u.cell
 	u.lastFailure, u.announcedRootAddresses = "", nil
 	u.clusterVersion = max(u.clusterVersion, clusterversion.Decode(response.ClusterVersion))
@@ -195,7 +195,7 @@ func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 }
 
 // updateDirectory applies update, commits it together with extraRecords, and passes it on.
-func (u *uplink) updateDirectory(update *wire.RoutingUpdate, extraRecords ...systemrange.Record) {
+func (u *rootClient) updateDirectory(update *wire.RoutingUpdate, extraRecords ...systemrange.Record) {
 	c := u.cell
 	change, records := c.directory.merge(update)
 	c.storage.commit(append(records, extraRecords...)...)
@@ -218,7 +218,7 @@ func (u *uplink) updateDirectory(update *wire.RoutingUpdate, extraRecords ...sys
 // reportMove tells the root about the cell of d, if the directory is out of date. Caches get the span
 // only from the directory, and follow the range's route until then. A span that the root never
 // recorded would outrank the directory's in a cache, and nothing would replace it if the range moved back.
-func (u *uplink) reportMove(d *wire.Descriptor) {
+func (u *rootClient) reportMove(d *wire.Descriptor) {
 	if !u.cell.directory.isOutdatedBy(d) {
 		return
 	}
@@ -233,14 +233,14 @@ func (u *uplink) reportMove(d *wire.Descriptor) {
 }
 
 // dropMigrationTarget stops offers to a cell until the root names it again.
-func (u *uplink) dropMigrationTarget(cell uint32) {
+func (u *rootClient) dropMigrationTarget(cell uint32) {
 	isDropped := func(target *wire.CellUsage) bool { return target.Cell == cell }
 	u.migrationTargets = slices.DeleteFunc(slices.Clone(u.migrationTargets), isDropped)
 	u.loadTargets = slices.DeleteFunc(slices.Clone(u.loadTargets), isDropped)
 }
 
 // lookUpRange adds another cell's route for a key to the table.
-func (u *uplink) lookUpRange(cell uint32, lookup *wire.LookupRange) {
+func (u *rootClient) lookUpRange(cell uint32, lookup *wire.LookupRange) {
 	if cell == rootCell || cell == u.cell.term.Cell {
 		return
 	}
