@@ -216,3 +216,9 @@ A store allocated 10 MB/s at 120,000 arrivals/s, and collected every 7 s. Shares
 With the first four, a store collected every 10 s. The rest is flat, and no source exceeds 4%.
 
 A scan also reads the first pages of all runs with one submission now. That was not timed apart: disk reads were 3.3% of the shared CPUs before, and 2.6% after, in profiles of different runs.
+
+## What stands in the way
+- **The run of 300 s has not been repeated on a quiet machine since the third change.** One of 150 s on the family 26, whose disk and CPUs other work saturated, had a get p99 of 389 ms and 0.2% errors, but kept its rate.
+- At 20,000 per core the collections decide the p99, as the table of requests shows. Marking took 17 to 27 ms for about 100,000 objects, which nobody has explained.
+- In an overload a loop spends 14% of its time polling the gets that wait for the disk. Each of them holds about 2.3 KB, of which the clients' budget counts 900 bytes.
+- 25,000 per core would need a fifth less work on the cache loops, whose largest part is one packet for each reply.
