@@ -107,7 +107,7 @@ The old get p99 was 11.1, 5.0 and 5.3 ms, and the new 4.4, 4.8 and 5.6. Both too
 so later benchmarks touched it first. Two more lost 27 and 30% of their CPU time to the host, collapsed at 580,000 and 600,000 arrivals/s, and show nothing else.
 Touching 35 to 40 GB did not end it: steal still fell from about 4% to 0.2% over four minutes. After touching 108 GB, one benchmark had at most 0.23% and the next 7.7%, so the guess is unconfirmed.
 
-[The performance page](../docs/performance.md#one-machine) has the final runs. **The target is missed:** 35,650 per core met the limits for 300 s, and 40,750 missed them by 0.44 ms.
+The last table has the final runs. **The target is missed:** 35,650 per core met the limits for 300 s, and 40,750 missed them by 0.44 ms.
 An earlier alternation of 20 s each gave the previous release a get p99 of 11.8, 8.0 and 12.8 ms at 370,000, 400,000 and 540,000 arrivals/s. The new build had 11.5 and 9.9 at 540,000 and 510,000 with
 3.7% steal, and 4.5 at 480,000 with 0.1%.
 
@@ -143,3 +143,14 @@ The first and second releases, alternately at 330,000 arrivals/s with 5 million 
 | --- | --- | --- | --- |
 | First release | 4.2, 4.0, 4.2 | 13.1, 12.9, 13.1 | 22.8, 21.8, 23.4 |
 | Second release | 3.6, 3.7, 3.6 | 11.1, 11.5, 11.5 | 21.9, 23.1, 22.8 |
+
+The final runs of this entry, alternately with the previous release, at a steal of at most 0.23%:
+
+| Build | Run | Arrivals/s | Per core | Limits | Get p50 / p99 / p99.9, ms | Write p99, ms | LIST p99, ms | Server / generator µs per op |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Previous | 25 s | 370,000 | 31,400 | **missed** | 2.1 / 5.3 / 14 | 15 | 12 | 24.5 / 29.5 |
+| Current | 25 s | 540,000 | 45,800 | **missed** | 2.7 / 6.0 / 23 | 18 | 10 | 17.9 / 20.8 |
+| Previous | 25 s | 370,000 | 31,400 | **missed** | 2.1 / 5.2 / 14 | 15 | 12 | 24.2 / 29.3 |
+| Current | 300 s, seed 1 | 480,000 | 40,750 | **missed** | 2.7 / 5.4 / 15 | 15 | 8 | 20.3 / 22.7 |
+| Previous | 25 s | 370,000 | 31,400 | met | 1.9 / 4.4 / 12 | 13 | 10 | 23.2 / 28.2 |
+| Current | 300 s, seed 2 | 420,000 | 35,650 | met | 2.6 / 4.5 / 11 | 13 | 7 | 22.3 / 24.1 |

@@ -71,3 +71,43 @@ The nodes' replies differed by under 3%, so no node was the slow one.
 4. **Waking a thread on another CPU costs the sender about 15 µs** in these guests. Each check wakes a witness, which was 0.4 of the 1.6 µs that a cache loop spent in `sendmmsg` on the family 26.
 
 At 750,000 arrivals/s the same build served 63,600 per core with 13.6 µs per operation, because batches grow. Its get p50 was 11 ms.
+
+## The second table
+This build had [fewer wake-ups](wake-ups.md), [batches that the client forms](client-held-batches.md), a pinned generator with half the garbage, twice the headroom for garbage, and the
+engine's and the stores' changes of the same period. The rate was again 600,000, for 45 s with 0.2% steal. With one collection in each store it **missed the limits**, at a get p99 of 5.8 ms.
+The same build without the patch met them for 300 s. It used **13.7 µs** per operation without polling, which is 1.8 times the limit.
+
+| µs per operation | Computing | Sending and receiving | Disk | Waking and sleeping | Sum | Waiting for input |
+| --- | --- | --- | --- | --- | --- | --- |
+| Six cache loops | 5.3 | 2.15 | 0 | 0.2 | 7.6 | 2.2, polling |
+| Three store loops | 1.75 | 0.35 | 0 | 0.15 | 2.25 | |
+| Workers | 2.0 | 0.3 | 0.15 | 0.2 | 2.65 | |
+| Three witnesses | 0.6 | 0.45 | 0 | 0.15 | 1.2 | |
+| The six CPUs of the last three rows | | | | | 6.1 | 3.7, idle |
+
+| Stage, typical / slowest 1%, µs | Get, hit | Get, miss | Write | LIST |
+| --- | --- | --- | --- | --- |
+| The generator is late | 84 / 1,190 | 84 / 934 | 82 / 693 | 81 / 793 |
+| The client holds and sends it | 1,035 / 1,805 | 1,034 / 1,837 | 918 / 1,254 | 341 / 4,564 |
+| In the socket | 358 / 496 | 361 / 500 | 383 / 432 | 398 / 708 |
+| Behind the earlier requests | 155 / 924 | 153 / 905 | 151 / 779 | 160 / 907 |
+| Until the check or the write leaves | 159 / 1,812 | 161 / 1,675 | 2,570 / 3,906 | 170 / 1,036 |
+| The witnesses' check | 473 / 2,316 | 476 / 2,266 | | 487 / 1,622 |
+| The store | 0 / 0 | 2 / 115 | 4,058 / 35,127 | 2,397 / 17,767 |
+| Until the reply leaves | 65 / 2,062 | 62 / 2,101 | 1,071 / 2,739 | 427 / 2,659 |
+| Return | 171 / 755 | 170 / 635 | 170 / 650 | 161 / 914 |
+| **p50 / p99, ms** | **2.5 / 5.7** | **2.5 / 5.7** | **9.4 / 20** | **4.6 / 19** |
+
+The three stores ended the preload together after 22.5 s, reached their rate after 4.2, 4.6 and 4.7 s, and last replied at 45.0, 45.0 and 45.5 s. The preload had taken 9.5 s, and the cause of that loss was not examined.
+1.4% of the gets took over 5 ms, and 0.6% did so near a collection.
+
+**Two changes were not timed alone:** the headroom, and a packet budget that waits 0.5 s before it slows busy clients down. With a forced collection every 1.5 s on the family 26, 17% of the gets
+took over 5 ms with the old budget, and 7.6% without any. Halving the interval after short waits gave 24%, and made it oscillate in the fleet's model.
+
+## What stands in the way
+- **The cache's loops** are 75% busy at 600,000 arrivals/s. At 710,000 the median second's get p99 was 5.0 ms. Their profile is flat, apart from packets and the engine's lookups.
+- **A collection** marks about 30 MB of pointers, in 47 to 145 ms on the store's two CPUs, and leaves a backlog for 0.3 s. A store allocates about 20 MB/s, and far more in an overload.
+- **The median second's p99 still rises,** from 3.8 to 4.5 ms over 300 s. Merges begin in that time, but that cause is unproven.
+- **A witness waits for its CPU** in 70% of the slowest checks. One fixed CPU each for it and for the store's loop gave a check p99 of 0.9 ms instead of 1.2, but in separate runs at different rates.
+- **The generator** causes a fifth to a third of the slowest gets. Verifying a new page of 1,000 objects stops its loop for 0.6 ms on the family 26. A worker could do that, but would lengthen the interval in which the checker accepts either state.
+- **Steal.** With 6% the get p99 at 570,000 was 23 ms, and with 13% the cluster shed requests at 600,000.
