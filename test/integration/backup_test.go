@@ -30,11 +30,18 @@ const backupBucket, s3Secret = "clips", "secret-of-the-test-server"
 
 // importObjects loads count objects with paddingBytes of random metadata.
 func (c *testCluster) importObjects(count, paddingBytes int) {
+	c.importIntoBuckets(count, paddingBytes, backupBucket)
+}
+
+// importIntoBuckets gives each bucket the objects of importObjects.
+func (c *testCluster) importIntoBuckets(count, paddingBytes int, buckets ...string) {
 	var input strings.Builder
 	random, padding := rand.NewChaCha8([32]byte{}), make([]byte, paddingBytes)
 	for index := range count {
 		_, _ = random.Read(padding) // It cannot fail.
-		fmt.Fprintf(&input, `{"bucket":%q,"key":"%06d","size":%d,"location":"AQI=","user_metadata":{"padding":"%x"}}`+"\n", backupBucket, index, index, padding)
+		for _, bucket := range buckets {
+			fmt.Fprintf(&input, `{"bucket":%q,"key":"%06d","size":%d,"location":"AQI=","user_metadata":{"padding":"%x"}}`+"\n", bucket, index, index, padding)
+		}
 	}
 	c.runClientCommand("import", writeInput(c.t, input.String())).requireSuccess(c.t)
 }

@@ -58,7 +58,7 @@ func TestLostCellRestoresIntoTheLiveCluster(t *testing.T) {
 	url, dialed := "file://"+directory, c.dialFirstCell()
 	c.runClientCommand("split", backupBucket+"/000100", "--cell", "2").requireSuccess(t)
 	c.runClientCommand("split", backupBucket+"/x", "--cell", "1").requireSuccess(t)
-	c.importObjects(2500, 4000)
+	c.importIntoBuckets(2500, 4000, backupBucket, "videos") // Cell 1 gets as many bytes, so no range leaves cell 2 for space.
 	for range 2 {
 		_, err := dialed.Put(newContext(t), client.PutRequest{Bucket: backupBucket, Key: "versioned", Versioning: client.VersioningEnabled})
 		require.NoError(t, err)
