@@ -104,3 +104,14 @@ Left as it is:
 - **A read from a mapping can wait for the disk on the store's loop**, once per file after an eviction.
 - **A store is not ready until its SSTs are indexed**, which grows with its data: about 10 s for 20 million keys.
 - **Duplicates and size.** Outside `gen/`, the range added no repeated logic but the witness's free list, which has the shape of the client's. The longest product file has 348 lines.
+
+## The split of `Store`
+An outside review counted 118 methods of `Store` in 25 files, and new calls raised that to 142 in 30. Any of them could reach any of 40 fields, so no file showed what its job depends on.
+
+Fifteen handlers now have those methods, at most 11 each, and name the components that they call. `Store` keeps the wiring, the routing of messages, actions and ticks, and the shutdown. No statement changed but for its receiver, and the mutants' quotations were converted with the code.
+
+The components' callbacks go to the handlers, which call the components. `Store` therefore holds the handlers by value, so that a component can take a handler's method before the handler is filled. That also keeps the two that every write passes, `witnessCoordinator` and `applyFinisher`, in one allocation.
+
+Left as it is:
+- **The handlers embed `*resources` and stay in package `store`.** They share `localReplica`, whose fields are in one allocation for the CPU cache. Packages would have to export all of them.
+- **`Roster` keeps its name,** which the review would change to `WitnessMembership`. It is a message of the released schemas. Both checks of compatibility, `make breaking` and the simulation's comparison with the previous release, find messages by name, and would need an exception. The glossary defines the term.

@@ -8,13 +8,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/exporter"
 )
 
-func (s *Store) handleExportPart(c call, r *localReplica, request *zephyrv1.ExportPartRequest) {
-	s.awaitCurrentState(c, r, func() {
+func (q *requestDispatcher) handleExportPart(c call, r *localReplica, request *zephyrv1.ExportPartRequest) {
+	q.awaitCurrentState(c, r, func() {
 		if r.GetDescriptor().RestoringCell != 0 { // The backup would supersede the keys that the range has yet to load.
 			c.Fail(wire.Code_CODE_UNAVAILABLE, "%v", routing.ErrRestoring)
 			return
 		}
-		s.exporter.Export(c, request, exporter.Source{ClusterID: s.loop.GetIdentity().ClusterID, State: r.GetState(), IsStopped: r.IsStopped})
+		q.exporter.Export(c, request, exporter.Source{ClusterID: q.loop.GetIdentity().ClusterID, State: r.GetState(), IsStopped: r.IsStopped})
 	})
 }
 
@@ -33,11 +33,3 @@ func (absentRestorer) HandleRequest(call rpc.IncomingCall, _ *wire.LoadParts) {
 }
 
 func (absentRestorer) Close() {}
-
-// findLedRange is the argument of Config.NewRestorer.
-func (s *Store) findLedRange(key []byte) (rangeID uint64, self *wire.Member) {
-	if r := s.replicas.findByKey(key); r != nil && r.leader != nil {
-		rangeID = r.GetRangeID()
-	}
-	return rangeID, s.self
-}

@@ -11,16 +11,16 @@ import (
 const describedReplicasPerPage = 1000
 
 // handleDescribe answers from local state alone, so that it works when no range has a quorum.
-func (s *Store) handleDescribe(c call, query *wire.Describe) {
-	identity := s.config.Identity.Get()
+func (q *requestDispatcher) handleDescribe(c call, query *wire.Describe) {
+	identity := q.config.Identity.Get()
 	description := &wire.StoreDescription{
-		Store: s.self, Cell: s.config.Node.Cell, Name: s.config.Node.Name,
-		ControllerAddresses: s.link.GetControllerAddresses(),
-		Incarnation:         identity.Incarnation, Machine: s.config.Node.Machine, Zone: s.config.Node.Zone, ClusterVersion: s.config.Identity.GetClusterVersion().Encode(),
-		Settings: identity.Settings, SystemEpochs: s.controllers.epochs, EpochFence: identity.EpochFence,
-		LastIssuedId: s.peers.GetLastIssuedID(), PositionHolders: s.recovery.ListHolders(), WitnessAddresses: identity.WitnessAddresses,
+		Store: q.self, Cell: q.config.Node.Cell, Name: q.config.Node.Name,
+		ControllerAddresses: q.link.GetControllerAddresses(),
+		Incarnation:         identity.Incarnation, Machine: q.config.Node.Machine, Zone: q.config.Node.Zone, ClusterVersion: q.config.Identity.GetClusterVersion().Encode(),
+		Settings: identity.Settings, SystemEpochs: q.controllers.epochs, EpochFence: identity.EpochFence,
+		LastIssuedId: q.peers.GetLastIssuedID(), PositionHolders: q.recovery.ListHolders(), WitnessAddresses: identity.WitnessAddresses,
 	}
-	for index, r := range s.replicas.listFrom(query.GetStartKey(), describedReplicasPerPage+1) {
+	for index, r := range q.replicas.listFrom(query.GetStartKey(), describedReplicasPerPage+1) {
 		if index == describedReplicasPerPage {
 			description.NextKey = r.GetDescriptor().StartKey
 		} else {
@@ -32,8 +32,8 @@ func (s *Store) handleDescribe(c call, query *wire.Describe) {
 	for _, prefix := range query.GetRecordPrefixes() {
 		recordPrefixes = append(recordPrefixes, slices.Concat(systemStart, []byte(prefix)))
 	}
-	s.workers.Run(func() error {
-		source, err := s.machine.NewReader(storage.Span{Start: systemStart, End: systemEnd})
+	q.workers.Run(func() error {
+		source, err := q.machine.NewReader(storage.Span{Start: systemStart, End: systemEnd})
 		if err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func (s *Store) handleDescribe(c call, query *wire.Describe) {
 		return nil
 	}, func(err error) {
 		if err != nil {
-			s.logger.Warn("cannot read the records of the system range", "error", err)
+			q.logger.Warn("cannot read the records of the system range", "error", err)
 		}
 		c.Reply(&wire.Message{Body: &wire.Message_StoreDescription{StoreDescription: description}})
 	})

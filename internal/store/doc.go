@@ -13,6 +13,10 @@
 // Store.execute passes each action that it returns to a component. The components batch that work
 // across all ranges: one fsync, one frame per peer and one batch of the state machine serve many.
 //
+// A component, such as the logWriter, owns the state of one concern. A handler, such as the installer of
+// snapshots or the requestDispatcher, acts on events by calling the components that its fields name. Store
+// connects both in components.go, and keeps only the routing of messages, actions and ticks, and the shutdown.
+//
 // # A write
 //
 //	proposer         queues it, looks up its request ID and proposes one entry per range and round

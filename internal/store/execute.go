@@ -8,20 +8,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
-func (s *Store) newReplicaEnvironment() *replica.Environment {
-	environment := &replica.Environment{
-		Clock: s.loop, Random: s.loop.Rand(), Peers: s.peers, OnReplicationStall: s.handleReplicationStall,
-		IsLost: s.recovery.IsLost, IsWitnessRevoked: s.peers.IsWitnessRevoked, GetMaxUnappliedBytes: s.applier.getMaxUnappliedBytes,
-		CanProtect:   s.recovery.CanProtect,
-		HasHadLeader: s.replicas.hasHadLeader, FindRouteBefore: s.replicas.findRouteBefore,
-		ClusterVersion:   s.config.Identity.GetClusterVersion(),
-		AllocateRangeIDs: func(count int) uint64 { return s.rangeIDs.allocate(s.self.Id, count) },
-		EntryPool:        replica.EntryPool{MaxBytes: s.config.MaxLogMemoryBytes / entryPoolDivisor},
-	}
-	s.log.entryPool = &environment.EntryPool
-	return environment
-}
-
 // execute passes each action of r to the component that carries it out. The cases here occur with every
 // write, in this order.
 func (s *Store) execute(r *localReplica, actions replica.Actions) {
@@ -45,7 +31,7 @@ func (s *Store) execute(r *localReplica, actions replica.Actions) {
 			action.EncodeHeader(s.peers.AddMessage(action.StoreID, action.IsBulk(), action.Message.Entries), r.GetRangeID())
 		case *replica.Announce:
 			l := r.leader
-			s.announceEntry(l, action)
+			s.witnesses.announceEntry(l, action)
 			if !l.gate.IsBlocked() { // The entry needs no witness.
 				actions = l.HandleWitnessed(action.Index)
 			}
@@ -67,7 +53,7 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 		s.protection.addMessage(r, action.Message)
 
 	case replica.HoldVote:
-		s.holdVote(r, action)
+		s.recoveryHost.holdVote(r, action)
 	case replica.SendNotice:
 		s.peers.SendNotice(action.StoreID, action.Notice)
 	case replica.SendRequest:
@@ -84,13 +70,13 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 		s.reporter.markChanged(r.GetRangeID())
 
 	case replica.FindSplitKey:
-		s.splitInMiddle(r.leader, action.Call)
+		s.load.splitInMiddle(r.leader, action.Call)
 	case replica.CompareChecksums:
-		s.compareChecksums(r, action.Call)
+		s.verifier.compareChecksums(r, action.Call)
 	case replica.Destroy:
-		s.destroyReplica(r, action.Tombstone)
+		s.lifecycle.destroyReplica(r, action.Tombstone)
 	case replica.DestroyWhenIdle:
-		s.destroyWhenIdle(r, action.Tombstone)
+		s.lifecycle.destroyWhenIdle(r, action.Tombstone)
 
 	case replica.StartLeadership:
 		s.startLeadership(r, action)
@@ -120,7 +106,7 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 		s.logger.Error("a replica has committed entries that its range has lost; it is stopped and keeps its data",
 			"range", r.GetRangeID(), "commit_index", r.GetLog().Commit, "leader_term", action.LeaderTerm)
 		s.metrics.divergedReplicas.Inc()
-		s.hasDivergedReplica = true
+		s.reporter.hasDivergedReplica = true
 		// On the loop, so that no reset of the identity comes first.
 		if err := datadir.MarkDivergence(s.config.getDataConfig(), r.GetRangeID()); err != nil {
 			s.logger.Error("recording the diverged replica in the data directory failed", "range", r.GetRangeID(), "error", err)

@@ -5,44 +5,63 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/datadir"
+	"github.com/zephyrline/zephyr/internal/store/liveness"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
+	"github.com/zephyrline/zephyr/internal/store/snapshot"
+	"github.com/zephyrline/zephyr/internal/store/staging"
 )
 
-// This file connects the store to its member.Link, which exchanges heartbeats with the controller.
+// heartbeatExchange fills the heartbeats that member.Link sends to the controller, and acts on the responses.
+type heartbeatExchange struct {
+	*resources
+	reporter     *reporter
+	controllers  *controllerHost
+	peers        *liveness.Tracker
+	recovery     *recovery.Manager
+	receiver     *snapshot.Receiver
+	uploads      *staging.Receiver
+	repairer     *repairer
+	scheduler    *scheduler
+	disk         *diskMonitor
+	load         *loadMonitor
+	identity     *identityKeeper
+	installer    *installer
+	rebuilder    *rebuilder
+	recoveryHost *recoveryHost
+	isHealthy    func() bool
+	retire       func(reason string)
 
-func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
+	hasReachedController, hasRemovedQuarantine bool
+}
+
+func (h *heartbeatExchange) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	// The store may miss a drain order while it has no controller.
-	s.acceptsMigrations = s.acceptsMigrations && !isFirst
-	report := s.reporter.takeReport(isFirst)
-	report.IsStopping, report.IsRecovering, report.IsBulkLoading = s.isStopping, !s.hasRecovered || s.reporter.wasReplaying, s.uploads.IsActive()
-	report.DiskCapacityBytes, report.DiskAvailableBytes = s.disk.capacityBytes, s.disk.availableBytes
-	report.IsDiskFull, report.DiskReserveBytes = s.disk.isFull, s.disk.getReserveBytes()
-	report.RefusesMigrations = !s.acceptsMigrations && !s.receiver.IsReceiving(s.isMigration)
-	report.RefusesLearners = s.reporter.isDraining && !s.receiver.IsReceiving(func(*wire.Descriptor) bool { return true })
-	report.IsStalled, report.NeedsRebuild = !s.isHealthy(), s.repairer.needsRebuild() && !s.reporter.wasReplaying
-	report.RedirectedCacheAddresses = s.controllers.redirectedCaches.Pop(s.controllers.redirectedCaches.Len())
-	report.HasDivergedReplica, report.Health = s.hasDivergedReplica, s.monitor.NewReport(s.peers.IsRetained)
-	report.PositionHolderIds, report.IsDiskProven = s.recovery.ListHolderIDs(), s.recovery.IsDiskProven()
-	report.SilentHolderIds, report.LaggingStoreIds = s.recovery.ListSilentHolderIDs(), s.listLaggingStoreIDs()
-	s.metrics.holders.Set(float64(len(report.PositionHolderIds)))
-	s.metrics.silentHolders.Set(float64(len(report.SilentHolderIds)))
+	h.reporter.acceptsMigrations = h.reporter.acceptsMigrations && !isFirst
+	report := h.reporter.takeReport(isFirst)
+	report.IsStopping, report.IsRecovering, report.IsBulkLoading = h.reporter.isStopping, !h.reporter.hasRecovered || h.reporter.wasReplaying, h.uploads.IsActive()
+	report.DiskCapacityBytes, report.DiskAvailableBytes = h.disk.capacityBytes, h.disk.availableBytes
+	report.IsDiskFull, report.DiskReserveBytes = h.disk.isFull, h.disk.getReserveBytes()
+	report.RefusesMigrations = !h.reporter.acceptsMigrations && !h.receiver.IsReceiving(h.installer.isMigration)
+	report.RefusesLearners = h.reporter.isDraining && !h.receiver.IsReceiving(func(*wire.Descriptor) bool { return true })
+	report.IsStalled, report.NeedsRebuild = !h.isHealthy(), h.repairer.needsRebuild() && !h.reporter.wasReplaying
+	report.RedirectedCacheAddresses = h.controllers.redirectedCaches.Pop(h.controllers.redirectedCaches.Len())
+	report.HasDivergedReplica, report.Health = h.reporter.hasDivergedReplica, h.monitor.NewReport(h.peers.IsRetained)
+	report.PositionHolderIds, report.IsDiskProven = h.recovery.ListHolderIDs(), h.recovery.IsDiskProven()
+	report.SilentHolderIds, report.LaggingStoreIds = h.recovery.ListSilentHolderIDs(), h.listLaggingStoreIDs()
+	h.metrics.holders.Set(float64(len(report.PositionHolderIds)))
+	h.metrics.silentHolders.Set(float64(len(report.SilentHolderIds)))
 	heartbeat.Store = report
 }
 
 // listLaggingStoreIDs skips the quiescent leaders, whose live followers have the whole log.
-func (s *Store) listLaggingStoreIDs() (storeIDs []uint32) {
-	for _, r := range s.scheduler.ticking {
+func (h *heartbeatExchange) listLaggingStoreIDs() (storeIDs []uint32) {
+	for _, r := range h.scheduler.ticking {
 		if r.leader != nil {
 			storeIDs = r.leader.AppendLaggingStoreIDs(storeIDs)
 		}
 	}
 	return storeIDs
-}
-
-// isRefusedLearner reports whether a snapshot with descriptor d would give a draining store a replica.
-// A move that was planned before the drain can be carried out at any later time.
-func (s *Store) isRefusedLearner(d *wire.Descriptor) bool {
-	return s.reporter.isDraining && !routing.IsVoter(routing.FindReplicaOnStore(d, s.self.Id))
 }
 
 // ReportRefusal implements snapshot.Source. The move would otherwise hold up the drain until its timeout.
@@ -52,49 +71,68 @@ func (r *localReplica) ReportRefusal(replicaID uint32) {
 	}
 }
 
-func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
-	s.controllers.hasHeardController = true
-	s.publishClusterVersion()
-	s.learnEpochs(response.SystemEpochs)
+func (h *heartbeatExchange) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
+	h.controllers.hasHeardController = true
+	h.identity.publishClusterVersion()
+	h.rebuilder.learnEpochs(response.SystemEpochs)
 	if response.IsRetired {
-		if s.reporter.wasReplaying || response.NodeId != s.self.Id { // "zephyr init" may have set the ID meanwhile.
+		if h.reporter.wasReplaying || response.NodeId != h.self.Id { // "zephyr init" may have set the ID meanwhile.
 			return
 		}
-		if s.mayHaveLastCopy() {
+		if h.recoveryHost.mayHaveLastCopy() {
 			return
 		}
 		// The controller has yet to see the unreported replicas, for which it may readmit the ID.
-		if s.reporter.changedRanges.Len() == 0 {
-			s.retire("the cell's controller has replaced it")
+		if h.reporter.changedRanges.Len() == 0 {
+			h.retire("the cell's controller has replaced it")
 		}
 		return
 	}
 	if response.MayRebuild {
-		s.retire("a data file is corrupt") // only now, when no range depends on the rest of the data
+		h.retire("a data file is corrupt") // only now, when no range depends on the rest of the data
 		return
 	}
-	if s.self.Id == 0 {
-		s.adoptIdentity()
+	if h.self.Id == 0 {
+		h.identity.adoptIdentity()
 	}
-	s.peers.LearnRoster(response.Roster)
-	s.recovery.RecordRetiredHolders(response.RetiredHolderIds)
-	s.changePositionHolders(response.PositionHolders)
-	if version := response.Roster.GetVersion(); version >= s.reporter.membershipVersion { // A deposed controller may not know of a drain.
-		s.reporter.membershipVersion, s.reporter.isDraining = version, response.RefusesLearners
-		s.acceptsMigrations = response.Roster != nil && !response.RefusesMigrations
+	h.peers.LearnRoster(response.Roster)
+	h.recovery.RecordRetiredHolders(response.RetiredHolderIds)
+	h.recoveryHost.changePositionHolders(response.PositionHolders)
+	if version := response.Roster.GetVersion(); version >= h.reporter.membershipVersion { // A deposed controller may not know of a drain.
+		h.reporter.membershipVersion, h.reporter.isDraining = version, response.RefusesLearners
+		h.reporter.acceptsMigrations = response.Roster != nil && !response.RefusesMigrations
 	}
-	if response.RestoreVersion > s.reporter.publishedRestoreVersion {
-		s.reporter.publishedRestoreVersion = response.RestoreVersion
-		s.replicas.changed.Signal()
+	if response.RestoreVersion > h.reporter.publishedRestoreVersion {
+		h.reporter.publishedRestoreVersion = response.RestoreVersion
+		h.replicas.changed.Signal()
 	}
-	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
+	h.load.totalUsage = cmp.Or(response.Total, h.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
 	// On a full or nearly full disk, the full replication waits for the space of the quarantined data.
-	lacksSpace := s.disk.isFull || response.LacksRepairSpace
+	lacksSpace := h.disk.isFull || response.LacksRepairSpace
 	isQuarantineNeeded := !response.IsFullyReplicated && (!response.IsFullyAvailable || !lacksSpace)
-	if s.hasReachedController && !isQuarantineNeeded && !s.reporter.wasReplaying && !s.hasRemovedQuarantine {
-		s.hasRemovedQuarantine = true
-		s.removeQuarantinedData()
+	if h.hasReachedController && !isQuarantineNeeded && !h.reporter.wasReplaying && !h.hasRemovedQuarantine {
+		h.hasRemovedQuarantine = true
+		h.removeQuarantinedData()
 	}
-	s.hasReachedController = true
+	h.hasReachedController = true
+}
+
+// handleResponse also gives the system ranges that this store leads their recovery witnesses.
+func (h *heartbeatExchange) handleResponse(response *wire.HeartbeatResponse, sentSinceBoot time.Duration, sentWallTime time.Time) {
+	h.handleHeartbeatResponse(response, sentSinceBoot, sentWallTime)
+	if response.Roster == nil { // The response lists no members.
+		return
+	}
+	for _, hosted := range h.controllers.hosted {
+		hosted.leader.execute(hosted.leader.SetRecoveryWitnesses(response.RecoveryWitnesses))
+	}
+}
+
+func (h *heartbeatExchange) removeQuarantinedData() {
+	h.workers.Run(func() error { return datadir.RemoveQuarantined(h.config.getDataConfig()) }, func(err error) {
+		if err != nil {
+			h.logger.Warn("removing quarantined data failed", "error", err)
+		}
+	})
 }

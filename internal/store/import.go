@@ -8,16 +8,25 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/liveness"
 )
-
-// This file has the leader's part of a bulk load.
 
 const maxImportReadBytes = 64 << 10
 
 // These are above every record. A committed key that the engine cannot flush would stop all replicas' stores.
 const maxImportedKeyBytes, maxImportedValueBytes = 2 * keys.MaxKeyBytes, keys.MaxChangeBytes
+
+// importer is the leader's part of a bulk load.
+type importer struct {
+	*resources
+	peers    *liveness.Tracker
+	link     *member.Link
+	reporter *reporter
+	disk     *diskMonitor
+}
 
 // findImportSpan returns the span of the user range d that contains key.
 func findImportSpan(d *wire.Descriptor, key []byte) (_ storage.Span, isFound bool) {
@@ -31,26 +40,26 @@ func findImportSpan(d *wire.Descriptor, key []byte) (_ storage.Span, isFound boo
 
 // handlePrepareImport tells an importer where its next records go. The entry checks every condition
 // again, but the importer skips the records that it is shown, so r must have the current state.
-func (s *Store) handlePrepareImport(c call, r *localReplica, request *wire.PrepareImport) {
+func (i *importer) handlePrepareImport(c call, r *localReplica, request *wire.PrepareImport) {
 	key, state := request.GetKey(), r.GetState()
 	d := state.Range
 	span, isFound := findImportSpan(d, key)
 	if !isFound || d.FrozenFor != nil {
-		s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
+		i.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
 		return
 	}
 	target := &wire.ImportTarget{
-		Range: d, LastVersion: state.LastVersion, ImportHistory: state.ImportHistory, SpanEnd: span.End, Stores: []*wire.Member{s.self},
+		Range: d, LastVersion: state.LastVersion, ImportHistory: state.ImportHistory, SpanEnd: span.End, Stores: []*wire.Member{i.self},
 	}
 	for _, member := range d.Replicas {
-		if member.Store.Id != s.self.Id && s.peers.IsLive(member.Store.Id) {
+		if member.Store.Id != i.self.Id && i.peers.IsLive(member.Store.Id) {
 			target.Stores = append(target.Stores, member.Store)
 		}
 	}
-	s.workers.Run(func() (err error) {
+	i.workers.Run(func() (err error) {
 		remainder := storage.Span{Start: key, End: span.End}
-		if target.GapEnd, err = s.machine.FindGapEnd(remainder); err == nil {
-			target.ReadRecords, target.ReadEnd, err = s.machine.ReadSpans(remainder, request.ReadBounds, maxImportReadBytes)
+		if target.GapEnd, err = i.machine.FindGapEnd(remainder); err == nil {
+			target.ReadRecords, target.ReadEnd, err = i.machine.ReadSpans(remainder, request.ReadBounds, maxImportReadBytes)
 		}
 		return err
 	}, func(err error) {
@@ -64,14 +73,14 @@ func (s *Store) handlePrepareImport(c call, r *localReplica, request *wire.Prepa
 
 // awaitRestoreVersion calls done unless load would raise the versions of r to those of a restore that a
 // controller may not know. A recovery from a replica that misses load would then issue lower ones.
-func (s *Store) awaitRestoreVersion(c call, r *localReplica, load *wire.Import, done func()) {
+func (i *importer) awaitRestoreVersion(c call, r *localReplica, load *wire.Import, done func()) {
 	version := load.GetRestore().GetVersion()
-	isKnown := func() bool { return version <= max(s.reporter.publishedRestoreVersion, r.GetState().LastVersion) }
+	isKnown := func() bool { return version <= max(i.reporter.publishedRestoreVersion, r.GetState().LastVersion) }
 	if !isKnown() {
-		s.reporter.awaitedRestoreVersion = max(s.reporter.awaitedRestoreVersion, version)
-		s.link.ScheduleHeartbeat()
+		i.reporter.awaitedRestoreVersion = max(i.reporter.awaitedRestoreVersion, version)
+		i.link.ScheduleHeartbeat()
 	}
-	s.replicas.changed.Wait(min(c.Deadline, s.loop.Now()+busyReplicaTimeout), isKnown, func(isKnown bool) {
+	i.replicas.changed.Wait(min(c.Deadline, i.loop.Now()+busyReplicaTimeout), isKnown, func(isKnown bool) {
 		if isKnown {
 			done()
 		} else {
@@ -84,23 +93,23 @@ func (s *Store) awaitRestoreVersion(c call, r *localReplica, load *wire.Import, 
 //
 // An import has no deduplication records. A delayed attempt could create a key again that has been
 // deleted since, so the importer ends the generation of every attempt whose outcome it does not know.
-func (s *Store) handleImport(c call, l *leadership, load *wire.Import) {
+func (i *importer) handleImport(c call, l *leadership, load *wire.Import) {
 	switch d := l.replica.GetDescriptor(); {
 	case load.GetGeneration() != d.Generation || d.FrozenFor != nil:
-		s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
+		i.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
 	case load.OpensRange:
 		l.execute(l.OpenRange(c))
 	case load.MarkedSpan != nil && (load.Files != nil || len(load.Records) > 0):
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "an import with marked_span must have neither records nor files")
 	case load.Files != nil:
-		if err := s.completeImportedFiles(d, load); err != nil {
+		if err := i.completeImportedFiles(d, load); err != nil {
 			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
 		} else {
 			l.execute(l.ImportFiles(c, load))
 		}
 	case len(load.Records) == 0 && load.MaxVersion == 0 && load.Run == nil:
 		l.execute(l.IncrementGeneration(c))
-	case s.disk.getRangePressure(l.replica) != wire.DiskPressure_DISK_PRESSURE_UNSPECIFIED:
+	case i.disk.getRangePressure(l.replica) != wire.DiskPressure_DISK_PRESSURE_UNSPECIFIED:
 		c.Shed("the disk of one of the range's stores is full")
 	case l.HasBackloggedFollower():
 		c.Shed("a follower has yet to apply earlier entries")
@@ -114,8 +123,8 @@ func (s *Store) handleImport(c call, l *leadership, load *wire.Import) {
 }
 
 // completeImportedFiles sets the bounds of load, if this store and a majority have its upload.
-func (s *Store) completeImportedFiles(d *wire.Descriptor, load *wire.Import) error {
-	upload := s.machine.FindUpload(load.Files.UploadId)
+func (i *importer) completeImportedFiles(d *wire.Descriptor, load *wire.Import) error {
+	upload := i.machine.FindUpload(load.Files.UploadId)
 	switch {
 	case upload == nil || upload.RangeID != d.RangeId || upload.Generation != d.Generation:
 		return fmt.Errorf("the leader of range %d lacks upload %016x", d.RangeId, load.Files.UploadId)

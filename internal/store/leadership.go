@@ -2,7 +2,6 @@ package store
 
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -36,7 +35,7 @@ func (s *Store) startLeadership(r *localReplica, action replica.StartLeadership)
 
 func (s *Store) establishLeadership(l *leadership) {
 	s.announcer.OfferHistory(l.replica.GetDescriptor())
-	s.sendBaseline(l, l.replica.GetDescriptor())
+	s.witnesses.sendBaseline(l, l.replica.GetDescriptor())
 	s.readIndexBatcher.schedule(l)
 	s.load.startTracking(l)
 	s.controllers.start(l)
@@ -52,32 +51,10 @@ func (s *Store) endLeadership(l *leadership) {
 	s.replicas.changed.Signal()
 }
 
-func (s *Store) handleGateAdvance(rangeID uint64, gate *witness.Gate) {
-	if r := s.replicas.getAndPrefetch(rangeID); r != nil && r.leader != nil && r.leader.gate == gate {
-		r.execute(r.leader.HandleWitnessed(gate.GetWitnessedIndex()))
-	}
-}
-
-// handleWitnessInit tells a witness the end of the log, unsynced and uncommitted entries
-// included, if this store still leads in the same term after a ReadIndex round. Under an
-// outdated tag that position is at or above the change that ended the tag, so it is safe too.
-func (s *Store) handleWitnessInit(tag *wire.TagInit, reply func(position routing.Position, gate *witness.Gate)) {
-	r := s.replicas.get(tag.RangeId)
-	if r == nil || r.leader == nil || r.leader.readIndex.isFull() {
-		return
-	}
-	l := r.leader
-	s.readIndexBatcher.confirm(l, func(c confirmation) {
-		if c.isConfirmed() {
-			reply(max(c.LastPosition, l.GetReservedPosition()), l.gate)
-		}
-	})
-}
-
 // transferLeaderships starts a transfer for each leadership for which chooseSuccessor returns a
 // member, and returns their number.
-func (s *Store) transferLeaderships(chooseSuccessor func(l *leadership) *wire.Replica) (rangeCount int) {
-	for _, r := range s.replicas.list() {
+func (s *replicaSet) transferLeaderships(chooseSuccessor func(l *leadership) *wire.Replica) (rangeCount int) {
+	for _, r := range s.list() {
 		if r.leader == nil {
 			continue
 		}

@@ -16,13 +16,13 @@ const (
 
 // startMove pauses the writes of a small, flooded range that leaves a saturated store. They wait in any case, and
 // would take the CPU from the copy, add to it, and delay each of the move's entries. journal/fast-moves.md has the measurements.
-func (s *Store) startMove(l *leadership, c call, request *wire.Reconfigure) {
+func (q *requestDispatcher) startMove(l *leadership, c call, request *wire.Reconfigure) {
 	wasMoving := l.IsMoving()
 	l.execute(l.Reconfigure(c, request, l.load.readsPerSecond+l.load.writesPerSecond))
-	isFlooded := l.load.writesPerSecond >= splitpolicy.MinHotWriteRate && s.load.saturation.getSaturatedWriteRate() > 0
+	isFlooded := l.load.writesPerSecond >= splitpolicy.MinHotWriteRate && q.load.saturation.getSaturatedWriteRate() > 0
 	if request.GetIsForLoad() && !wasMoving && isFlooded && l.load.sizeBytes <= maxPausedRangeBytes {
-		l.writes.pauseEnd = s.loop.Now() + maxMovePause
-		s.loop.After(maxMovePause, func() { s.proposer.schedule(l) })
+		l.writes.pauseEnd = q.loop.Now() + maxMovePause
+		q.loop.After(maxMovePause, func() { q.proposer.schedule(l) })
 	}
 }
 

@@ -3,34 +3,17 @@ package store
 import (
 	"cmp"
 	"fmt"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 // This file connects the store and its replicas to package liveness.
 
-func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosition) *liveness.Tracker {
-	return liveness.NewTracker(s.loop, liveness.Config{
-		Cell: s.config.Node.Cell, AbsenceTicks: countTicks(s.config.AbsenceDelay), DurablePositions: durablePositions, Logger: s.logger,
-		GetSelf:                func() *wire.Member { return s.self },
-		GetDurablePosition:     s.getDurablePosition,
-		GetReachableWitnessIDs: func() []uint32 { return s.announcer.GetReachableIDs() },
-		IsHealthy:              s.isHealthy,
-		Monitor:                s.monitor,
-		CanAdvertisePosition:   func() bool { return s.recovery.CanAdvertisePosition() },
-		HasPositionHolders:     func() bool { return s.recovery.HasHolders() },
-		CheckDurablePosition:   s.checkDurablePosition,
-		OnLivenessChange:       s.handleLivenessChange,
-		OnAbsenceTimeout:       s.handleAbsenceTimeout,
-		OnRosterChange:         s.handleRosterChange,
-	})
-}
-
 func (s *Store) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
-	if !s.adoptClusterVersion(clusterversion.Decode(batch.ClusterVersion)) {
+	if !s.identity.adoptClusterVersion(clusterversion.Decode(batch.ClusterVersion)) {
 		return
 	}
 	hasEntries := false
@@ -83,7 +66,7 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 
 func (s *Store) handleLivenessChange(storeID uint32, isLive bool) {
 	if isLive {
-		s.withdrawDeclaredLoss(storeID)
+		s.losses.withdrawDeclaredLoss(storeID)
 		s.recovery.HandleStoreUp(storeID)
 	}
 	for _, r := range s.replicas.list() {
@@ -97,4 +80,16 @@ func (s *Store) handleAbsenceTimeout(storeID uint32) {
 	for _, r := range s.replicas.list() {
 		r.execute(r.HandleAbsenceTimeout(storeID))
 	}
+}
+
+func (s *Store) getDurablePosition() *wire.DurableLogPosition { return s.log.durablePosition }
+
+// checkDurablePosition retires the store unless its disk has reached a durable position that it once advertised.
+func (s *Store) checkDurablePosition(durablePosition *wire.DurableLogPosition, holderAddress string) (isReached bool) {
+	isReached = s.log.file.HasReached(durablePosition)
+	if !isReached {
+		s.retire(fmt.Sprintf("the disk is an old or damaged one: %s has seen it at boot epoch %d, sequence %d",
+			holderAddress, durablePosition.BootEpoch, durablePosition.Sequence))
+	}
+	return isReached
 }

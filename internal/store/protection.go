@@ -78,41 +78,41 @@ func (q *protectionQueue) handleTimer() {
 	q.leaders = slices.Delete(q.leaders, 0, count)
 }
 
-func (s *Store) savePositionHolders(holders *wire.PositionHolders, done func()) {
-	s.logger.Info("changing the position holders", "current", holders.Current, "previous", holders.Previous)
-	s.log.open.SetPositionHolders(holders)
-	s.log.open.advancesDurablePosition = true
-	s.log.runAfterSync(func() {
+func (h *recoveryHost) savePositionHolders(holders *wire.PositionHolders, done func()) {
+	h.logger.Info("changing the position holders", "current", holders.Current, "previous", holders.Previous)
+	h.log.open.SetPositionHolders(holders)
+	h.log.open.advancesDurablePosition = true
+	h.log.runAfterSync(func() {
 		done()
-		s.peers.RepeatAbsenceTimeouts()
-		s.link.ScheduleHeartbeat()
+		h.peers.RepeatAbsenceTimeouts()
+		h.link.ScheduleHeartbeat()
 	})
 }
 
 // changePositionHolders takes the holders that the controller has chosen, or nil.
-func (s *Store) changePositionHolders(holders *wire.PositionHolders) {
-	if holders == nil || s.replicaEnvironment.ClusterVersion < clusterversion.V5 {
+func (h *recoveryHost) changePositionHolders(holders *wire.PositionHolders) {
+	if holders == nil || h.environment.ClusterVersion < clusterversion.V5 {
 		return
 	}
-	s.recovery.ChangeHolders(holders.Current, func() bool {
-		return !s.replicas.isReplaying() && s.reporter.changedRanges.Len() == 0 && !slices.ContainsFunc(s.replicas.list(), func(r *localReplica) bool {
+	h.recovery.ChangeHolders(holders.Current, func() bool {
+		return !h.replicas.isReplaying() && h.reporter.changedRanges.Len() == 0 && !slices.ContainsFunc(h.replicas.list(), func(r *localReplica) bool {
 			return !r.GetVoteConstraint().IsCoveredBy(r.GetLog().GetLastPosition())
 		})
 	})
 }
 
 // handleHoldPosition makes the durable position of another store durable here.
-func (s *Store) handleHoldPosition(c call, request *wire.HoldPosition) {
+func (h *recoveryHost) handleHoldPosition(c call, request *wire.HoldPosition) {
 	storeID, position := request.GetStoreId(), request.GetDurablePosition()
-	response := &wire.EvidenceResponse{StoreId: s.self.Id, DurablePosition: s.peers.GetDurablePosition(storeID), SystemEpochs: s.controllers.epochs}
+	response := &wire.EvidenceResponse{StoreId: h.self.Id, DurablePosition: h.peers.GetDurablePosition(storeID), SystemEpochs: h.controllers.epochs}
 	reply := func() { c.Reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}}) }
 	switch {
-	case request.GetHolderId() != s.self.Id || !routing.IsDurablePositionAfter(position, s.log.file.GetPeerDurablePosition(storeID)):
+	case request.GetHolderId() != h.self.Id || !routing.IsDurablePositionAfter(position, h.log.file.GetPeerDurablePosition(storeID)):
 		reply()
-	case s.log.isStalled():
-		c.Fail(wire.Code_CODE_UNAVAILABLE, "the log of store %d is stalled", s.self.Id)
+	case h.log.isStalled():
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "the log of store %d is stalled", h.self.Id)
 	default:
-		s.peers.RecordDurablePosition(storeID, position)
-		s.log.runAfterSync(reply)
+		h.peers.RecordDurablePosition(storeID, position)
+		h.log.runAfterSync(reply)
 	}
 }

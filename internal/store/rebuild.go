@@ -9,16 +9,25 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
-// This file is a store's part in the rebuild of a system range. Package rebuild describes the protocol.
+// rebuilder is a store's part in the rebuild of a system range. Package rebuild describes the protocol.
+type rebuilder struct {
+	*resources
+	identity    *identityKeeper
+	lifecycle   *replicaLifecycle
+	link        *member.Link
+	controllers *controllerHost
+	rangeIDs    *rangeIDAllocator
+}
 
 // learnEpochs takes epochs from any node, or nil, and stops the controllers that they replace.
-func (s *Store) learnEpochs(received *wire.SystemEpochs) {
-	h := s.controllers
-	merged := routing.MergeEpochs(s.config.Node.Cell, h.epochs, received)
+func (b *rebuilder) learnEpochs(received *wire.SystemEpochs) {
+	h := b.controllers
+	merged := routing.MergeEpochs(b.config.Node.Cell, h.epochs, received)
 	if merged == h.epochs {
 		return
 	}
@@ -28,52 +37,40 @@ func (s *Store) learnEpochs(received *wire.SystemEpochs) {
 			h.stop(hosted.leader)
 		}
 	}
-	s.updateIdentity(func(identity *wire.Identity) error {
+	b.identity.update(func(identity *wire.Identity) error {
 		identity.SystemEpochs = routing.MergeEpochs(identity.Cell, identity.SystemEpochs, merged)
 		return nil
 	}, func(err error) {
-		s.logger.Warn("a system range has been rebuilt", "cell_epoch", merged.CellEpoch, "root_epoch", merged.RootEpoch, "save_error", err)
+		b.logger.Warn("a system range has been rebuilt", "cell_epoch", merged.CellEpoch, "root_epoch", merged.RootEpoch, "save_error", err)
 	})
 }
 
-// updateIdentity saves the changes of modify, which runs on a worker and must make none if it returns an error.
-func (s *Store) updateIdentity(modify func(identity *wire.Identity) error, done func(err error)) {
-	s.workers.Run(func() error {
-		var refusal error
-		err := s.config.Identity.Update(func(identity *wire.Identity) *wire.Identity {
-			refusal = modify(identity)
-			return identity
-		})
-		return errors.Join(refusal, err)
-	}, done)
-}
-
 // destroyFencedReplicas runs at each tick, because a replica may be busy, or come from a late snapshot.
-func (s *Store) destroyFencedReplicas() {
-	if s.controllers.epochs == nil || s.replicas.isReplaying() {
+func (b *rebuilder) destroyFencedReplicas() {
+	if b.controllers.epochs == nil || b.replicas.isReplaying() {
 		return
 	}
-	for _, cell := range []uint32{0, s.config.Node.Cell} {
+	for _, cell := range []uint32{0, b.config.Node.Cell} {
 		start, _ := keys.GetSystemSpan(cell)
-		if r := s.replicas.findByKey(start); r != nil && routing.IsOfEarlierEpoch(r.GetDescriptor(), s.controllers.epochs) && r.IsIdle() {
+		if r := b.replicas.findByKey(start); r != nil && routing.IsOfEarlierEpoch(r.GetDescriptor(), b.controllers.epochs) && r.IsIdle() {
 			r.execute(r.Destroy(replica.RangeTombstone))
 		}
 	}
 }
 
-func (s *Store) handleEpochFence(c call, fence *wire.EpochFence) {
-	if refusal := clusterversion.Require(s.config.Identity.GetClusterVersion(), clusterversion.V5, `"zephyr rebuild"`); refusal != nil {
+func (b *rebuilder) handleEpochFence(c call, fence *wire.EpochFence) {
+	if refusal := clusterversion.Require(b.config.Identity.GetClusterVersion(), clusterversion.V5, `"zephyr rebuild"`); refusal != nil {
 		c.Fail(refusal.Code, "%s", refusal.Message)
 		return
 	}
-	epochs := &wire.SystemEpochs{Cell: s.config.Node.Cell}
+	epochs := &wire.SystemEpochs{Cell: b.config.Node.Cell}
 	if fence.GetIncludesCell() {
 		epochs.CellEpoch = fence.Epoch
 	}
 	if fence.GetIncludesRoot() {
 		epochs.RootEpoch = fence.Epoch
 	}
-	s.updateIdentity(func(identity *wire.Identity) error {
+	b.identity.update(func(identity *wire.Identity) error {
 		if last := identity.EpochFence.GetEpoch(); fence.GetEpoch() <= last {
 			return fmt.Errorf("another rebuild has taken epoch %d", last)
 		}
@@ -84,14 +81,14 @@ func (s *Store) handleEpochFence(c call, fence *wire.EpochFence) {
 		return nil
 	}, func(err error) {
 		if err == nil {
-			s.learnEpochs(epochs)
-			s.link.ForgetController()
+			b.learnEpochs(epochs)
+			b.link.ForgetController()
 		}
-		s.acknowledgeRebuildStep(c, err)
+		b.acknowledgeRebuildStep(c, err)
 	})
 }
 
-func (s *Store) acknowledgeRebuildStep(c call, err error) {
+func (b *rebuilder) acknowledgeRebuildStep(c call, err error) {
 	if err != nil {
 		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
 	} else {
@@ -99,58 +96,58 @@ func (s *Store) acknowledgeRebuildStep(c call, err error) {
 	}
 }
 
-func (s *Store) handleAssignIdentity(c call, request *wire.AssignIdentity) {
-	s.updateIdentity(func(identity *wire.Identity) error {
+func (b *rebuilder) handleAssignIdentity(c call, request *wire.AssignIdentity) {
+	b.identity.update(func(identity *wire.Identity) error {
 		isForeign := func(clusterID uint64) bool { return clusterID != 0 && clusterID != request.GetClusterId() }
 		switch {
 		case identity.NodeId != 0 || identity.Incarnation != request.GetIncarnation() || identity.Cell != routing.GetIssuingCell(request.GetNodeId()):
 			return errors.New("the data directory is not the empty one that the plan has described")
-		case isForeign(identity.ClusterId) || isForeign(s.config.ClusterID):
+		case isForeign(identity.ClusterId) || isForeign(b.config.ClusterID):
 			return fmt.Errorf("the store is not meant for cluster %016x", request.ClusterId)
 		}
 		identity.ClusterId, identity.NodeId, identity.FormatVersion = request.ClusterId, request.NodeId, max(identity.FormatVersion, request.ClusterVersion)
 		return nil
 	}, func(err error) {
 		if err == nil {
-			s.adoptIdentity()
-			s.publishClusterVersion()
+			b.identity.adoptIdentity()
+			b.identity.publishClusterVersion()
 		}
-		s.acknowledgeRebuildStep(c, err)
+		b.acknowledgeRebuildStep(c, err)
 	})
 }
 
 // handleCreateSystemRange waits until the replica of the earlier epoch is destroyed.
-func (s *Store) handleCreateSystemRange(c call, request *wire.CreateSystemRange) {
+func (b *rebuilder) handleCreateSystemRange(c call, request *wire.CreateSystemRange) {
 	d := request.GetRange().CloneVT()
-	if d == nil || !routing.IsSystem(d) || !routing.IsVoter(routing.FindReplicaOnStore(d, s.self.Id)) || len(d.Replicas) < replica.MinVoterCount {
-		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a rebuild needs a system range with at least %d voters, one of them on store %d", replica.MinVoterCount, s.self.Id)
+	if d == nil || !routing.IsSystem(d) || !routing.IsVoter(routing.FindReplicaOnStore(d, b.self.Id)) || len(d.Replicas) < replica.MinVoterCount {
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a rebuild needs a system range with at least %d voters, one of them on store %d", replica.MinVoterCount, b.self.Id)
 		return
 	}
-	isVacant := func() bool { return len(s.replicas.findOverlapping(d)) == 0 && !s.replicas.isReserved(d) }
-	s.replicas.changed.Wait(c.Deadline, isVacant, func(isVacant bool) {
-		d.RangeId = s.rangeIDs.allocate(s.self.Id, 1)
-		switch fenced := s.config.Identity.Get().EpochFence.GetEpoch(); {
+	isVacant := func() bool { return len(b.replicas.findOverlapping(d)) == 0 && !b.replicas.isReserved(d) }
+	b.replicas.changed.Wait(c.Deadline, isVacant, func(isVacant bool) {
+		d.RangeId = b.rangeIDs.allocate(b.self.Id, 1)
+		switch fenced := b.config.Identity.Get().EpochFence.GetEpoch(); {
 		case fenced != routing.GetEpoch(d) || fenced == 0:
 			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "the range has epoch %d, and the store's last fence %d", routing.GetEpoch(d), fenced)
 		case !isVacant || d.RangeId == 0:
 			c.Fail(wire.Code_CODE_UNAVAILABLE, "the store still has a replica of the range, or has yet to reserve a range ID")
 		default:
-			s.createSystemRange(d, request.Records, func() { c.Reply(&wire.Message{}) })
+			b.createSystemRange(d, request.Records, func() { c.Reply(&wire.Message{}) })
 		}
 	})
 }
 
-func (s *Store) createSystemRange(d *wire.Descriptor, records []*wire.SystemRecord, done func()) {
+func (b *rebuilder) createSystemRange(d *wire.Descriptor, records []*wire.SystemRecord, done func()) {
 	var state *wire.RangeState
-	s.replicas.reserve(d)
-	s.workers.MustRun("rebuild a system range", func() (err error) {
-		if state, err = s.writeInitialState(d, records); err != nil {
+	b.replicas.reserve(d)
+	b.workers.MustRun("rebuild a system range", func() (err error) {
+		if state, err = writeInitialState(b.machine, d, records); err != nil {
 			return err
 		}
-		return s.machine.FlushGeneration() // no log entry would repeat this after a crash
+		return b.machine.FlushGeneration() // no log entry would repeat this after a crash
 	}, func() {
-		s.replicas.endReservation(d)
-		s.addReplica(state, nil, recovery.VoteConstraint{IsAdmitted: true})
+		b.replicas.endReservation(d)
+		b.lifecycle.addReplica(state, nil, recovery.VoteConstraint{IsAdmitted: true})
 		done()
 	})
 }

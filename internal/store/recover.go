@@ -11,26 +11,34 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
+// rangeRecoverer creates a range from its last replica, or an empty one for the keys of a lost cell.
+type rangeRecoverer struct {
+	*resources
+	identity  *identityKeeper
+	lifecycle *replicaLifecycle
+	rangeIDs  *rangeIDAllocator
+}
+
 // handleRecover first lets a leader that has lost its quorum step down. Raft takes up to twice
 // raft.QuorumTicks for that, which can be longer than the controller's dead timeout.
-func (s *Store) handleRecover(c call, r *localReplica, request *wire.Recover) {
+func (m *rangeRecoverer) handleRecover(c call, r *localReplica, request *wire.Recover) {
 	isReady := func() bool {
-		return !s.replicas.isReplaying() && (request.IgnoresMajority || r.leader == nil || r.HasLiveQuorum())
+		return !m.replicas.isReplaying() && (request.IgnoresMajority || r.leader == nil || r.HasLiveQuorum())
 	}
-	s.replicas.changed.Wait(c.Deadline, isReady, func(isReady bool) {
+	m.replicas.changed.Wait(c.Deadline, isReady, func(isReady bool) {
 		switch {
 		case !isReady || r.IsStopped() || r.lacksKeys:
 			c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is replaying, is stopped, lacks its keys or has yet to step down", r.GetRangeID())
 		case !request.IgnoresMajority && (r.GetLeaderID() != 0 || r.HasLiveQuorum()):
 			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", r.GetRangeID())
 		case request.IsDryRun:
-			s.requireReadable(c, r, false, func() { c.Reply(describeSurvivor(r)) })
-		case !replica.IsPlacementValid(r.GetDescriptor(), request.Stores, request.Witnesses) || !routing.ContainsMember(request.Stores, s.self.Id):
+			m.requireReadable(c, r, false, func() { c.Reply(describeSurvivor(r)) })
+		case !replica.IsPlacementValid(r.GetDescriptor(), request.Stores, request.Witnesses) || !routing.ContainsMember(request.Stores, m.self.Id):
 			c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", replica.MinVoterCount)
 		default:
-			s.requireReadable(c, r, true, func() {
+			m.requireReadable(c, r, true, func() {
 				r.execute(r.ForceCommit())
-				s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsIdle() || r.IsStopped() }, func(bool) { s.recoverRange(c, r, request) })
+				m.replicas.changed.Wait(c.Deadline, func() bool { return r.IsIdle() || r.IsStopped() }, func(bool) { m.recoverRange(c, r, request) })
 			})
 		}
 	})
@@ -47,13 +55,13 @@ func describeSurvivor(r *localReplica) *wire.Message {
 
 // recoverRange makes the applied state of this replica a new range. The other stores have no
 // replica of it yet, so they answer its first campaign with a request for a snapshot.
-func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
+func (m *rangeRecoverer) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	old := r.GetDescriptor()
 	if !r.IsIdle() {
 		c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is busy", old.RangeId)
 		return
 	}
-	rangeID := s.rangeIDs.allocate(s.self.Id, 1)
+	rangeID := m.rangeIDs.allocate(m.self.Id, 1)
 	if rangeID == 0 {
 		c.Fail(wire.Code_CODE_UNAVAILABLE, "the store has yet to reserve a range ID for the recovery of range %d", old.RangeId)
 		return
@@ -70,57 +78,52 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 		LastVersion: getRecoveredVersion(r.GetState(), d.Generation, request),
 	}
 	r.stop()
-	s.workers.MustRun("recover a range", func() error {
-		batch := s.machine.NewBatch()
+	m.workers.MustRun("recover a range", func() error {
+		batch := m.machine.NewBatch()
 		remainder := &wire.Descriptor{RangeId: old.RangeId, StartKey: d.EndKey, EndKey: old.EndKey}
 		batch.DestroyRange(remainder, replica.RangeTombstone, routing.ContainsKey(old, d.EndKey))
 		batch.CreateRange(recovered)
 		if err := batch.Commit(); err != nil {
 			return err
 		}
-		return s.machine.FlushGeneration() // no log entry would repeat this after a crash
+		return m.machine.FlushGeneration() // no log entry would repeat this after a crash
 	}, func() {
-		s.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.GetApplied())
-		s.forgetReplica(r, replica.RangeTombstone)
-		route := s.addReplica(recovered, nil, recovery.VoteConstraint{IsAdmitted: true}).GetRoute()
+		m.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.GetApplied())
+		m.lifecycle.forgetReplica(r, replica.RangeTombstone)
+		route := m.lifecycle.addReplica(recovered, nil, recovery.VoteConstraint{IsAdmitted: true}).GetRoute()
 		c.Reply(&wire.Message{Body: &wire.Message_Route{Route: route}})
 	})
 }
 
 // createEmptyRange is recoverRange for keys of a lost cell, of which no replica survives. The request has the range's ID,
 // so the tombstone of a replica that has moved away keeps a repetition from creating it again.
-func (s *Store) createEmptyRange(c call, request *wire.Recover) {
+func (m *rangeRecoverer) createEmptyRange(c call, request *wire.Recover) {
 	d := request.EmptyRange.CloneVT()
 	d.Generation, d.Cell = request.BaseGeneration+routing.RecoveryGenerationGap, request.Cell
 	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
 	routing.AssignVoters(d, request.Stores)
 	switch {
-	case !replica.IsPlacementValid(d, request.Stores, request.Witnesses) || !routing.ContainsMember(request.Stores, s.self.Id) || routing.IsSystem(d):
+	case !replica.IsPlacementValid(d, request.Stores, request.Witnesses) || !routing.ContainsMember(request.Stores, m.self.Id) || routing.IsSystem(d):
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "an empty range needs user keys, and %d distinct stores that include the receiver", replica.MinVoterCount)
 		return
-	case s.replicas.isReplaying() || s.replicas.isReserved(d) || len(s.replicas.findOverlapping(d)) > 0 || s.replicas.tombstones[d.RangeId] != 0 ||
-		!s.adoptClusterVersion(clusterversion.GetRangeVersion(d)):
+	case m.replicas.isReplaying() || m.replicas.isReserved(d) || len(m.replicas.findOverlapping(d)) > 0 || m.replicas.tombstones[d.RangeId] != 0 ||
+		!m.identity.adoptClusterVersion(clusterversion.GetRangeVersion(d)):
 		c.Fail(wire.Code_CODE_UNAVAILABLE, "the store is replaying, or has or had a replica with the keys of range %d", d.RangeId)
 		return
 	}
 	lastVersion := getRecoveredVersion(&wire.RangeState{Range: &wire.Descriptor{}}, d.Generation, request)
 	created := &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: lastVersion}
-	s.replicas.reserve(d)
-	s.workers.MustRun("create an empty range", func() error {
-		batch := s.machine.NewBatch()
+	m.replicas.reserve(d)
+	m.workers.MustRun("create an empty range", func() error {
+		batch := m.machine.NewBatch()
 		batch.CreateRange(created)
 		if err := batch.Commit(); err != nil {
 			return err
 		}
-		return s.machine.FlushGeneration() // no log entry would repeat this after a crash
+		return m.machine.FlushGeneration() // no log entry would repeat this after a crash
 	}, func() {
-		s.replicas.endReservation(d)
-		route := s.addReplica(created, nil, recovery.VoteConstraint{IsAdmitted: true}).GetRoute()
+		m.replicas.endReservation(d)
+		route := m.lifecycle.addReplica(created, nil, recovery.VoteConstraint{IsAdmitted: true}).GetRoute()
 		c.Reply(&wire.Message{Body: &wire.Message_Route{Route: route}})
 	})
-}
-
-// isFenced reports whether a recovery may have superseded a local replica that has these witnesses.
-func (s *Store) isFenced(witnesses []*wire.Member) bool {
-	return len(witnesses) > 0 && s.peers.IsFenced() || s.announcer.IsFenced(witnesses)
 }

@@ -25,13 +25,13 @@ type survivorScan struct {
 
 // requireReadable calls done if r can send a snapshot, or fails c: with NOT_FOUND if it cannot, and with
 // RESOURCE_EXHAUSTED while that is unknown. With isFinal, the scan for a plan does not count, because it can have any age.
-func (s *Store) requireReadable(c call, r *localReplica, isFinal bool, done func()) {
+func (m *rangeRecoverer) requireReadable(c call, r *localReplica, isFinal bool, done func()) {
 	if scan := r.survivorScan; scan == nil || isFinal && !scan.isFinal ||
-		scan.hasEnded && scan.damagedSpanCount != len(s.engine.GetStatus().DamagedSpans) {
-		s.startSurvivorScan(r, isFinal)
+		scan.hasEnded && scan.damagedSpanCount != len(m.engine.GetStatus().DamagedSpans) {
+		m.startSurvivorScan(r, isFinal)
 	}
 	scan := r.survivorScan
-	s.replicas.changed.Wait(s.loop.Now()+survivorScanWait, func() bool { return scan.hasEnded }, func(hasEnded bool) {
+	m.replicas.changed.Wait(m.loop.Now()+survivorScanWait, func() bool { return scan.hasEnded }, func(hasEnded bool) {
 		switch {
 		case r.IsStopped():
 			c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d has stopped", r.GetRangeID())
@@ -45,11 +45,11 @@ func (s *Store) requireReadable(c call, r *localReplica, isFinal bool, done func
 	})
 }
 
-func (s *Store) startSurvivorScan(r *localReplica, isFinal bool) {
+func (m *rangeRecoverer) startSurvivorScan(r *localReplica, isFinal bool) {
 	scan, rangeID := &survivorScan{isFinal: isFinal}, r.GetRangeID()
 	r.survivorScan = scan
-	s.workers.Run(func() error {
-		snapshot, err := s.machine.NewSnapshot(rangeID)
+	m.workers.Run(func() error {
+		snapshot, err := m.machine.NewSnapshot(rangeID)
 		if err != nil {
 			return err
 		}
@@ -60,7 +60,7 @@ func (s *Store) startSurvivorScan(r *localReplica, isFinal bool) {
 			}
 		}
 	}, func(err error) {
-		scan.hasEnded, scan.err, scan.damagedSpanCount = true, err, len(s.engine.GetStatus().DamagedSpans)
-		s.replicas.changed.Signal()
+		scan.hasEnded, scan.err, scan.damagedSpanCount = true, err, len(m.engine.GetStatus().DamagedSpans)
+		m.replicas.changed.Signal()
 	})
 }

@@ -25,6 +25,13 @@ type reporter struct {
 	// isDraining is from the response with the highest membershipVersion.
 	isDraining        bool
 	membershipVersion uint64
+	// acceptsMigrations is from the same response, and false before the first. See isMigration.
+	acceptsMigrations bool
+	// hasRecovered is set once no replica has a recovery attempt, and at the latest after the dead timeout.
+	hasRecovered bool
+	// hasDivergedReplica includes the quarantined data.
+	hasDivergedReplica bool
+	isStopping         bool
 	// awaitedRestoreVersion is for the next report. publishedRestoreVersion is the highest of any response.
 	awaitedRestoreVersion, publishedRestoreVersion uint64
 

@@ -12,7 +12,7 @@ import (
 )
 
 // resources is what the components of a store have in common. It holds no component: each of those
-// names the others that it calls, and Store.createComponents shows that they form no cycle.
+// names the others that it calls, and components.go connects them.
 type resources struct {
 	loop    event.Loop
 	config  Config

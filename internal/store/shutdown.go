@@ -23,33 +23,11 @@ var ErrCellReplaced = errors.New("the store would serve outdated data")
 // replacedCellExitDelay keeps the controller running until it has committed the replacement, and every store has heard of it.
 const replacedCellExitDelay = 2 * time.Second
 
-// drainStallTicks ends a drain in which no transfer completes. A transfer waits for a commit, which may need a witness
-// that has stopped with this store's machine, and returns only with it.
-const drainStallTicks = int(time.Second / tickInterval)
-
-// drain is the hand-off of a store that is stopping.
-type drain struct {
-	done func()
-	// minRangeCount is the fewest leaderships that have been left so far, stalledTicks ago.
-	minRangeCount, stalledTicks int
-}
-
 // Drain transfers leadership and calls done when no range that this store leads has a successor, or after drainStallTicks.
 func (s *Store) Drain(done func()) {
-	s.isStopping, s.drain = true, &drain{done: done, minRangeCount: math.MaxInt}
+	s.reporter.isStopping, s.handOffs.drain = true, &drain{done: done, minRangeCount: math.MaxInt}
 	s.peers.AnnounceStop()
 	s.link.ScheduleHeartbeat()
-}
-
-func (s *Store) continueDrain() {
-	d, rangeCount := s.drain, s.transferLeaderships(func(l *leadership) *wire.Replica { return l.ChooseSuccessor(0) })
-	if d.stalledTicks++; rangeCount < d.minRangeCount {
-		d.minRangeCount, d.stalledTicks = rangeCount, 0
-	}
-	if rangeCount == 0 || d.stalledTicks >= drainStallTicks {
-		s.drain = nil
-		d.done()
-	}
 }
 
 // Close stops the store, waits for its workers, closes its files and then calls done.
@@ -145,12 +123,4 @@ func (s *Store) resetIdentity(reason string) {
 	default:
 		s.config.OnFatal(fmt.Errorf("reset the identity after %s: %w", reason, err))
 	}
-}
-
-func (s *Store) removeQuarantinedData() {
-	s.workers.Run(func() error { return datadir.RemoveQuarantined(s.config.getDataConfig()) }, func(err error) {
-		if err != nil {
-			s.logger.Warn("removing quarantined data failed", "error", err)
-		}
-	})
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -37,11 +36,11 @@ func (m *loadMonitor) splitForLoad(l *leadership, splitKeys [][]byte) {
 	})
 }
 
-func (s *Store) splitInMiddle(l *leadership, c call) {
+func (m *loadMonitor) splitInMiddle(l *leadership, c call) {
 	d := l.replica.GetDescriptor()
 	var key []byte
-	s.workers.Run(func() (err error) {
-		key, err = s.machine.FindSplitKey(d)
+	m.workers.Run(func() (err error) {
+		key, err = m.machine.FindSplitKey(d)
 		return err
 	}, func(err error) {
 		switch {
@@ -55,21 +54,6 @@ func (s *Store) splitInMiddle(l *leadership, c call) {
 			l.execute(l.Split(c, [][]byte{key}))
 		}
 	})
-}
-
-// startChildren starts the replicas of a split that has left parent with the descriptor d.
-func (s *Store) startChildren(parent *localReplica, d *wire.Descriptor, children []*wire.RangeState) {
-	if parent.leader != nil {
-		s.metrics.splits.Inc()
-		s.logger.Info("split a range", "range", d.RangeId, "at", keys.Format(d.EndKey), "new_ranges", len(children))
-		s.load.divide(parent.leader, children)
-		s.announcer.OfferHistory(d)
-	}
-	for _, childState := range children {
-		child := s.addReplica(childState, nil, s.getConstraintOfNewReplica(childState.Range))
-		child.execute(child.StartFirstElection(&parent.Replica))
-		s.preVotes.deliverTo(child, s.handleRaftMessage)
-	}
 }
 
 // hasHadLeader reports whether the range has committed an entry, so that a quorum has had its keys.

@@ -1,18 +1,14 @@
 package store
 
 import (
-	"errors"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/base/queue"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/health"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/datadir"
 	"github.com/zephyrline/zephyr/internal/store/exporter"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
-	"github.com/zephyrline/zephyr/internal/store/queuemeter"
 	"github.com/zephyrline/zephyr/internal/store/readpath"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
@@ -28,8 +24,6 @@ type Store struct {
 
 	link      *member.Link
 	announcer *witness.Announcer
-	// baselineRangeIDs has the led ranges whose witnesses lack a baseline.
-	baselineRangeIDs queue.Unique[uint64]
 	// calls carries requests to other stores. Raft traffic has its own connections in peers.
 	calls      *rpc.Pool
 	recovery   *recovery.Manager
@@ -58,23 +52,24 @@ type Store struct {
 	reporter         *reporter
 	controllers      *controllerHost
 
-	// replicaEnvironment and executor are the inputs and the output of every replica.
 	replicaEnvironment *replica.Environment
-	executor           executor
 
-	// handOffRetryTick is the tick before which no further hand-off starts.
-	handOffRetryTick     int
-	drain                *drain
-	isStopping, isClosed bool
-	// hasRecovered is set once no replica has a recovery attempt, and at the latest after the dead timeout.
-	hasRecovered bool
-	// acceptsMigrations is from the last heartbeat response, and false before the first. See isMigration.
-	acceptsMigrations                          bool
-	hasReachedController, hasRemovedQuarantine bool
-	// hasQuarantinedData is that of datadir.Data at boot.
-	hasQuarantinedData bool
-	// hasDivergedReplica includes the quarantined data.
-	hasDivergedReplica bool
+	// The handlers act on the events of the components above, which hold their addresses before they are filled.
+	identity     identityKeeper
+	losses       lossRecorder
+	verifier     verifier
+	witnesses    witnessCoordinator
+	handOffs     handOffManager
+	lifecycle    replicaLifecycle
+	bootstrapper bootstrapper
+	rebuilder    rebuilder
+	installer    installer
+	finisher     applyFinisher
+	recoveryHost recoveryHost
+	heartbeats   heartbeatExchange
+	requests     requestDispatcher
+
+	isClosed bool
 }
 
 // Open recovers the store from its directory and starts it. It blocks while disk space or file
@@ -88,88 +83,18 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s := &Store{resources: &resources{
 		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics), self: &wire.Member{Address: config.Node.Address},
 		engine: data.Engine, machine: data.Machine, replicas: newReplicaSet(loop, data.Tombstones, data.Groups), monitor: health.NewMonitor(),
-	}, hasQuarantinedData: data.HasQuarantinedData}
+	}}
 	s.workers = worker.NewRunner(loop, s.logger, s.handleWorkFailure)
 	divergedCount := datadir.CountQuarantinedDivergences(config.getDataConfig())
 	s.metrics.divergedReplicas.Set(float64(divergedCount))
-	s.hasDivergedReplica = divergedCount > 0
-	s.adoptIdentity()
+	s.identity.resources = s.resources
+	s.identity.adoptIdentity()
 	s.createComponents(data)
-	s.openReplicas(data.Ranges)
+	s.createHandlers(data)
+	s.reporter.hasDivergedReplica = divergedCount > 0
+	s.bootstrapper.openReplicas(data.Ranges)
 	s.scheduleTicks()
 	return s, nil
-}
-
-// createComponents creates each component after those that it calls.
-func (s *Store) createComponents(data *datadir.Data) {
-	// Connections to other nodes.
-	s.calls = rpc.NewPool(s.loop)
-	s.peers = s.newPeerTracker(data.Log.GetPeerDurablePositions())
-	s.announcer = witness.NewAnnouncer(s.loop, witness.AnnouncerConfig{
-		OnAdvance: s.handleGateAdvance,
-		OnInit:    s.handleWitnessInit,
-		IsRevoked: s.peers.IsWitnessRevoked, IsFenced: s.peers.IsWitnessFenced,
-
-		OnSessionChange: s.discardAcknowledgements, OnBaselinesMissing: s.scheduleBaselines,
-	})
-	s.link = member.NewLink(s.loop, member.LinkConfig{
-		Node: s.config.Node, Identity: s.config.Identity, JoinAddresses: s.config.JoinAddresses, ClusterID: s.config.ClusterID, Logger: s.logger,
-		FillHeartbeat: s.fillHeartbeat,
-		OnResponse:    s.handleControllerResponse, OnCellReplaced: s.handleCellReplaced,
-	})
-	s.reporter = newReporter(s.resources, s.link)
-
-	// The request path.
-	s.disk = newDiskMonitor(s.resources, s.peers, func() int { return s.compactor.countTombstoneBytes() })
-	s.load = newLoadMonitor(s.resources, s.reporter, s.disk)
-	s.log = newLogWriter(s.resources, s.peers, &batching.Rounds{}, data.Log, data.BootPosition)
-	s.proposer = newProposer(s.resources, s.disk, s.load, s.log, s.isHealthy)
-	s.applier = newApplier(s.resources, s.log, applyHandlers{
-		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot, onUnknownEntry: s.handleUnknownEntry,
-	})
-	s.readIndexBatcher = newReadIndexBatcher(s.loop, s.isFenced)
-	s.reads = newReadServer(s.resources, s.readIndexBatcher, s.applier, s.load)
-
-	// Background work.
-	s.protection = s.newProtectionQueue()
-	s.recovery = s.newRecoveryManager()
-	s.protection.recovery = s.recovery
-	s.log.handleSynced = s.protection.handleSynced
-	s.log.onDurablePosition = s.recovery.PublishDurablePosition
-	s.sender, s.receiver = s.newSnapshotSender(), s.newSnapshotReceiver()
-	s.checkpoints = &checkpointer{resources: s.resources, disk: s.disk, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}
-	s.checkpoints.loader = &entryLoader{resources: s.resources, log: data.Log}
-	s.expirer = newRecordExpirer(s.resources)
-	s.compactor = &compactor{resources: s.resources, disk: s.disk, load: s.load, isBusy: s.log.rounds.IsAligned}
-	s.repairer = &repairer{resources: s.resources, peers: s.peers, receiver: s.receiver, restartReplica: s.restartReplica}
-	s.uploads = staging.NewReceiver(stagingHost{s.replicas, s.calls, s.disk}, s.machine, s.workers, s.config.MemoryBytes)
-	s.exporter = exporter.New(s.loop, s.workers, s.machine, s.config.OpenBackupRepository, s.config.BackupPartBytes)
-	s.restorer = absentRestorer{}
-	if s.config.NewRestorer != nil {
-		s.restorer = s.config.NewRestorer(s.findLedRange)
-	}
-	queuemeter.Start(s.loop, s.workers, s.engine, s.config.Metrics)
-	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, readIndexBatcher: s.readIndexBatcher}
-	s.controllers.epochs = s.config.Identity.Get().SystemEpochs
-
-	// What replicas need.
-	s.rangeIDs = newRangeIDAllocator(s.log, data.Log.GetRangeIDEpoch())
-	s.scheduler = &scheduler{awakeReplicas: s.metrics.awakeReplicas}
-	s.replicaEnvironment, s.executor = s.newReplicaEnvironment(), s.execute
-}
-
-func (s *Store) adoptIdentity() {
-	identity := s.config.Identity.Get()
-	s.self = &wire.Member{Id: identity.NodeId, Address: s.self.Address}
-	member.BindLoop(s.loop, identity)
-	s.markDataDirectory()
-}
-
-func (s *Store) markDataDirectory() {
-	config := s.config.getDataConfig()
-	if err := errors.Join(datadir.MarkCell(config), datadir.MarkClusterVersion(config)); err != nil { // The next boot repeats it.
-		s.logger.Warn("recording the cell and its version in the data directory failed", "error", err)
-	}
 }
 
 // HandleMessage implements event.Handler.
@@ -192,12 +117,12 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 		s.proposer.handleRequest(s.newCall(conn, message), body.WriteRequest)
 		s.loop.RecycleMessage(message)
 	case *wire.Message_StoreRequest:
-		s.handleStoreRequest(s.newCall(conn, message), body.StoreRequest)
+		s.requests.handleStoreRequest(s.newCall(conn, message), body.StoreRequest)
 	case *wire.Message_EvidenceRequest:
-		s.handleEvidenceRequest(s.newCall(conn, message), body.EvidenceRequest)
+		s.recoveryHost.handleEvidenceRequest(s.newCall(conn, message), body.EvidenceRequest)
 	case *wire.Message_Control:
-		s.learnEpochs(body.Control.GetSystemEpochs())
-		s.queryUnknownWitness(body.Control.GetHeartbeat())
+		s.rebuilder.learnEpochs(body.Control.GetSystemEpochs())
+		s.recoveryHost.queryUnknownWitness(body.Control.GetHeartbeat())
 		s.controllers.handleMessage(conn, message)
 	default:
 		rpc.Reply(conn, message, rpc.NewWrongRoleError("store", message))
@@ -216,7 +141,7 @@ func (s *Store) HandleClose(conn event.Conn, err error) {
 // IsReady reports whether the store has joined, has reached its controller, has a working disk
 // and counts in the quorums of its ranges.
 func (s *Store) IsReady() bool {
-	return s.hasReachedController && s.hasRecovered && s.isHealthy() && !s.isStopping && !s.workers.IsHalted()
+	return s.heartbeats.hasReachedController && s.reporter.hasRecovered && s.isHealthy() && !s.reporter.isStopping && !s.workers.IsHalted()
 }
 
 // ListDescriptors returns the applied descriptors of the local replicas, in key order. The caller
@@ -235,5 +160,6 @@ func (s *Store) GetReadSource() *readpath.Source { return s.reads.source }
 // isHealthy reports whether the disk makes progress. An unhealthy store takes no part in Raft.
 func (s *Store) isHealthy() bool { return !s.log.isStalled() && !s.applier.isStalled() }
 
-// isCorrupt reports whether the engine has found a damaged file.
-func (s *Store) isCorrupt() bool { return len(s.engine.GetStatus().DamagedSpans) > 0 }
+func (s *Store) newCall(conn event.Conn, request *wire.Message) call {
+	return rpc.NewIncomingCall(conn, request, s.loop.Now()).WithGrant(s.loop)
+}

@@ -26,7 +26,7 @@ func (s *Store) scheduleTicks() {
 // isIdle reports whether no timeout is running. A peer that has missed a heartbeat starts one, so
 // sleeping does not delay the detection of its failure.
 func (s *Store) isIdle() bool {
-	return len(s.scheduler.ticking) == 0 && s.recovery.CountAttempts() == 0 && !s.log.isWriting && s.applier.jobCount == 0 && s.drain == nil &&
+	return len(s.scheduler.ticking) == 0 && s.recovery.CountAttempts() == 0 && !s.log.isWriting && s.applier.jobCount == 0 && s.handOffs.drain == nil &&
 		!s.peers.NeedsEveryTick()
 }
 
@@ -35,15 +35,15 @@ func (s *Store) isIdle() bool {
 func (s *Store) tick(isCurrent bool) {
 	s.tickCount++
 	s.log.tick()
-	s.tickApplier()
+	s.finisher.tick()
 	s.preVotes.tick()
-	s.tickHealth()
+	s.handOffs.tick()
 	s.peers.Tick()
 	if isCurrent {
 		s.replicaEnvironment.StartTick()
 		s.scheduler.tick(s.tickReplica)
 	}
-	s.tickRecovery()
+	s.recoveryHost.tick()
 	s.proposer.tick()
 	s.checkpoints.tick()
 	s.load.tick()
@@ -53,8 +53,8 @@ func (s *Store) tick(isCurrent bool) {
 	s.repairer.tick()
 	s.uploads.Tick(tickInterval)
 	s.metrics.replicas.Set(float64(s.replicas.byID.Len()))
-	if s.drain != nil {
-		s.continueDrain()
+	if s.handOffs.drain != nil {
+		s.handOffs.continueDrain()
 	}
 }
 

@@ -38,19 +38,19 @@ func (h stagingHost) IsDiskFull() bool { return h.disk.isFull }
 func (h stagingHost) IsReplaying() bool { return h.replicas.isReplaying() }
 
 // awaitSnapshot replaces the state of a replica that lacks the files of its next entry.
-func (s *Store) awaitSnapshot(r *localReplica) {
-	if s.workers.IsHalted() || r.IsStopped() {
+func (m *replicaLifecycle) awaitSnapshot(r *localReplica) {
+	if m.workers.IsHalted() || r.IsStopped() {
 		return
 	}
-	if !r.NeedsSnapshot() || !s.receiver.IsReceivingRange(r.GetRangeID()) {
+	if !r.NeedsSnapshot() || !m.receiver.IsReceivingRange(r.GetRangeID()) {
 		r.execute(r.RequestSnapshot())
-		s.reporter.markChanged(r.GetRangeID())
-		s.replicas.changed.Signal() // It now counts as idle.
+		m.reporter.markChanged(r.GetRangeID())
+		m.replicas.changed.Signal() // It now counts as idle.
 	}
 	if r.leader != nil {
 		if successor := r.leader.ChooseSuccessor(0); successor != nil {
 			r.execute(r.leader.TransferTo(successor))
 		}
 	}
-	s.loop.After(snapshotRequestInterval, func() { s.awaitSnapshot(r) })
+	m.loop.After(snapshotRequestInterval, func() { m.awaitSnapshot(r) })
 }

@@ -7,6 +7,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // checksumResult is a replica's checksum at the last entry that asked for one.
@@ -16,8 +17,14 @@ type checksumResult struct {
 	report *zephyrv1.ReplicaChecksum
 }
 
+// verifier compares the checksums of the replicas of a range.
+type verifier struct {
+	*resources
+	calls *rpc.Pool
+}
+
 // handleVerify makes every replica compute a checksum at one log position, and compares them.
-func (s *Store) handleVerify(c call, l *leadership) {
+func (v *verifier) handleVerify(c call, l *leadership) {
 	r := l.replica
 	if r.checksum != nil && r.checksum.report == nil {
 		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being verified", r.GetRangeID())
@@ -27,41 +34,41 @@ func (s *Store) handleVerify(c call, l *leadership) {
 }
 
 // computeChecksum must be called before the replica applies another entry.
-func (s *Store) computeChecksum(r *localReplica) {
+func (v *verifier) computeChecksum(r *localReplica) {
 	if r.GetApplied().Index() <= r.replayIndex {
 		return // nobody waits for an entry from before the boot
 	}
 	result := &checksumResult{position: r.GetApplied()}
-	report := &zephyrv1.ReplicaChecksum{Address: s.self.Address}
+	report := &zephyrv1.ReplicaChecksum{Address: v.self.Address}
 	finish := func(err error) {
 		if result.report = report; err != nil {
 			report.Error = err.Error()
 		}
-		s.replicas.changed.Signal()
+		v.replicas.changed.Signal()
 	}
 	r.checksum = result
-	snapshot, err := s.machine.NewSnapshot(r.GetRangeID())
+	snapshot, err := v.machine.NewSnapshot(r.GetRangeID())
 	if err != nil {
 		finish(err)
 		return
 	}
-	s.workers.Run(func() (err error) {
+	v.workers.Run(func() (err error) {
 		defer snapshot.Close()
 		report.Checksum, report.KeyCount, err = snapshot.ComputeChecksum()
 		return err
 	}, finish)
 }
 
-func (s *Store) compareChecksums(r *localReplica, c call) {
+func (v *verifier) compareChecksums(r *localReplica, c call) {
 	d := r.GetDescriptor()
 	response := &zephyrv1.VerifyResponse{EndKey: d.EndKey, Replicas: make([]*zephyrv1.ReplicaChecksum, len(d.Replicas))}
 	// Replicas get most of the time, so that the caller still learns which one was silent.
-	timeout := (c.Deadline - s.loop.Now()) * 9 / 10
+	timeout := (c.Deadline - v.loop.Now()) * 9 / 10
 	request := wrapStoreRequest(&wire.StoreRequest{
 		RangeId: d.RangeId, Operation: &wire.StoreRequest_GetChecksum{GetChecksum: &wire.GetChecksum{Position: r.GetState().AppliedPosition}},
 	})
 	for index, member := range d.Replicas {
-		s.calls.GetMember(member.Store).Call(request, timeout, func(reply *wire.Message) {
+		v.calls.GetMember(member.Store).Call(request, timeout, func(reply *wire.Message) {
 			response.Replicas[index] = &zephyrv1.ReplicaChecksum{Address: member.Store.Address, Error: reply.GetError().GetMessage()}
 			if reports := reply.GetVerifyResponse().GetReplicas(); len(reports) == 1 {
 				response.Replicas[index] = reports[0]
@@ -77,9 +84,9 @@ func (s *Store) compareChecksums(r *localReplica, c call) {
 	}
 }
 
-func (s *Store) handleGetChecksum(c call, r *localReplica, position routing.Position) {
+func (v *verifier) handleGetChecksum(c call, r *localReplica, position routing.Position) {
 	isStarted := func() bool { return r.checksum != nil && r.checksum.position == position }
-	s.replicas.changed.Wait(c.Deadline, func() bool {
+	v.replicas.changed.Wait(c.Deadline, func() bool {
 		if isStarted() {
 			return r.checksum.report != nil
 		}

@@ -2,23 +2,37 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/queue"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
+	"github.com/zephyrline/zephyr/internal/witness"
 )
-
-// This file keeps the witnesses able to prove where the log of a range ends. Package recovery
-// describes the protocol.
 
 // maxBaselinesPerTick spreads the ReadIndex rounds that follow the restart of a witness.
 const maxBaselinesPerTick = 256
 
+// witnessCoordinator keeps the witnesses able to prove where the log of a range ends. Package recovery
+// describes the protocol.
+type witnessCoordinator struct {
+	*resources
+	announcer        *witness.Announcer
+	peers            *liveness.Tracker
+	log              *logWriter
+	scheduler        *scheduler
+	readIndexBatcher *readIndexBatcher
+
+	// baselineRangeIDs has the led ranges whose witnesses lack a baseline.
+	baselineRangeIDs queue.Unique[uint64]
+}
+
 // announceEntry adds the entry of action to the commit gate of l.
-func (s *Store) announceEntry(l *leadership, action *replica.Announce) {
+func (w *witnessCoordinator) announceEntry(l *leadership, action *replica.Announce) {
 	r, announcement := l.replica, action.Announcement
 	position := r.GetLog().GetPosition(action.Index)
 	affectsReads := announcement != nil && len(action.Witnesses) > 0
@@ -29,21 +43,21 @@ func (s *Store) announceEntry(l *leadership, action *replica.Announce) {
 		announcement.LeaderTerm = l.GetTerm()
 	}
 	if affectsReads {
-		s.holdAnnouncements()
-		s.announcer.Announce(r.GetRangeID(), l.gate, action.Index, announcement, action.Witnesses)
+		w.holdAnnouncements()
+		w.announcer.Announce(r.GetRangeID(), l.gate, action.Index, announcement, action.Witnesses)
 	} else {
-		s.announcer.AnnouncePosition(r.GetRangeID(), l.gate, action.Index, announcement, recovery.GetWitnesses(r.GetDescriptorBefore(action.Index)))
+		w.announcer.AnnouncePosition(r.GetRangeID(), l.gate, action.Index, announcement, recovery.GetWitnesses(r.GetDescriptorBefore(action.Index)))
 	}
 }
 
 // holdAnnouncements makes a busy store announce its entries after their sync. From the announcement until a replica
 // has applied the entry, every read of its keys waits there, and so does every LIST of its range.
-func (s *Store) holdAnnouncements() {
-	if !s.log.rounds.IsAligned() {
+func (w *witnessCoordinator) holdAnnouncements() {
+	if !w.log.rounds.IsAligned() {
 		return
 	}
-	if release := s.announcer.Hold(batching.MaxAnnouncementDelay); release != nil {
-		s.log.runAfterSync(release)
+	if release := w.announcer.Hold(batching.MaxAnnouncementDelay); release != nil {
+		w.log.runAfterSync(release)
 	}
 }
 
@@ -60,12 +74,12 @@ func (l *leadership) waiveWitnesses() bool {
 }
 
 // listUnwitnessedVoters returns the silent voters that keep an entry of r without a witness quorum from committing.
-func (s *Store) listUnwitnessedVoters(r *localReplica) (stores []*wire.Member) {
+func (w *witnessCoordinator) listUnwitnessedVoters(r *localReplica) (stores []*wire.Member) {
 	if r.leader == nil || !r.leader.gate.IsWaivable() || !r.leader.gateMonitor.IsStalled() {
 		return nil
 	}
 	for _, voter := range r.ListCountedVoters() {
-		if voter.Store.Id != s.self.Id && !s.peers.IsLive(voter.Store.Id) {
+		if voter.Store.Id != w.self.Id && !w.peers.IsLive(voter.Store.Id) {
 			stores = append(stores, voter.Store)
 		}
 	}
@@ -73,37 +87,37 @@ func (s *Store) listUnwitnessedVoters(r *localReplica) (stores []*wire.Member) {
 }
 
 // discardAcknowledgements passes over the quiescent leaders, which have committed their whole logs.
-func (s *Store) discardAcknowledgements() {
-	for _, r := range slices.Clone(s.scheduler.ticking) {
+func (w *witnessCoordinator) discardAcknowledgements() {
+	for _, r := range slices.Clone(w.scheduler.ticking) {
 		if r.leader != nil {
 			r.execute(r.leader.DiscardAcknowledgements())
 		}
 	}
 }
 
-func (s *Store) scheduleBaselines(witness *wire.Member) {
-	for _, r := range s.replicas.list() {
+func (w *witnessCoordinator) scheduleBaselines(witness *wire.Member) {
+	for _, r := range w.replicas.list() {
 		if r.leader != nil && slices.ContainsFunc(recovery.GetWitnesses(r.GetDescriptor()), witness.EqualVT) {
-			s.baselineRangeIDs.Push(r.GetRangeID())
+			w.baselineRangeIDs.Push(r.GetRangeID())
 		}
 	}
-	s.tickBaselines() // Until a witness has its baseline, a restart beside a silent voter needs an operator.
+	w.tickBaselines() // Until a witness has its baseline, a restart beside a silent voter needs an operator.
 }
 
-func (s *Store) tickBaselines() {
-	for _, rangeID := range s.baselineRangeIDs.Pop(maxBaselinesPerTick) {
-		if r := s.replicas.get(rangeID); r != nil && r.leader != nil {
-			s.sendBaseline(r.leader, r.GetDescriptor())
+func (w *witnessCoordinator) tickBaselines() {
+	for _, rangeID := range w.baselineRangeIDs.Pop(maxBaselinesPerTick) {
+		if r := w.replicas.get(rangeID); r != nil && r.leader != nil {
+			w.sendBaseline(r.leader, r.GetDescriptor())
 		}
 	}
 }
 
 // sendBaseline tells the witnesses of d where the log ends.
-func (s *Store) sendBaseline(l *leadership, d *wire.Descriptor) {
+func (w *witnessCoordinator) sendBaseline(l *leadership, d *wire.Descriptor) {
 	if l.readIndex.isFull() {
-		s.baselineRangeIDs.Push(d.RangeId)
-	} else if send := s.announcer.PrepareBaseline(d.RangeId, recovery.GetWitnesses(d)); send != nil {
-		s.readIndexBatcher.confirm(l, func(round confirmation) {
+		w.baselineRangeIDs.Push(d.RangeId)
+	} else if send := w.announcer.PrepareBaseline(d.RangeId, recovery.GetWitnesses(d)); send != nil {
+		w.readIndexBatcher.confirm(l, func(round confirmation) {
 			if round.isConfirmed() {
 				send(round.LastPosition)
 			}
@@ -111,11 +125,11 @@ func (s *Store) sendBaseline(l *leadership, d *wire.Descriptor) {
 	}
 }
 
-func (s *Store) handleRosterChange() {
-	s.announcer.RecheckRevocations()
-	for _, r := range s.replicas.list() {
-		if r.leader != nil && r.leader.gate.RecheckFences(s.peers.IsWitnessFenced) {
-			s.handleGateAdvance(r.GetRangeID(), r.leader.gate)
+func (w *witnessCoordinator) handleRosterChange() {
+	w.announcer.RecheckRevocations()
+	for _, r := range w.replicas.list() {
+		if r.leader != nil && r.leader.gate.RecheckFences(w.peers.IsWitnessFenced) {
+			w.handleGateAdvance(r.GetRangeID(), r.leader.gate)
 		}
 		r.execute(r.HandleRosterChange())
 	}
@@ -125,13 +139,29 @@ func haveSameWitnesses(a, b *wire.Descriptor) bool {
 	return slices.EqualFunc(recovery.GetWitnesses(a), recovery.GetWitnesses(b), (*wire.Member).EqualVT)
 }
 
-// handleControllerResponse also gives the system ranges that this store leads their recovery witnesses.
-func (s *Store) handleControllerResponse(response *wire.HeartbeatResponse, sentSinceBoot time.Duration, sentWallTime time.Time) {
-	s.handleHeartbeatResponse(response, sentSinceBoot, sentWallTime)
-	if response.Roster == nil { // The response lists no members.
+// isFenced reports whether a recovery may have superseded a local replica that has these witnesses.
+func (w *witnessCoordinator) isFenced(witnesses []*wire.Member) bool {
+	return len(witnesses) > 0 && w.peers.IsFenced() || w.announcer.IsFenced(witnesses)
+}
+
+func (w *witnessCoordinator) handleGateAdvance(rangeID uint64, gate *witness.Gate) {
+	if r := w.replicas.getAndPrefetch(rangeID); r != nil && r.leader != nil && r.leader.gate == gate {
+		r.execute(r.leader.HandleWitnessed(gate.GetWitnessedIndex()))
+	}
+}
+
+// handleWitnessInit tells a witness the end of the log, unsynced and uncommitted entries
+// included, if this store still leads in the same term after a ReadIndex round. Under an
+// outdated tag that position is at or above the change that ended the tag, so it is safe too.
+func (w *witnessCoordinator) handleWitnessInit(tag *wire.TagInit, reply func(position routing.Position, gate *witness.Gate)) {
+	r := w.replicas.get(tag.RangeId)
+	if r == nil || r.leader == nil || r.leader.readIndex.isFull() {
 		return
 	}
-	for _, hosted := range s.controllers.hosted {
-		hosted.leader.execute(hosted.leader.SetRecoveryWitnesses(response.RecoveryWitnesses))
-	}
+	l := r.leader
+	w.readIndexBatcher.confirm(l, func(c confirmation) {
+		if c.isConfirmed() {
+			reply(max(c.LastPosition, l.GetReservedPosition()), l.gate)
+		}
+	})
 }

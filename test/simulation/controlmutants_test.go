@@ -11,7 +11,7 @@ var controlMutants = []mutant{
 	{"outdated-descriptor-covers-its-keys", cellControllerPackage, replace("base/routing", "|| !isWhole {", "|| !isWhole && false {")},
 	{"one-report-confirms-a-descriptor", cellControllerPackage, replace("control/controller:isNeeded", "c.coverage.isConfirmed()", "c.coverage.isComplete()")},
 	{"drain-ends-at-a-count-of-zero", cellControllerPackage, replace("control/controller", "response.Obstacle = t.findObstacle()", "")},
-	{"drained-store-accepts-learners", cellControllerPackage, replace("store", "return s.reporter.isDraining &&", "return false &&")},
+	{"drained-store-accepts-learners", cellControllerPackage, replace("store", "return i.reporter.isDraining &&", "return false &&")},
 	{"recovery-fences-no-store", cellControllerPackage, replace("witness", "if s.fence == nil {", "if true {")},
 	{"recovery-keeps-tags", cellControllerPackage, replace("witness:adoptFence", "s.tags.forgetAll()", "")},
 	{"recovery-drops-the-log", cellControllerPackage, replace("store", "r.execute(r.ForceCommit())", "")},

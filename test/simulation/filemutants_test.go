@@ -8,7 +8,7 @@ var fileMutants = []mutant{
 	{"checkpoint-keeps-recovery-point", simulationPackage, replace("store", "checkpointIDs[len(checkpointIDs)-1]", "checkpointIDs[0]")},
 	{"log-omits-state-generation", scenariosPackage, replace("store", "w.open.SetStateGeneration(generation)", "")},
 	{"install-keeps-generation", scenariosPackage, replace("store", "generation > w.stateGeneration", "generation == 1 && w.stateGeneration == 0")},
-	{"recovery-keeps-generation", scenariosPackage, replace("store:recoverRange", "s.machine.FlushGeneration()", "s.engine.Flush(0)")},
+	{"recovery-keeps-generation", scenariosPackage, replace("store:recoverRange", "m.machine.FlushGeneration()", "m.engine.Flush(0)")},
 	{"checkpoint-omits-state-generation", "internal/store/raftlog", replace("store/raftlog", "batch.SetStateGeneration(s.stateGeneration)", "")},
 	{"store-with-id-starts-without-log", scenariosPackage, replace("store/datadir", "storeID != 0 && len(checkpointIDs) == 0", "false")},
 	{"identity-without-id-keeps-replicas", scenariosPackage, replace("store/datadir", "storeID == 0 && (len(d.Groups) > 0 || !d.IsEmpty())", "false")},

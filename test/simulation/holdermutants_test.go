@@ -14,7 +14,7 @@ var holderMutants = []mutant{
 	{"slow-voter-is-awaited", scenariosPackage, replace("store/replica", "\t\tl.startProtectionTimer()\n", "")},
 	{"unprotected-leader-keeps-range", scenariosPackage, replace("store/replica", "cause == stallHolders &&", "false &&")},
 	{"absence-among-protected-voters", scenariosPackage, replace("store/replica", " && r.hasVoterWithoutHolders()", "")},
-	{"holder-acknowledges-before-sync", scenariosPackage, replace("store", "s.log.runAfterSync(reply)", "reply()")},
+	{"holder-acknowledges-before-sync", scenariosPackage, replace("store", "h.log.runAfterSync(reply)", "reply()")},
 	{"checkpoint-omits-holders", "internal/store/raftlog", replace("store/raftlog", "if s.positionHolders != nil {", "if false {")},
 	{"proven-disk-needs-no-term", scenariosPackage, replace("store/recovery", "isDiskProven && !answers.hasQuorums(v.configurations)", "false")},
 	{"proven-disk-needs-witnesses", scenariosPackage, replace("store/recovery", "len(v.timedOut) > 0 && !isDiskProven", "len(v.timedOut) > 0")},

@@ -6,7 +6,7 @@ func init() { mutants = append(mutants, importMutants...) }
 var importMutants = []mutant{
 	{"import-keeps-floor", scenariosPackage, replace("store/replica", "command.GetImport() != nil || ", "")},
 	{"import-check-without-read-index", scenariosPackage, replace("store",
-		"s.awaitCurrentState(c, r, func() { s.handlePrepareImport", "s.awaitLeader(c, r, func(*leadership) { s.handlePrepareImport")},
+		"q.awaitCurrentState(c, r, func() { q.importer.handlePrepareImport", "q.awaitLeader(c, r, func(*leadership) { q.importer.handlePrepareImport")},
 	{"import-check-of-frozen-range", scenariosPackage, replace("store", "!isFound || d.FrozenFor != nil", "!isFound")},
 	{"import-overwrites", scenariosPackage, replace("store/apply", "!bytes.Equal(existingKey, key) && ", "")},
 	{"import-creates-loaded-keys", scenariosPackage, replace("store/apply", "!loaded.Contains(key) {", "!loaded.Contains(nil) {")},

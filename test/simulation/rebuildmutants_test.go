@@ -17,9 +17,9 @@ var rebuildMutants = []mutant{
 	{"rebuild-root-takes-no-upload", scenariosPackage, replace("control/controller", "c.updateDirectory(upload.Page);", "c.updateDirectory(nil);")},
 	{"rebuild-root-takes-no-descriptor", scenariosPackage, replace("control/controller", "report.Spans = c.listMissingSpans()", "")},
 	{"rebuild-root-awaits-no-cell", scenariosPackage, replace("control/controller", "!hasUploaded && !isLost(cell.Id)", "!hasUploaded && !isLost(cell.Id) && false")},
-	{"rebuild-fence-omitted-by-voters", scenariosPackage, replace("store", "s.recovery.IsDiskVerified(), SystemEpochs: s.controllers.epochs,", "s.recovery.IsDiskVerified(),")},
+	{"rebuild-fence-omitted-by-voters", scenariosPackage, replace("store", "h.recovery.IsDiskVerified(), SystemEpochs: h.controllers.epochs,", "h.recovery.IsDiskVerified(),")},
 	{"rebuild-fence-omitted-by-holders", scenariosPackage, replace("store/recovery", "p.config.LearnEpochs(response.SystemEpochs)", "")},
 	{"rebuild-fence-omitted-by-witnesses", scenariosPackage, replace("witness", "response.SystemEpochs = n.identity.Get().SystemEpochs", "")},
-	{"rebuild-fence-omitted-by-heartbeats", scenariosPackage, replace("store", "s.learnEpochs(body.Control.GetSystemEpochs())", "")},
+	{"rebuild-fence-omitted-by-heartbeats", scenariosPackage, replace("store", "s.rebuilder.learnEpochs(body.Control.GetSystemEpochs())", "")},
 	{"rebuild-fence-keeps-controller", scenariosPackage, replace("store", "h.stop(hosted.leader)", "")},
 }
