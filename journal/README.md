@@ -201,6 +201,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Caches that could not reach the store of the controller went unnoticed](bugs/caches-cut-off-from-controller.md)
 - [A cell without witnesses stopped at the loss of one store](bugs/cell-without-witnesses.md)
 - [A certificate that became valid later was never loaded](bugs/certificate-not-yet-valid.md)
+- [One batch was shed on a slow machine](bugs/batch-shed-on-slow-machine.md)
 - [The backlog in Go clients outlasted a flood](bugs/client-backlog-outlasts-flood.md)
 - [Errors outlasted a flood because two waits in the client added up](bugs/client-waits-add-up.md)
 - [A Go client kept the routing of an isolated cache](bugs/client-watches-isolated-cache.md)

@@ -47,7 +47,7 @@ type fakeStore struct {
 	stalledAt routing.Position
 	// intercept may return a reply in place of the normal one.
 	intercept func(request *wire.Message) *wire.Message
-	// With a serviceTime, the store serves keys one at a time from an unbounded queue.
+	// With a serviceTime, the store serves keys and writes one at a time from an unbounded queue.
 	serviceTime, busyUntil time.Duration
 
 	lastConn event.Conn
@@ -208,7 +208,7 @@ func (c *fakeCluster) serveStore(store *fakeStore, conn event.Conn, message *wir
 	}
 	if reply != nil {
 		admission.WriteGrant(reply, 0, 0, 0) // The wait below is that in a socket.
-		store.busyUntil = max(store.busyUntil, store.Now()) + store.serviceTime*time.Duration(len(message.GetReadRequest().GetKeys()))
+		store.busyUntil = max(store.busyUntil, store.Now()) + store.serviceTime*time.Duration(len(message.GetReadRequest().GetKeys())+len(message.GetWriteRequest().GetWrites()))
 		store.After(store.busyUntil-store.Now(), func() { rpc.Reply(conn, message, reply) })
 	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// An operation older than minCutOffAge fails if the cache reaches no majority of its range.
 	minCutOffAge = 100 * time.Millisecond
-	// An operation fails at maxAge, unless it waits for a leader or for a commit. Then only its deadline ends it.
+	// An operation fails after maxAge without progress, unless it waits for a leader or for a commit. Then only its deadline ends it.
 	maxAge = time.Second
 	// maxImmediateRetries attempts may follow a redirect without any backoff.
 	maxImmediateRetries = 2
@@ -96,13 +96,14 @@ func (o *operation) poll(now time.Duration) {
 	if o.stage == stageRunning && (age >= stallAge || lacksLeader) {
 		o.worker.admitter.stallIfPossible(o)
 	}
+	isOverdue := age >= maxAge && !o.isBacklogAdvancing(now)
 	switch {
 	case now >= o.deadline:
 		o.failWithCause(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
-	case age >= maxAge && o.isWaitingForCredit && !o.isWaitingForLeader:
+	case isOverdue && o.isWaitingForCredit && !o.isWaitingForLeader:
 		o.queueWait = age
 		o.shed(shedByStoreLimit)
-	case age >= maxAge && (!o.isWaitingForLeader && !o.isAwaitingCommit() || o.worker.isStopping):
+	case isOverdue && (!o.isWaitingForLeader && !o.isAwaitingCommit() || o.worker.isStopping):
 		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
 	case age >= minCutOffAge && o.isRetryDue && o.target != nil && !o.target.checkMajority():
 		o.fail(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff()) // Another cache may reach the leader.
@@ -116,6 +117,14 @@ func (o *operation) poll(now time.Duration) {
 	default:
 		o.task.pollAttempt(now)
 	}
+}
+
+// lateAnswer is the latest success of an operation that was at least stallAge old.
+type lateAnswer struct{ arrivedAt, answeredAt time.Duration }
+
+// isBacklogAdvancing reports whether the operations ahead of o are still being answered, as in a burst on a slow machine.
+func (o *operation) isBacklogAdvancing(now time.Duration) bool {
+	return o.target != nil && o.target.lateAnswer.arrivedAt <= o.arrivedAt && now-o.target.lateAnswer.answeredAt < maxAge && !o.worker.isStopping
 }
 
 // reserveValue extends the reservation of a get to a value of byteCount bytes. If that does not fit,
@@ -201,6 +210,9 @@ func (o *operation) finish(reply *wire.Message) {
 	now := w.loop.Now()
 	if now-o.arrivedAt >= w.slowLog.threshold {
 		w.slowLog.add(o, reply, now)
+	}
+	if now-o.arrivedAt >= stallAge && o.target != nil && reply.GetError() == nil {
+		o.target.lateAnswer = lateAnswer{o.arrivedAt, now}
 	}
 	w.sendReply(o.request, reply, w.load.getReplyDelay(w.loop, &o.request))
 	w.stats.latencies[o.method.Index].observe(now - o.arrivedAt)

@@ -62,6 +62,25 @@ func TestOverloadKeepsGoodputAndShedsOnlyTheFlood(t *testing.T) {
 	require.Less(t, getMaxLatency(light[len(light)*9/10:]), 150*time.Millisecond, "the excess waits in the cache, where light passes it")
 }
 
+// The stores need over 1.5 s for each burst, which is beyond every limit on a wait but the deadline.
+func TestBurstOnSlowStoresIsServedWhole(t *testing.T) {
+	for name, start := range map[string]func(*harness, string) *call{"gets": (*harness).startGet, "puts": (*harness).startPut} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, Config{})
+			h.warmKey("a")
+			for _, store := range h.stores {
+				store.serviceTime = 2500 * time.Microsecond
+			}
+			var calls []*call
+			for index := range 1000 {
+				calls = append(calls, start(h, fmt.Sprint("cold", index)))
+			}
+			require.Equal(t, len(calls), h.countSuccesses(calls))
+			require.Greater(t, getMaxLatency(calls), maxAge*3/2)
+		})
+	}
+}
+
 func TestDelayOnTheCacheSideDoesNotLowerStoreLimits(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.warmKey("a")

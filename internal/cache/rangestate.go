@@ -36,6 +36,7 @@ type rangeState struct {
 	localReplica *readpath.Replica
 	// Until lagPenaltyEnd, no read waits for the replica in this process.
 	lagPenaltyEnd time.Duration
+	lateAnswer    lateAnswer
 	// mismatchCount counts the errors since the last success that showed route to be wrong.
 	mismatchCount int
 	isUsed        bool // since the last sweep

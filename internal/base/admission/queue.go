@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	// Once work of a standing flow has reached its deadline, the rest may wait for only 1/expiredFlowDivisor of its time.
 	// Otherwise a flood would leave a queue of the longest delay, which only spare capacity could shorten.
 	expiredFlowDivisor = 3
+	// maxBurstCount is the largest backlog of a flow that is no overload by itself: what one call can submit.
+	maxBurstCount = keys.MaxBatchOperations
 	// SweepInterval is how often a Queue looks for work to shed. Its owner calls Serve at least that often
 	// while the queue is not empty.
 	SweepInterval = 10 * time.Millisecond
@@ -79,10 +83,12 @@ type Queue[T any] struct {
 	removed []entry[T]
 	// lateness covers all flows. It shows an overload by many accounts, none of which has a backlog.
 	lateness lateness
+	// pushedAt is the time of the latest Push.
+	pushedAt time.Duration
 }
 
 // NewQueue returns an empty queue. It passes shed each item whose deadline has come, the oldest items of the heaviest
-// flows while the total exceeds maxCost, and those that have waited for maxWait in a standing queue.
+// flows while the total exceeds maxCost, and those that have waited for maxWait in a standing queue, unless they are a burst.
 func NewQueue[T any](maxCost int, maxWait time.Duration, shed func(item T, wait time.Duration)) *Queue[T] {
 	return &Queue[T]{maxCost: maxCost, maxWait: maxWait, shed: shed, flows: map[uint64]*flow[T]{}}
 }
@@ -135,6 +141,7 @@ func (q *Queue[T]) Push(work Work, item T, now time.Duration) {
 		q.lateness = lateness{}
 	}
 	f.recordDeadline(work.Deadline)
+	q.pushedAt = now
 	q.deadlineBound = min(q.deadlineBound, work.Deadline)
 	f.entries = append(f.entries, entry[T]{item, work.Cost, now, work.Deadline})
 	f.cost += work.Cost
@@ -310,13 +317,21 @@ func (q *Queue[T]) removeEntries(f *flow[T], isSelected func(*entry[T]) bool) (r
 func (q *Queue[T]) isHeavy(f *flow[T]) bool { return 2*f.cost*len(q.flows) >= q.cost }
 
 // isOverdue reports whether the oldest entry of f must be shed. A flow that is not served has no standing queue, so
-// work that waits for a leader or through a pause ends only at its deadline.
+// work that waits for a leader or through a pause ends only at its deadline. So does a burst, however slowly it is
+// served: shedding helps only later arrivals, so the age of its entries counts up to the latest of them.
 func (q *Queue[T]) isOverdue(f *flow[T], now time.Duration) bool {
 	head := &f.entries[0]
 	f.hasExpired = f.lateness.isStanding && (f.hasExpired || now >= head.deadline)
-	wait, isHeavy := now-head.pushedAt-q.batchDelay, q.isHeavy(f) && !f.wasPaused
-	return now >= head.deadline || f.hasExpired && wait >= (head.deadline-head.pushedAt)/expiredFlowDivisor ||
-		isHeavy && (f.lateness.isStanding || q.lateness.isStanding) && wait >= q.maxWait
+	waitsSince := head.pushedAt + q.batchDelay
+	if now >= head.deadline || f.hasExpired && now-waitsSince >= (head.deadline-head.pushedAt)/expiredFlowDivisor {
+		return true
+	}
+	flowArrivalAt, queueArrivalAt := f.entries[len(f.entries)-1].pushedAt, q.pushedAt
+	if len(f.entries) > maxBurstCount {
+		flowArrivalAt, queueArrivalAt = now, now
+	}
+	isOverloaded := f.lateness.isStanding && flowArrivalAt-waitsSince >= q.maxWait || q.lateness.isStanding && queueArrivalAt-waitsSince >= q.maxWait
+	return isOverloaded && q.isHeavy(f) && !f.wasPaused
 }
 
 // hasDeadlineBefore reports whether some item must start before limit.

@@ -113,6 +113,20 @@ func TestOverloadByAccountsWithOneRequestEachIsShed(t *testing.T) {
 	require.Less(t, f.GetCost(), 4*300)
 }
 
+func TestBurstIsServedWholeBySlowResource(t *testing.T) {
+	f := newQueueFixture(math.MaxInt, MaxStandingWait)
+	f.push(maxBurstCount/2, Work{Account: 1, Cost: 2})
+	f.runFor(100*time.Millisecond, 1, func() {})
+	f.push(maxBurstCount/2, Work{Account: 1, Cost: 2})
+	f.runFor(2500*time.Millisecond, 1, func() {
+		if f.now%(20*time.Millisecond) == 0 {
+			f.push(1, Work{Account: 2})
+		}
+	})
+	require.Empty(t, f.shedCosts)
+	require.Equal(t, 2*maxBurstCount, f.startedCosts[1])
+}
+
 func TestPauseShedsNothing(t *testing.T) {
 	f := newQueueFixture(math.MaxInt, MaxStandingWait)
 	f.runFor(time.Second, 0, func() { f.push(5, Work{Account: 1}) })

@@ -43,7 +43,7 @@ func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TC
 func (b *Budget) AcceptWithExemption(
 	ctx context.Context, listener *net.TCPListener, maxQueueTime time.Duration, isExempt func(*net.TCPConn) bool,
 ) (*net.TCPConn, *Lease, error) {
-	for ctx.Err() == nil {
+	for b.awaitEvictedConnections(ctx); ctx.Err() == nil; b.awaitEvictedConnections(ctx) {
 		tcp, err := acceptLiveConnection(listener)
 		if err != nil {
 			return nil, nil, err
@@ -60,6 +60,23 @@ func (b *Budget) AcceptWithExemption(
 		_ = tcp.Close() // nothing was written
 	}
 	return nil, nil, net.ErrClosed
+}
+
+// awaitEvictedConnections returns once at most a quarter as many are still open as the budget has slots. Each keeps its
+// descriptor and its memory until its goroutine runs, which a node that is short of CPU would let Accept outpace.
+func (b *Budget) awaitEvictedConnections(ctx context.Context) {
+	for b.countEvictedLeases() > max(1, b.config.MaxConnectionCount/4) && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-b.leaseClosed:
+		}
+	}
+}
+
+func (b *Budget) countEvictedLeases() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.leases) - b.connectionCount
 }
 
 // deferAccepts makes listener yield only connections that have input, from the start of a flood until deferralTime after

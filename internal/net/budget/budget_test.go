@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/netip"
@@ -178,6 +179,30 @@ func TestAcceptInterruptsASilentConnection(t *testing.T) {
 	_, err = accepted[0].Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	require.Equal(t, 1, handshakes.GetUsage().ConnectionCount)
+}
+
+func TestAcceptWaitsUntilEvictedConnectionsAreClosed(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer dialed.Close()
+	b := New(Config{CapacityBytes: testCapacityBytes, MaxConnectionCount: 1})
+	leases := make([]*Lease, 3) // Each evicts the one before it.
+	for index := range leases {
+		leases[index], err = b.Open(netip.Addr{}, 1, func() {})
+		require.NoError(t, err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	_, _, err = b.Accept(ctx, listener)
+	require.ErrorIs(t, err, net.ErrClosed)
+
+	leases[0].Close()
+	tcp, _, err := b.Accept(t.Context(), listener)
+	require.NoError(t, err)
+	require.NoError(t, tcp.Close())
 }
 
 func TestAcceptContinuesWhenALeaseCloses(t *testing.T) {

@@ -77,12 +77,14 @@ func TestLongQueueOfAFloodIsRefusedExceptForNodes(t *testing.T) {
 	// Without a StallTimeout each handshake can evict the last, as on a node that is short of CPU. The second
 	// reveals the flood, and the third gets the unused slot all the same.
 	handshakes := budget.New(budget.Config{CapacityBytes: 1 << 20, MaxConnectionCount: 1})
+	var leases []*budget.Lease
 	for index := range 3 {
 		tcp, lease, err := handshakes.AcceptWithExemption(t.Context(), listener.tcp, time.Hour, listener.hasNewToken)
 		require.NoError(t, err)
 		require.NoError(t, tcp.Close())
-		if index == 1 {
-			lease.Close()
+		if leases = append(leases, lease); index == 1 {
+			leases[0].Close()
+			leases[1].Close()
 		}
 	}
 	require.Zero(t, handshakes.GetUsage().RefusalCount)
