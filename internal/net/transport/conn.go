@@ -159,6 +159,7 @@ func (c *conn) attach(result *handshakeResult) {
 	c.isClientOnly, c.decoder.senderVersion = result.isClientOnly, result.peerVersion
 	if !c.isInbound {
 		c.pathRoundTrip = c.socket.getMinRoundTrip()
+		c.set.loop.peers.recordPath(c.pathRoundTrip)
 		if result.peerVersion >= clusterversion.V5 {
 			c.frames = append(binary.BigEndian.AppendUint32(nil, versionFrameFlag|uint32(clusterversion.Latest)), c.frames...)
 			c.needsStream = true

@@ -101,6 +101,7 @@ type Loop struct {
 	thread *pinnedThread
 	// reservation is nil without Pin.MayReserve.
 	reservation *reservation
+	peers       peerDistances
 	conns       *connSet
 	// watchCallbacks has those of WatchDescriptor, by descriptor.
 	watchCallbacks map[int32]func()

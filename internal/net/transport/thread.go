@@ -117,7 +117,22 @@ const (
 	// time left to poll reserves its CPUs then.
 	scarceReserveUtilization, scarceReleaseUtilization = 0.85, 0.7
 	scarceStealPercent                                 = 12
+	// Polling saves about 0.1 ms, which is not worth a CPU if a call to a peer takes distantRoundTrip.
+	distantRoundTrip = 500 * time.Microsecond
 )
+
+// peerDistances counts a loop's outbound connections, closed ones included.
+type peerDistances struct{ nearCount, distantCount int }
+
+func (p *peerDistances) recordPath(roundTrip time.Duration) {
+	if roundTrip >= distantRoundTrip {
+		p.distantCount++
+	} else {
+		p.nearCount++
+	}
+}
+
+func (p *peerDistances) areMostlyDistant() bool { return p.distantCount > p.nearCount }
 
 // reservation is a loop's claim to its CPUs. Only that loop changes it.
 type reservation struct {
@@ -125,7 +140,7 @@ type reservation struct {
 	isHeld atomic.Bool
 	// busyTime is that of the iterations since windowStart.
 	windowStart, busyTime time.Duration
-	// isCPUScarce is set if the packet budget paces the intake, or the host takes scarceStealPercent.
+	// isCPUScarce is set if the packet budget paces the intake, the host takes scarceStealPercent, or most peers are distant.
 	isCPUScarce bool
 }
 
@@ -156,7 +171,7 @@ func (l *Loop) updateReservation() {
 	end := time.Since(clockOrigin)
 	if end-r.windowStart >= utilizationWindow {
 		isPaced := l.intake.FixedInterval > l.intake.Stage.MaxInterval
-		r.isCPUScarce = isPaced || l.thread.others.steal.GetPercent() >= scarceStealPercent
+		r.isCPUScarce = isPaced || l.peers.areMostlyDistant() || l.thread.others.steal.GetPercent() >= scarceStealPercent
 	}
 	if r.recordIteration(l.now, end) {
 		l.updateBackgroundAffinity()

@@ -66,6 +66,17 @@ func TestReservationFollowsTheUtilization(t *testing.T) {
 	}
 }
 
+func TestPeersOnOtherMachinesOutweighTheLocalOnes(t *testing.T) {
+	var peers peerDistances
+	for _, step := range []struct {
+		roundTrip  time.Duration
+		isExpected bool
+	}{{20 * time.Microsecond, false}, {2 * time.Millisecond, false}, {distantRoundTrip, true}, {0, false}} {
+		peers.recordPath(step.roundTrip)
+		require.Equal(t, step.isExpected, peers.areMostlyDistant(), "after a round trip of %v", step.roundTrip)
+	}
+}
+
 func TestLoadedLoopReservesItsCPUAndReturnsIt(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	cpus, err := cpuset.GetAllowed()
