@@ -245,9 +245,11 @@ func (b *benchmark) prepareChecker(ctx context.Context) error {
 	if isDirty {
 		fmt.Fprintln(b.Progress, "an earlier run wrote to this cluster, so some keys are checked only from their first write on")
 	}
+	// Only puts restore the preloaded values, because an import skips existing keys.
+	hasRestoredPreload := !b.SkipPreload && !b.ImportsPreload && b.Share.Count == 1
 	b.checker = checker.New(checker.Config{
 		Dataset: b.dataset, Share: b.Share,
-		HasResidualKeys: isDirty, IsPreloadModified: isDirty && (b.SkipPreload || b.Share.Count > 1),
+		HasResidualKeys: isDirty, IsPreloadModified: isDirty && !hasRestoredPreload,
 		OnViolation: func(description string) { fmt.Fprintf(b.Progress, "VIOLATION %s\n", description) },
 	})
 	if !b.StartAt.IsZero() {

@@ -41,6 +41,8 @@ func TestBenchRunsRepeatedlyAgainstOneCluster(t *testing.T) {
 	require.NotZero(t, result.Timeline[1].Classes["web"].RangeCount)
 	runBench(t, append(arguments, "--seed", "2")...)
 	runBench(t, append(arguments, "--seed", "2", "--skip-preload")...)
+	// An import skips existing keys, so the overwrites of the earlier runs remain.
+	runBench(t, append(arguments, "--seed", "2", "--import", "--warmup", "0s", "--duration", "1s")...)
 }
 
 func TestBenchChecksEveryInterface(t *testing.T) {
