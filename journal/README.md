@@ -99,6 +99,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [S3 gateway: freeing bytes without locks](s3-gateway.md) (its sweep is superseded)
 - [S3 gateway: completing an upload without a transaction](s3-multipart-claim.md) (superseded)
 - [S3 gateway: versions, locks and uploads under one key](s3-versions-and-attachments.md)
+- [S3 gateway: telling copies of the directory apart without a cluster-wide key](s3-writer-records.md)
 
 ## Placement and fleets
 

@@ -30,6 +30,8 @@ A guard attachment beside each locked null version would need no fence, but `Del
 
 ## The generation
 
+[Writer records](s3-writer-records.md) have since replaced the timer of this section, and restored the guarantee.
+
 [The generation](bugs/gateway-stale-copy.md) was the cluster-wide key. That entry rejected a timer, because a copy from after the last advance passes for current. Without a call per PUT nothing better exists, so a gateway now advances it within a second of storing a blob, and when it stops. **This weakens a guarantee:** gateways on two equal copies can both acknowledge writes for about two seconds, and a snapshot from the last second before a crash passes. No bytes are freed wrongly in either case, and merging the two directories repairs the first. A generation in each bucket's record would keep the guarantee, and make that record a hot key (on paper).
 
 An independent model-run review reproduced the first case on real processes, and closed it at the start of a gateway, which costs a PUT nothing. Gateways on two copies are a danger only if both run, so a new one sets a flag in the generation's record, and a running one answers with an advance. The new marker is then in the new gateway's directory, or that is a copy. Without an answer in 2 s, the new gateway advances by itself. The interval fell from 1 s to 0.25 s to keep that wait short.

@@ -122,7 +122,7 @@ func run(options options) error {
 		defer objects.Close()
 		// A store at its disk reserve refuses the claim, and needs this gateway's deletes and collector.
 		if err = objects.ClaimDirectory(ctx); errors.Is(err, client.ErrResourceExhausted) {
-			slog.Warn("could not check whether a gateway runs on a copy of the directory", "error", err)
+			slog.Warn("could not claim the directory; the first upload will", "error", err)
 			err = nil
 		}
 	}
@@ -136,12 +136,10 @@ func run(options options) error {
 		return err
 	}
 	var maintenance sync.WaitGroup
-	maintenanceCtx, stopMaintenance := context.WithCancel(context.Background())
-	maintenance.Go(func() { objects.RunMaintenance(maintenanceCtx, options.maintenance) })
+	maintenance.Go(func() { objects.RunMaintenance(ctx, options.maintenance) })
 	options.gateway.OnListen = func(address net.Addr) { fmt.Printf("ready: http://%s\n", address) }
 	err = gateway.Serve(ctx, objects, options.gateway)
 	stop()
-	stopMaintenance()
 	maintenance.Wait()
 	return err
 }

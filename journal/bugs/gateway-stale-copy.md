@@ -14,7 +14,7 @@ The links `OWNER` and `CLUSTER` never change, so every copy has them.
 
 ## Fix
 
-The generation has since left the path of a request, and [now advances shortly after it](../s3-versions-and-attachments.md#the-generation).
+The generation has since left the path of a request, where [a record for each gateway](../s3-writer-records.md) has replaced it.
 
 The directory has a generation: a link with a random name, which one record names. Between a blob's fsync and its record, a gateway checks that its directory has the current link, creates a new one, and replaces the record with `if_version`. The collector only checks the link before it acknowledges entries. A gateway without the current link does not start, and a running one stores no blob. Of two equal copies, the first to be written stays current, so one directory always has every acknowledged object.
 

@@ -12,33 +12,33 @@ import (
 	"syscall"
 )
 
-// Marker is a symbolic link GENERATION.CLUSTER.BASE.RANDOM, which a copy from before its creation lacks. A
+// Marker is a symbolic link SERIES.BASE.RANDOM, which a copy from before its creation lacks. A
 // program that copies the directory lists it before the subdirectories, so a finished copy with a marker has
 // all earlier blobs.
 type Marker struct {
 	Name string
-	// BaseVersion is the version of the generation that the marker is meant to replace.
+	// BaseVersion is the version of the record that the marker is meant to replace.
 	BaseVersion uint64
 }
 
-func getMarkerPrefix(clusterID string) string { return "GENERATION." + clusterID + "." }
-
-// NewMarker returns a marker with a unique name.
-func NewMarker(clusterID string, baseVersion uint64) Marker {
-	return Marker{Name: fmt.Sprintf("%s%d.%s", getMarkerPrefix(clusterID), baseVersion, rand.Text()), BaseVersion: baseVersion}
-}
-
-// CreateMarker durably adds marker to the directory.
-func (s *Store) CreateMarker(marker Marker) error {
+// CreateMarker durably adds a marker with a unique name to the directory.
+func (s *Store) CreateMarker(series string, baseVersion uint64) (Marker, error) {
+	marker := Marker{Name: fmt.Sprintf("%s.%d.%s", series, baseVersion, rand.Text()), BaseVersion: baseVersion}
 	if err := os.Symlink("none", filepath.Join(s.directory, marker.Name)); err != nil {
-		return err
+		return marker, err
 	}
-	return syncDirectory(s.directory)
+	return marker, syncDirectory(s.directory)
 }
 
-// ListMarkers returns at least the markers of clusterID that exist throughout the call.
-func (s *Store) ListMarkers(clusterID string) (markers []Marker, err error) {
-	prefix := getMarkerPrefix(clusterID)
+// HasMarker returns false after any error.
+func (s *Store) HasMarker(name string) bool {
+	_, err := os.Lstat(filepath.Join(s.directory, name))
+	return err == nil
+}
+
+// ListMarkers returns at least the markers of series that exist throughout the call.
+func (s *Store) ListMarkers(series string) (markers []Marker, err error) {
+	prefix := series + "."
 	entries, err := os.ReadDir(s.directory)
 	for _, entry := range entries {
 		if suffix, isMarker := strings.CutPrefix(entry.Name(), prefix); isMarker {
@@ -51,9 +51,9 @@ func (s *Store) ListMarkers(clusterID string) (markers []Marker, err error) {
 	return markers, err
 }
 
-// RemoveEarlierMarkers deletes the other markers of clusterID whose BaseVersion is at most that of current.
-func (s *Store) RemoveEarlierMarkers(clusterID string, current Marker) error {
-	markers, err := s.ListMarkers(clusterID)
+// RemoveEarlierMarkers deletes the other markers of series whose BaseVersion is at most that of current.
+func (s *Store) RemoveEarlierMarkers(series string, current Marker) error {
+	markers, err := s.ListMarkers(series)
 	for _, marker := range markers {
 		if marker == current || marker.BaseVersion > current.BaseVersion {
 			continue

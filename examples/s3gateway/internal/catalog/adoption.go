@@ -41,7 +41,11 @@ func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, ad
 		return 0, err
 	}
 	err = c.blobs.RebindCluster(metadata.GetClusterID(), func() error {
-		generation, err := c.readGeneration(ctx)
+		generation, err := c.readSetting(ctx, generationKey)
+		if err != nil {
+			return err
+		}
+		fenced, err := c.fenceWriters(ctx)
 		if err != nil {
 			return err
 		}
@@ -52,7 +56,10 @@ func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, ad
 			return err
 		}
 		if err := c.replaceGeneration(ctx, generation.Version); err != nil {
-			return fmt.Errorf("replace the generation, which fails if a gateway writes to another directory: %w", err)
+			return fmt.Errorf("replace the generation, which fails if a gateway runs on another directory: %w", err)
+		}
+		if err := c.deleteWriters(ctx, fenced); err != nil {
+			return err
 		}
 		if err := c.cancelEarlierSweeps(ctx); err != nil {
 			return err

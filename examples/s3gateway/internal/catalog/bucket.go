@@ -56,8 +56,18 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, settings Settin
 
 // GetBucket returns a bucket, or ErrNoSuchBucket.
 func (c *Catalog) GetBucket(ctx context.Context, name string) (*Bucket, error) {
+	record, err := callWithTimeout(ctx, c.metadata.Get, newBucketRequest(name))
+	return c.decodeBucketRead(name, record, err)
+}
+
+func newBucketRequest(name string) client.GetRequest {
 	// The cache keeps the name, which may alias a buffer of the request.
-	record, err := callWithTimeout(ctx, c.metadata.Get, client.GetRequest{Bucket: bucketsNamespace, Key: strings.Clone(name), Account: name})
+	name = strings.Clone(name)
+	return client.GetRequest{Bucket: bucketsNamespace, Key: name, Account: name}
+}
+
+// decodeBucketRead takes the outcome of a newBucketRequest.
+func (c *Catalog) decodeBucketRead(name string, record *client.Object, err error) (*Bucket, error) {
 	if errors.Is(err, client.ErrNotFound) {
 		c.knownBuckets.remove(name)
 		return nil, ErrNoSuchBucket

@@ -14,6 +14,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"iter"
 	"time"
@@ -67,7 +68,7 @@ type Catalog struct {
 	metadata     Metadata
 	blobs        *blobstore.Store
 	knownBuckets bucketCache
-	generation   generationState
+	writer       writer
 }
 
 // Open returns the catalog whose blobs are in directory. It refuses a directory that was used with
@@ -87,7 +88,7 @@ func openBound(ctx context.Context, metadata Metadata, directory string) (*Catal
 		return nil, owner, err
 	}
 	if err = c.blobs.BindCluster(metadata.GetClusterID(), func() error { return c.requireOriginalCluster(ctx) }); err == nil {
-		_, err = c.verifyGeneration(ctx)
+		_, err = c.verifyDirectory(ctx)
 	}
 	if err != nil {
 		return nil, owner, errors.Join(err, c.Close())
@@ -105,7 +106,7 @@ func openUnbound(ctx context.Context, metadata Metadata, directory string) (*Cat
 	if err != nil {
 		return nil, owner, err
 	}
-	return &Catalog{metadata: metadata, blobs: blobs}, owner, nil
+	return &Catalog{metadata: metadata, blobs: blobs, writer: writer{key: writerPrefix + rand.Text()}}, owner, nil
 }
 
 // Close releases the directory.

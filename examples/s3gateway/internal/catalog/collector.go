@@ -83,7 +83,7 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 	}
 	// An entry that is acknowledged for a stale copy would leave its blob in the current directory for good. The
 	// check is a read, because a full store refuses puts until these entries are acknowledged.
-	if _, err := c.verifyGeneration(ctx); err != nil {
+	if _, err := c.verifyDirectory(ctx); err != nil {
 		return err
 	}
 	return cmp.Or(firstErr, c.metadata.AckGarbage(ctx, ack))

@@ -76,7 +76,7 @@ func (u *Upload) tryComplete(ctx context.Context, completion Completion) (*Compl
 	defer pending.release(ctx)
 	write := Write{Key: u.Key, Properties: u.Properties, Condition: completion.Condition, Content: u.newContent(completion, uploaded)}
 	result := &CompletionResult{IsVersioned: pending.bucket.Versioning == client.VersioningEnabled}
-	if result.Summary, err = pending.storeObjectBlob(ctx, write); err != nil {
+	if result.Summary, _, err = pending.storeContent(ctx, write.Content, ""); err != nil {
 		return nil, u.confirmRefusal(ctx, err)
 	}
 	encodedResult, err := json.Marshal(result)

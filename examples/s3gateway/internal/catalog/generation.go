@@ -4,135 +4,141 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 )
 
-// generationKey is the record of settingsNamespace that tells the directory from its copies. Its location
-// names a marker. Within generationInterval of storing a blob, a gateway replaces it with a new marker, so no
-// request waits for this one key.
+// Two kinds of records of settingsNamespace tell the directory from its copies. The location of each names a
+// marker, and a directory is current if it has the markers of all of them.
+//
+//   - Each process has a writer record, which it replaces between storing a blob and referring to it. So a copy
+//     that lacks a blob lacks a marker. See writer.
+//   - The generation decides between equal copies. A process fences all writer records and then replaces the
+//     generation, and a fenced process replaces the generation before it writes again. Both replacements are
+//     conditional, so the processes that can write all use one directory.
 const generationKey = "generation"
 
-// The user metadata of that record.
-const (
-	// identityField has the identity of the directory with the marker.
-	identityField = "identity"
-	// advanceRequestField asks the running gateways for an advance, which removes it.
-	advanceRequestField = "is-advance-requested"
-)
+// identityField, in the user metadata of the generation, has the identity of the directory with its marker.
+const identityField = "identity"
 
-// claimTimeout is how long ClaimDirectory waits for that advance.
-const claimTimeout = 8 * generationInterval
+// claimTimeout is how long a process waits for fenced processes to replace the generation.
+const claimTimeout = 8 * fenceCheckInterval
+
+// maxConflictCount ends the attempts to replace the generation. After one conflict, the winner's marker may be
+// older than the first attempt. After two it is not, because the second winner has read the first one's record.
+// So several processes need no lock, and none starves.
+const maxConflictCount = 2
 
 // ErrStaleDirectory means that a gateway has used another copy of the directory.
 var ErrStaleDirectory = errors.New("the object directory is an outdated copy: a gateway has since used another")
 
-// readGeneration returns a record with version 0 if no generation exists.
-func (c *Catalog) readGeneration(ctx context.Context) (*client.Object, error) {
-	record, err := c.metadata.Get(ctx, client.GetRequest{Bucket: settingsNamespace, Key: generationKey})
+// readSetting returns a record with version 0 if key does not exist.
+func (c *Catalog) readSetting(ctx context.Context, key string) (*client.Object, error) {
+	record, err := c.metadata.Get(ctx, client.GetRequest{Bucket: settingsNamespace, Key: key})
 	if errors.Is(err, client.ErrNotFound) {
-		return &client.Object{}, nil
+		return &client.Object{Key: key}, nil
 	}
 	return record, err
 }
 
-// verifyGeneration returns a generation that was current during the call, or ErrStaleDirectory if the
-// directory does not have it.
-func (c *Catalog) verifyGeneration(ctx context.Context) (*client.Object, error) {
-	for version := uint64(0); ; {
-		record, err := c.readGeneration(ctx)
-		if err != nil || record.Version == 0 {
-			return record, err
-		}
-		if record.Version == version {
-			return nil, ErrStaleDirectory // A marker is removed only after its record is replaced.
-		}
-		version = record.Version
-		markers, err := c.blobs.ListMarkers(c.metadata.GetClusterID())
+// getMarkerSeries returns the series of the markers that the record with key names.
+func (c *Catalog) getMarkerSeries(key string) string {
+	if key == generationKey {
+		return "GENERATION." + c.metadata.GetClusterID()
+	}
+	return "WRITER." + c.metadata.GetClusterID() + "." + key[len(writerPrefix):]
+}
+
+// verifyMarker returns record or a later state of it, or ErrStaleDirectory if the directory lacks its marker.
+func (c *Catalog) verifyMarker(ctx context.Context, record *client.Object) (*client.Object, error) {
+	for len(record.Location) > 0 {
+		markers, err := c.blobs.ListMarkers(c.getMarkerSeries(record.Key))
 		// The creator of a marker has verified its base version in this directory.
 		if err != nil || slices.ContainsFunc(markers, func(marker blobstore.Marker) bool {
-			return marker.Name == string(record.Location) || marker.BaseVersion >= version
+			return marker.Name == string(record.Location) || marker.BaseVersion >= record.Version
 		}) {
 			return record, err
 		}
+		version := record.Version
+		if record, err = c.readSetting(ctx, record.Key); err != nil {
+			return nil, err
+		}
+		if record.Version == version {
+			return nil, ErrStaleDirectory // A marker is removed only after its record is replaced or deleted.
+		}
 	}
+	return record, nil
 }
 
-// ClaimDirectory must precede a process's first write. It returns ErrStaleDirectory if another gateway runs on
-// another copy of the directory, even an equal one, because both would acknowledge writes until one has advanced.
+// verifyGeneration returns a generation that was current during the call, or ErrStaleDirectory.
+func (c *Catalog) verifyGeneration(ctx context.Context) (*client.Object, error) {
+	record, err := c.readSetting(ctx, generationKey)
+	if err != nil {
+		return nil, err
+	}
+	return c.verifyMarker(ctx, record)
+}
+
+// verifyDirectory is verifyGeneration, and also returns ErrStaleDirectory if the directory lacks a blob to which
+// a record has referred before the call.
+func (c *Catalog) verifyDirectory(ctx context.Context) (*client.Object, error) {
+	writers, err := c.listWriters(ctx)
+	if err == nil {
+		err = c.verifyWriters(ctx, writers)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.verifyGeneration(ctx) // It stands for the writer records that have been deleted, so it is read last.
+}
+
+// excludeOtherCopies stops the writes of all processes on other copies of the directory, or returns
+// ErrStaleDirectory. It returns the writer records that it has fenced.
 //
-// Unless the generation has this directory's identity, it asks the running gateways for an advance, whose marker shows
-// whether they use this directory. If none answers within claimTimeout, it makes every other copy stale.
-func (c *Catalog) ClaimDirectory(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-	defer cancel()
-	record, err := c.verifyGeneration(ctx)
-	if err != nil {
-		return err
+// A running process answers a fence with a new generation, whose marker shows whether it uses this directory.
+// Waiting for that is not needed for safety. It makes the copy lose, instead of the directory that is in use.
+func (c *Catalog) excludeOtherCopies(ctx context.Context) (fenced []*client.Object, err error) {
+	for range maxConflictCount {
+		generation, err := c.verifyDirectory(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if fenced, err = c.fenceWriters(ctx); err == nil {
+			err = c.verifyWriters(ctx, fenced)
+		}
+		if identity := c.blobs.GetIdentity(); err == nil && len(fenced) > 0 && (identity == "" || identity != generation.UserMetadata[identityField]) {
+			err = c.waitForGeneration(ctx, generation.Version)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if err := c.replaceGeneration(ctx, generation.Version); !errors.Is(err, client.ErrFailedPrecondition) {
+			return fenced, err
+		}
 	}
-	if identity := c.blobs.GetIdentity(); record.Version == 0 || identity != "" && identity == record.UserMetadata[identityField] {
-		return c.advanceGeneration(ctx)
-	}
-	requested, err := c.metadata.Update(ctx, client.UpdateRequest{
-		Bucket: settingsNamespace, Key: generationKey, SetMetadata: map[string]string{advanceRequestField: "true"},
-	})
-	if err != nil {
-		return err
-	}
+	_, err = c.verifyGeneration(ctx)
+	return fenced, err
+}
+
+// waitForGeneration returns once the generation no longer has version, or after claimTimeout.
+func (c *Catalog) waitForGeneration(ctx context.Context, version uint64) error {
 	for deadline := time.Now().Add(claimTimeout); time.Now().Before(deadline); {
-		if err := sleep(ctx, generationInterval/4); err != nil {
+		if err := sleep(ctx, fenceCheckInterval/4); err != nil {
 			return err
 		}
-		if current, err := c.verifyGeneration(ctx); err != nil || current.Version != requested.Version {
+		if current, err := c.readSetting(ctx, generationKey); err != nil || current.Version != version {
 			return err
 		}
 	}
-	return c.advanceGeneration(ctx)
-}
-
-// generationState connects the requests of a process with SyncGeneration.
-type generationState struct {
-	// hasChange is set if a blob has been stored since the last advance began.
-	hasChange atomic.Bool
-	// isStale is set while the last check has found the directory outdated.
-	isStale atomic.Bool
-}
-
-// recordChange follows the storing of a blob. No record may refer to the blob if it fails.
-func (s *generationState) recordChange() error {
-	if s.isStale.Load() {
-		return ErrStaleDirectory
-	}
-	s.hasChange.Store(true)
 	return nil
 }
 
-// SyncGeneration makes every copy stale that lacks a blob which this process has stored before the call. It returns
-// ErrStaleDirectory if the directory is stale itself, and later writes then fail. Of two equal copies, the first to advance wins.
-func (c *Catalog) SyncGeneration(ctx context.Context) (err error) {
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
-	record, err := c.verifyGeneration(ctx)
-	if err == nil && (c.generation.hasChange.Swap(false) || record.UserMetadata[advanceRequestField] != "") {
-		if err = c.advanceGeneration(ctx); err != nil {
-			c.generation.hasChange.Store(true)
-		}
-	}
-	if isStale := errors.Is(err, ErrStaleDirectory); isStale || err == nil {
-		c.generation.isStale.Store(isStale)
-	}
-	return err
-}
-
+// advanceGeneration makes every copy stale that is older than the call, or returns ErrStaleDirectory.
 func (c *Catalog) advanceGeneration(ctx context.Context) error {
-	// After one conflict, the winner's marker may be older than the call. After two it is not, because the
-	// second winner has read the first one's record. So several processes need no lock, and none starves.
-	const maxConflictCount = 2
 	for conflictCount := 0; ; conflictCount++ {
-		record, err := c.verifyGeneration(ctx)
+		record, err := c.verifyDirectory(ctx)
 		if err != nil || conflictCount == maxConflictCount {
 			return err
 		}
@@ -145,8 +151,9 @@ func (c *Catalog) advanceGeneration(ctx context.Context) error {
 // replaceGeneration makes a new marker the generation, if that still has baseVersion. After a failure, the
 // marker stays until a later one succeeds.
 func (c *Catalog) replaceGeneration(ctx context.Context, baseVersion uint64) error {
-	marker := blobstore.NewMarker(c.metadata.GetClusterID(), baseVersion)
-	if err := c.blobs.CreateMarker(marker); err != nil {
+	series := c.getMarkerSeries(generationKey)
+	marker, err := c.blobs.CreateMarker(series, baseVersion)
+	if err != nil {
 		return err
 	}
 	request := client.PutRequest{
@@ -158,5 +165,5 @@ func (c *Catalog) replaceGeneration(ctx context.Context, baseVersion uint64) err
 	if _, err := c.metadata.Put(ctx, request); err != nil {
 		return err
 	}
-	return c.blobs.RemoveEarlierMarkers(c.metadata.GetClusterID(), marker)
+	return c.blobs.RemoveEarlierMarkers(series, marker)
 }

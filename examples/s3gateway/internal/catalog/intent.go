@@ -85,6 +85,18 @@ func (i *intent) confirmBucket(ctx context.Context) error {
 	return err
 }
 
+// confirmBucketRead is confirmBucket, and needs no call if bucketRead shows the same bucket without a deletion mark.
+func (i *intent) confirmBucketRead(ctx context.Context, bucketRead *client.BatchResult) error {
+	if b := i.bucket; bucketRead != nil {
+		current, err := b.catalog.decodeBucketRead(b.Name, bucketRead.Get, bucketRead.Err)
+		if err == nil && current.namespace == b.namespace && !current.isDeleting() {
+			i.bucket = current
+			return nil
+		}
+	}
+	return i.confirmBucket(ctx)
+}
+
 // renew makes a fenced intent usable again.
 func (i *intent) renew(ctx context.Context) error {
 	if err := i.writeRecord(ctx, true); err != nil {
@@ -93,16 +105,17 @@ func (i *intent) renew(ctx context.Context) error {
 	return i.confirmBucket(ctx)
 }
 
-// storeContent makes the intent's blob durable.
-func (i *intent) storeContent(ctx context.Context, content Content) (summary Summary, err error) {
+// storeContent makes the intent's blob durable, and every copy of the directory stale that lacks it.
+// bucketName and bucketRead are those of recordStoredBlobs.
+func (i *intent) storeContent(ctx context.Context, content Content, bucketName string) (summary Summary, bucketRead *client.BatchResult, err error) {
 	c := i.bucket.catalog
-	if err := watchBlobWork(ctx, func() (err error) {
+	if err = watchBlobWork(ctx, func() (err error) {
 		summary, err = content(c.blobs, i.blobID)
 		return err
-	}); err != nil {
-		return summary, err
+	}); err == nil {
+		bucketRead, err = c.recordStoredBlobs(bucketName)
 	}
-	return summary, c.generation.recordChange()
+	return summary, bucketRead, err
 }
 
 // newConsumption returns the attachment that a write of an object must have.

@@ -17,8 +17,8 @@ const (
 )
 
 const (
-	// generationInterval bounds how long a copy of the directory that lacks a blob can pass for current.
-	generationInterval = 250 * time.Millisecond
+	// fenceCheckInterval is how soon an idle process answers one that starts.
+	fenceCheckInterval = 250 * time.Millisecond
 	// attachmentExpiryInterval is small beside IntentLifetime.
 	attachmentExpiryInterval = time.Hour
 	// lifecyclePassesPerDay lets a pass that has failed be repeated long before the next midnight.
@@ -33,8 +33,8 @@ type Maintenance struct {
 	LifecycleDay time.Duration
 }
 
-// RunMaintenance collects garbage, applies lifecycle rules and advances the generation until ctx is canceled,
-// which must follow the last request. Any number of processes may do so at once, because each step is idempotent.
+// RunMaintenance collects garbage, applies lifecycle rules and answers fences until ctx is canceled. Any number
+// of processes may do so at once, because each step is idempotent.
 func (c *Catalog) RunMaintenance(ctx context.Context, config Maintenance) {
 	var jobs sync.WaitGroup
 	startJob := func(name string, pause time.Duration, runPass func() error) {
@@ -46,7 +46,7 @@ func (c *Catalog) RunMaintenance(ctx context.Context, config Maintenance) {
 			}
 		})
 	}
-	startJob("generation", generationInterval, func() error { return c.SyncGeneration(ctx) })
+	startJob("fence", fenceCheckInterval, func() error { return c.AnswerFence(ctx) })
 	startJob("attachments", attachmentExpiryInterval, func() error { return c.ExpireAttachments(ctx, time.Now()) })
 	startJob("garbage", max(minCollectionPause, config.Retention/maxPassesPerRetention), func() error {
 		return c.CollectGarbage(ctx, config.Retention)
@@ -59,9 +59,4 @@ func (c *Catalog) RunMaintenance(ctx context.Context, config Maintenance) {
 		return c.ApplyLifecycleRules(ctx, lifecycle.Clock{Now: time.Now(), DayLength: config.LifecycleDay})
 	})
 	jobs.Wait()
-	if c.generation.hasChange.Load() {
-		if err := c.SyncGeneration(context.WithoutCancel(ctx)); err != nil {
-			slog.Warn("could not advance the generation", "error", err)
-		}
-	}
 }

@@ -55,7 +55,7 @@ func (u *Upload) PutPart(ctx context.Context, number int, content Content) (*Par
 	}
 	defer pending.release(ctx)
 	part := &Part{Number: number, location: pending.blobID[:]}
-	if part.Summary, err = pending.storeContent(ctx, content); err != nil {
+	if part.Summary, _, err = pending.storeContent(ctx, content, ""); err != nil {
 		return nil, err
 	}
 	write, err := part.newWrite(u.ID)

@@ -49,26 +49,35 @@ type Write struct {
 
 // PutObject stores write if its condition holds, and returns the bucket whose settings it has followed.
 //
-// It makes three calls: the intent, a read of the bucket, and the write. It makes more only if this process
-// has not read the bucket since its creation, or if the condition needs a read.
-func (c *Catalog) PutObject(ctx context.Context, bucketName string, write Write) (_ *Bucket, object *Object, err error) {
-	var pending *intent
-	for pending == nil {
-		bucket := c.knownBuckets.get(bucketName)
-		if bucket == nil {
-			if bucket, err = c.GetBucket(ctx, bucketName); err != nil {
-				return nil, nil, err
-			}
-		}
-		if pending, err = bucket.createObjectIntent(ctx, write.Key); err != nil && !errors.Is(err, errBucketReplaced) {
+// It makes three calls: the intent, a Batch that replaces the writer record and reads the bucket, and the write.
+// It makes more only if this process has not read the bucket since its creation, if another process has just
+// started, or if the condition needs a read.
+func (c *Catalog) PutObject(ctx context.Context, bucketName string, write Write) (_ *Bucket, _ *Object, err error) {
+	bucket := c.knownBuckets.get(bucketName)
+	if bucket == nil || write.Lock != (Lock{}) && bucket.ObjectLock == nil {
+		if bucket, err = c.GetBucket(ctx, bucketName); err != nil {
 			return nil, nil, err
 		}
 	}
-	defer pending.release(ctx)
-	summary, err := pending.storeObjectBlob(ctx, write)
+	if _, err := bucket.resolveLock(write.Lock); err != nil {
+		return nil, nil, err
+	}
+	pending, err := bucket.createIntent(ctx, write.Key)
 	if err != nil {
 		return nil, nil, err
 	}
+	defer pending.release(ctx)
+	summary, bucketRead, err := pending.storeContent(ctx, write.Content, bucket.Name)
+	if err == nil {
+		err = pending.confirmBucketRead(ctx, bucketRead)
+	}
+	if errors.Is(err, errBucketReplaced) {
+		return c.putStoredBlob(ctx, bucketName, write, pending.blobID, summary)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	var object *Object
 	err = retryConflicts(func() (err error) {
 		if object, err = pending.commitObject(ctx, write, summary); errors.Is(err, errConflict) {
 			return cmp.Or(pending.renew(ctx), err)
@@ -78,11 +87,17 @@ func (c *Catalog) PutObject(ctx context.Context, bucketName string, write Write)
 	return pending.bucket, object, err
 }
 
-func (i *intent) storeObjectBlob(ctx context.Context, write Write) (Summary, error) {
-	if _, err := i.bucket.resolveLock(write.Lock); err != nil {
-		return Summary{}, err
+// putStoredBlob is PutObject for a write whose content has been read into the blob with sourceID.
+func (c *Catalog) putStoredBlob(ctx context.Context, bucketName string, write Write, sourceID blobstore.ID, summary Summary) (*Bucket, *Object, error) {
+	source, err := c.openBlob(sourceID[:], summary.Size)
+	if err != nil {
+		return nil, nil, err
 	}
-	return i.storeContent(ctx, write.Content)
+	defer source.Close()
+	write.Content = func(blobs *blobstore.Store, id blobstore.ID) (Summary, error) {
+		return summary, blobs.Clone(id, source)
+	}
+	return c.PutObject(ctx, bucketName, write)
 }
 
 // commitObject writes the record of a stored blob, together with attachments. It returns errConflict if the

@@ -158,7 +158,7 @@ func TestCrashAtEveryCallOfPutLeaksNoBlob(t *testing.T) {
 		f.collectAfterCrash()
 		if f.requireExactBlobs(); !isReached.Load() {
 			require.NoError(t, err)
-			require.Greater(t, callIndex, int64(2))
+			require.EqualValues(t, 3, callIndex)
 			return
 		}
 	}
@@ -167,17 +167,40 @@ func TestCrashAtEveryCallOfPutLeaksNoBlob(t *testing.T) {
 func TestCrashAtEveryCallOfBucketDeletionLeaksNoPart(t *testing.T) {
 	f := newFixture(t)
 	gateway := f.startInterruptibleGateway()
+	var codes []string
 	for callIndex, hasCrashed := int64(0), true; hasCrashed; callIndex++ {
 		f.createBucket(false)
 		f.uploadParts("key", "part")
 		input := &s3.DeleteBucketInput{Bucket: f.bucket}
 		isReached := gateway.interruptAt(callIndex, true, func() {})
-		_, err := gateway.DeleteBucket(t.Context(), input)
-		hasCrashed = isReached.Load()
-		require.True(t, err == nil || hasCrashed, "%v", err)
-		require.Contains(t, []string{"", "NoSuchBucket"}, getErrorCode(f.first.DeleteBucket(t.Context(), input)))
+		code := getErrorCode(gateway.DeleteBucket(t.Context(), input))
+		hasCrashed, codes = isReached.Load(), append(codes, code)
+		repeatedCode := getErrorCode(f.first.DeleteBucket(t.Context(), input))
+		require.True(t, repeatedCode == "NoSuchBucket" || repeatedCode == "" && code != "", "call %d: %q and then %q", callIndex, code, repeatedCode)
 		f.collectAfterCrash()
 		require.Empty(t, f.listFiles(), "call %d", callIndex)
+	}
+	// Only the last two calls, which list and remove the parts, are left to the collector if they fail.
+	require.Equal(t, append(slices.Repeat([]string{unknownOutcome}, len(codes)-3), "", "", ""), codes)
+}
+
+// The bucket is deleted just before the write of a record, whose gateway then crashes.
+func TestCrashedWriteIntoDeletedBucketLeaksNoBlob(t *testing.T) {
+	f := newFixture(t)
+	for _, operation := range []uploadOperation{putOperation, replacePartOperation} {
+		f.createBucket(false)
+		input := f.uploadParts("key", "part")
+		var hasCrashed atomic.Bool
+		writer := f.startGateway(interceptedMetadata{beforeCall: func(request any) error {
+			if (isRecordPut(request) || hasIntentAction(request, client.AttachmentDelete)) && !hasCrashed.Swap(true) {
+				assert.Empty(t, getErrorCode(f.first.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: f.bucket})))
+			}
+			return map[bool]error{true: client.ErrUnavailable}[hasCrashed.Load()]
+		}})
+		require.Equal(t, unknownOutcome, operation.call(t.Context(), writer, *input))
+		require.Len(t, f.listBlobs(), 1)
+		f.collectAfterCrash()
+		require.Empty(t, f.listFiles())
 	}
 }
 
@@ -204,7 +227,7 @@ func TestWriteFailsOnceTheCollectorHasTakenItsBlob(t *testing.T) {
 func TestCollectorKeepsBlobOfWriteWithUnknownOutcome(t *testing.T) {
 	f := newFixture(t)
 	gateway := f.startGateway(interceptedMetadata{afterCall: func(request any, err error) error {
-		if _, isPut := request.(client.PutRequest); isPut {
+		if isRecordPut(request) {
 			return client.ErrUnavailable
 		}
 		return err
@@ -216,8 +239,9 @@ func TestCollectorKeepsBlobOfWriteWithUnknownOutcome(t *testing.T) {
 
 func TestRepeatedChangesOfABucketDoNotKeepTheBlobOfACrashedPut(t *testing.T) {
 	f := newFixture(t)
-	gateway := f.startInterruptibleGateway()
-	gateway.interruptAt(3, true, func() {})
+	gateway := f.startGateway(interceptedMetadata{beforeCall: func(request any) error {
+		return map[bool]error{true: client.ErrUnavailable}[isRecordPut(request)]
+	}})
 	require.Equal(t, unknownOutcome, getErrorCode(gateway.PutObject(t.Context(), f.newPutInput("key", "body"))))
 	f.setVersioning(types.BucketVersioningStatusEnabled)
 	require.Len(t, f.listBlobs(), 1)
@@ -275,8 +299,7 @@ func TestInvalidEntryDoesNotStopCollector(t *testing.T) {
 func TestIntentThatCannotBeDeletedDoesNotStopCollector(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	gateway := f.startGateway(interceptedMetadata{beforeCall: func(request any) error {
-		_, isPut := request.(client.PutRequest)
-		return map[bool]error{true: client.ErrUnavailable}[isPut]
+		return map[bool]error{true: client.ErrUnavailable}[isRecordPut(request)]
 	}})
 	for _, key := range []string{"failing", "later"} {
 		require.Equal(t, unknownOutcome, getErrorCode(gateway.PutObject(ctx, f.newPutInput(key, "body"))))

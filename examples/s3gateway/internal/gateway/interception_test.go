@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/client"
 )
@@ -79,10 +80,31 @@ func (m interceptedMetadata) Scan(ctx context.Context, request client.ScanReques
 	return interceptCall(ctx, m, m.Client.Scan, request)
 }
 
-// runBefore runs hook before each call with a request of its type.
+// isDirectoryCheck reports whether request writes the generation or a writer record.
+func isDirectoryCheck(request any) bool {
+	switch request := request.(type) {
+	case client.PutRequest:
+		return request.Bucket == settingsNamespace && (request.Key == "generation" || strings.HasPrefix(request.Key, "writer/"))
+	case client.UpdateRequest:
+		return request.Bucket == settingsNamespace
+	case client.DeleteRequest:
+		return request.Bucket == settingsNamespace && strings.HasPrefix(request.Key, "writer/")
+	case []client.BatchOperation:
+		return len(request) > 0 && request[0].Put != nil && isDirectoryCheck(*request[0].Put)
+	}
+	return false
+}
+
+// isRecordPut reports whether request is a Put of anything but the generation and the writer records.
+func isRecordPut(request any) bool {
+	_, isPut := request.(client.PutRequest)
+	return isPut && !isDirectoryCheck(request)
+}
+
+// runBefore runs hook before each call with a request of its type, except those of isDirectoryCheck.
 func runBefore[Request any](hook func(Request)) interceptedMetadata {
 	return interceptedMetadata{beforeCall: func(request any) error {
-		if typed, isMatch := request.(Request); isMatch {
+		if typed, isMatch := request.(Request); isMatch && !isDirectoryCheck(request) {
 			hook(typed)
 		}
 		return nil
@@ -158,5 +180,9 @@ type interruptibleGateway struct {
 func (f *fixture) startInterruptibleGateway() *interruptibleGateway {
 	gateway := &interruptibleGateway{}
 	gateway.Client = f.startGateway(gateway.getHooks())
+	// A later claim would add calls to one request, so that a loop over call indexes would skip others.
+	for _, objects := range f.gatewayCatalogs {
+		require.NoError(f.t, objects.ClaimDirectory(f.t.Context()))
+	}
 	return gateway
 }

@@ -30,6 +30,8 @@ import (
 
 const accessKey, secretKey, region = "test-access", "test-secret", "us-east-1"
 
+const settingsNamespace = "_s3gateway_settings"
+
 // zephyrEndpoint belongs to the `zephyr dev` cluster that the tests share, which runs zephyrBinary.
 var zephyrEndpoint, zephyrBinary string
 
@@ -104,18 +106,22 @@ type fixture struct {
 	// first and second are clients of two gateways.
 	first, second *s3.Client
 	collector     *catalog.Catalog
+	// gatewayCatalogs are those of startGateway.
+	gatewayCatalogs []*catalog.Catalog
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, endpoint: zephyrEndpoint, directory: t.TempDir()}
-	// All directories of the shared cluster need the same owner, and each starts without a generation.
+	// All directories of the shared cluster need the same owner, and each starts without a generation and writer records.
 	owner, err := blobstore.Create(f.directory, "shared")
 	require.NoError(t, err)
 	zephyr := f.dialZephyr()
-	_, err = zephyr.Put(t.Context(), client.PutRequest{Bucket: "_s3gateway_settings", Key: "owner", UserMetadata: map[string]string{"owner": owner, "format": "2"}})
+	_, err = zephyr.Put(t.Context(), client.PutRequest{Bucket: settingsNamespace, Key: "owner", UserMetadata: map[string]string{"owner": owner, "format": "2"}})
 	require.NoError(t, err)
-	_, err = zephyr.Delete(t.Context(), client.DeleteRequest{Bucket: "_s3gateway_settings", Key: "generation"})
-	require.NoError(t, err)
+	for _, key := range append(f.listWriterKeys(), "generation") {
+		_, err = zephyr.Delete(t.Context(), client.DeleteRequest{Bucket: settingsNamespace, Key: key})
+		require.NoError(t, err)
+	}
 	f.startGateways()
 	f.createBucket(false)
 	return f
@@ -150,6 +156,7 @@ func (f *fixture) openCatalog(metadata interceptedMetadata) *catalog.Catalog {
 // startGateway returns a client of a new gateway.
 func (f *fixture) startGateway(metadata interceptedMetadata) *s3.Client {
 	objects := f.openCatalog(metadata)
+	f.gatewayCatalogs = append(f.gatewayCatalogs, objects)
 	addresses, result := make(chan net.Addr, 1), make(chan error, 1)
 	go func() {
 		defer close(addresses)

@@ -198,14 +198,14 @@ func TestDeleteObjectsTakesSeveralVersionsAndRepetitionsOfAKey(t *testing.T) {
 	require.Len(t, f.listBlobs(), 1)
 }
 
-func TestPutMakesThreeCallsAndWritesOnlyItsKey(t *testing.T) {
+func TestPutMakesThreeCallsAndUsesNoKeyOfTheWholeCluster(t *testing.T) {
 	f := newFixture(t)
 	f.createBucket(true)
 	calls := make(chan string, 100)
 	f.first = f.startGateway(interceptedMetadata{beforeCall: func(request any) error {
 		switch request := request.(type) {
-		case client.GetRequest:
-			calls <- "get " + request.Key
+		case []client.BatchOperation:
+			calls <- fmt.Sprintf("%d operations: put %s, get %s", len(request), request[0].Put.Key, request[1].Get.Key)
 		case client.WriteAttachmentsRequest:
 			calls <- "attach " + request.Key
 		case client.PutRequest:
@@ -216,6 +216,7 @@ func TestPutMakesThreeCallsAndWritesOnlyItsKey(t *testing.T) {
 		return nil
 	}})
 	etag := f.putObject("key", "body")
+	expectedBatch := fmt.Sprintf("2 operations: put %s, get %s", f.listWriterKeys()[0], *f.bucket)
 	for name, modify := range map[string]func(*s3.PutObjectInput){
 		"plain":         func(*s3.PutObjectInput) {},
 		"if-match":      func(input *s3.PutObjectInput) { input.IfMatch = etag },
@@ -230,6 +231,6 @@ func TestPutMakesThreeCallsAndWritesOnlyItsKey(t *testing.T) {
 		modify(input)
 		require.Empty(t, getErrorCode(f.first.PutObject(t.Context(), input)), name)
 		require.Len(t, calls, 3, name)
-		require.Equal(t, []string{"attach " + *input.Key, "get " + *f.bucket, "put " + *input.Key}, []string{<-calls, <-calls, <-calls}, name)
+		require.Equal(t, []string{"attach " + *input.Key, expectedBatch, "put " + *input.Key}, []string{<-calls, <-calls, <-calls}, name)
 	}
 }
