@@ -18,6 +18,8 @@ const (
 	// A bin with outlierFactor times the mean utilization of the others has load of its own, such as a flood. Waiting
 	// writes alone show less: a peer's failure, a cold start and a busy host all cause them, and pass.
 	outlierFactor = 1.5
+	// A host that takes busyHostStealPercent of a store's time makes writes wait at any load.
+	busyHostStealPercent = 20
 	// splitFraction is the part of a range whose shift must be useful to justify a split: what two successive splits make available.
 	splitFraction = 0.25
 )
@@ -27,11 +29,12 @@ func (r *Range) isSmall() bool { return r.SizeBytes <= smallRangeBytes }
 // relieveLoad shifts ranges from a source that is near its capacity to the least utilized of targets.
 //
 // A saturated bin shows only the load that it serves, not what is offered. So its small ranges spread
-// until the bins are even: at once if it isOutlier, and otherwise once the overload has lasted. A large one moves only
+// until the bins are even: at once if it isOutlier, and otherwise once the overload has lasted and has no other
+// explanation. A large one moves only
 // if includesLarge, if its load is steady, and while the source is still near its capacity and has been for some time.
 func (p *planner) relieveLoad(s source, targets []*bin, isOutlier, includesLarge bool) {
 	from := s.getBin()
-	if !isOutlier && !from.isOverloadConfirmed {
+	if !isOutlier && (!from.isOverloadConfirmed || from.getUtilization() <= highUtilization && p.hasImpairedStore()) {
 		return
 	}
 	for _, r := range p.listReliefCandidates(s) {
@@ -51,6 +54,14 @@ func (p *planner) relieveLoad(s source, targets []*bin, isOutlier, includesLarge
 			s.addShift(r, to, ForLoad)
 		}
 	}
+}
+
+// hasImpairedStore reports whether writes may wait for another cause than load. Copies would add to that wait, and
+// their ranges would return once it had passed.
+func (p *planner) hasImpairedStore() bool {
+	return slices.ContainsFunc(p.Stores, func(store Node) bool {
+		return store.State == Suspect || store.IsLeaderIneligible || store.StealPercent >= busyHostStealPercent
+	})
 }
 
 // isOutlierAmong reports whether b has much more load for its capacity than the rest of bins, which may include it.

@@ -37,3 +37,23 @@ func TestCellWithASlowStoreTakesNoLoad(t *testing.T) {
 		require.Equal(t, !isUnfit, hasLoad, "IsLeaderIneligible is %t", isUnfit)
 	}
 }
+
+// Cell 1 is at 40% of its capacity, and has a third more load than cell 2.
+func TestWritesThatWaitForAnImpairedStoreMoveNoRange(t *testing.T) {
+	for name, impairStore := range map[string]func(*Node){
+		"none":      func(*Node) {},
+		"busy host": func(store *Node) { store.StealPercent = busyHostStealPercent },
+		"slow disk": func(store *Node) { store.IsLeaderIneligible = true },
+	} {
+		cells := []*modelCell{newModelCell(1, 3, 3), newModelCell(2, 3, 3)}
+		for index := range 70 {
+			cells[index/40].addRange(Load{Reads: 3000, Writes: 800, SizeBytes: mebibyte}, uint32(1+index%3), uint32(1+(index+1)%3), uint32(1+(index+2)%3))
+		}
+		cells[0].IsOverloadLasting, cells[0].Stores[0].IsSaturated = true, true
+		impairStore(&cells[0].Stores[1])
+		for range 5 {
+			runFleetRound(t, cells)
+		}
+		require.Equal(t, name == "none", cells[1].actionCounts[MigrateIn] > 0, "impairment: %s", name)
+	}
+}
