@@ -5,12 +5,14 @@ import (
 	"io"
 )
 
-// A generator has its full capacity while its host takes at most toleratedSteal of its time, and minCapacityPercent from
-// about fatalSteal on, where the threads of a generator and its proxy no longer carry 60,000 calls per second on 8 CPUs.
-const toleratedSteal, fatalSteal, minCapacityPercent = 0.15, 0.5, 10
+// A generator has its full capacity while its host takes at most toleratedSteal of the time in which it has work, and
+// minCapacityPercent from about fatalSteal on, where a generator and its proxy no longer carry 60,000 calls per second on
+// 8 CPUs. As a share of all its time, the steal would fall with the generator's load, and so give that load back.
+const toleratedSteal, fatalSteal, minCapacityPercent = 0.25, 0.6, 10
 
 func getCapacityPercent(u *usage) int {
-	return min(100, max(minCapacityPercent, int(100*(fatalSteal-u.Steal/u.Cores)/(fatalSteal-toleratedSteal))))
+	stealShare := u.Steal / max(u.Cores-u.Idle-u.IOWait, 0.01)
+	return min(100, max(minCapacityPercent, int(100*(fatalSteal-stealShare)/(fatalSteal-toleratedSteal))))
 }
 
 // runCapacity prints how much load a generator should get, in percent, from its steal during a run. It stands in for

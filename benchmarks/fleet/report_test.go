@@ -67,7 +67,7 @@ func TestReportOfAnEmptyDirectoryNamesWhatIsMissing(t *testing.T) {
 }
 
 func TestCapacityFallsWithSteal(t *testing.T) {
-	for steal, expected := range map[float64]int{0: 100, 0.6: 100, 1.3: 50, 3: minCapacityPercent} {
-		assert.InDelta(t, expected, getCapacityPercent(&usage{Cores: 4, Steal: steal}), 1, "steal %v", steal)
+	for steal, expected := range map[float64]int{0: 100, 0.5: 100, 0.85: 50, 1.5: minCapacityPercent} {
+		assert.InDelta(t, expected, getCapacityPercent(&usage{Cores: 4, Idle: 2, Steal: steal}), 1, "steal %v", steal)
 	}
 }
