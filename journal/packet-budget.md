@@ -43,6 +43,19 @@ A hedge could not get credit while requests waited for the interval, so a lost d
 
 In run 3, a late call also had to wait for 32 packets of clients, and the factor was 8. With that, the scaled models, which have five senders, failed up to 9% of their calls. 4 packets and a factor of 5 pass them, and give 1,000 senders about the same interval.
 
+## The budget of a front end
+With a cache in each of 150 stores, 100 proxies get intervals of about 10 ms, so each would send 15,000 packets per second and receive 11,000. A cache's tunnel saturates at about that sum, and no cache can see the queue on a proxy's machine. The client now runs the same `PacketBudget` over the round trips to all its caches. Their median leaves out one slow cache or cell, which was the fault of the clients' former rule, and a proxy has thousands of samples per second.
+
+The model has an eighth of the cells and of the speed. The times are the get p50 / p99 in ms.
+
+| Front ends | Without its own budget | With it |
+| --- | --- | --- |
+| 13, whose packets cost what the caches' do; one seed | 35 / 81 | 31 / 71 |
+| 13, with twice the cost per peer and 25% steal; three seeds | 100 to 104 / 521 to 598, up to 237 errors | 36 to 37 / 98 to 103 |
+| One, with idle caches and three times the cost per peer; three seeds | 161 to 180 / 983 to 1,224 | 23 to 26 / 50 to 70 |
+
+A bound of 18 ms, of 27 ms or none made no difference in the first row. The bound of 40 ms and the minimum of five cells are there so that a flood of one cell cannot delay the calls to the others for long, and so that one machine's clients never wait after a pause.
+
 ## Open
 - A cache of version 4 sets no interval, so a new client slows down for it only after timeouts.
 - A store whose host takes half of its CPU commits so late that its ranges' credit falls to the minimum. Writes then wait for seconds, and 0.1% were shed.

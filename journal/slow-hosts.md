@@ -12,6 +12,8 @@ A store reports its steal, and its capacity shrinks by that share. The mean rise
 
 In [the second run](fleet-time-budget.md#second-run), the cell that took the most had a slow disk. So a cell with a store that is unfit to lead takes no load. The two changes ran together with others, so the gain of each is unknown.
 
+That run still moved 250 ranges. A mean write wait of 15 ms counts as saturation, and a busy host or a lost zone causes one at any load. After 10 s, such a cell gave ranges to any cell with a fifth less utilization, which the noise of steal alone provides. Now waiting writes do not count while a store of the cell is suspect, unfit to lead or loses 20% to its host, unless the cell has 1.5 times the others' utilization, as in a flood. A cell beyond 70% of its capacity without the steal gives up load as before.
+
 ## Caches and witnesses
 The model of one cell behind proxies, at an eighth of the size. Its get p99 is 55 to 90 ms. Then a host takes 55% of one cache's and its witness's machine, in slices of 3, 10 or 25 ms. The table has the get p99 in ms of those three, with two seeds.
 
@@ -26,6 +28,20 @@ The model of one cell behind proxies, at an eighth of the size. Its get p99 is 5
 A client compares only means of 64 replies or more, of which the last is under 0.5 s old. Without that, a handshake in the first sample moved the keys of idle clients. With it, three seeds gave 99 to 119 ms for slices of 10 ms, and a client with few calls per cache gains nothing.
 
 After each penalty, the cache got its whole share for one round trip. A client avoids a cache only while two others are healthy, so a cell of three never loses more than one this way. The keys of an avoided cache miss in the others at first.
+
+### Two slow caches, or one after the loss of a zone
+The model of six cells, in which hosts take 55% of four caches' machines, two of them in one cell. The figures are the get p99 in ms, of three seeds or of six.
+
+| When a client avoids a cache beside only one healthy other | All zones | A zone lost, at 60% of the load | One cell of equal caches that is near its capacity |
+| --- | --- | --- | --- |
+| Never | 148 to 194 | 201 to 294 | 104 to 133 |
+| At 1.5 times the usual threshold | 114 to 132 | 135 to 164 | 120 to 196 |
+| At 2 times | 135 to 167 | 152 to 198 | 121 to 185 |
+| At 2.6 times | 154 to 165 | 167 to 254 | 112 to 177 |
+| At 1.5 times, with 1.5 times the other's send interval | 131 to 171 | 193 to 213 | 126 to 216 |
+| **At 1.5 times, with a longer interval, if the cell has no third responsive cache** | As the first row | 124 to 241 | As the first row |
+
+**Wrong guess:** that the rising latency of the last cache would limit what it gets. Its mean lags, so noise among equal caches sent all calls to one. The kept rule matters most where the slow cache cannot carry half of its cell: with 70% steal, 70% of the load and a lost zone, the failures of 3 s fell from between 308 and 1,839 to none, and the p99 from about 950 to 210 ms.
 
 ## Proxies
 A proxy's two loops were saturated at 60,000 calls per second once its host took 60%, and its goodput then fell to a quarter. Calls waited in its sockets for their whole timeout, which the proxy cannot see, so it served calls whose callers had given up. A client now refuses new calls while the replies show such a backlog, and a proxy has a loop for every two CPUs. On loopback, with 60,000 arrivals per second and a proxy that was stopped for 17 of every 20 ms, both together raised the goodput from 21,000 to 43,000 in single runs.

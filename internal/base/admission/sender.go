@@ -55,6 +55,8 @@ type Sender[T any] struct {
 	OnWait func(wait time.Duration)
 	// GetLocalWait, if set, returns how long packets now wait on the sender's own machine. No credit can shorten that.
 	GetLocalWait func() time.Duration
+	// GetOwnSendInterval, if set, returns the least time between two packets that the sender's own machine needs.
+	GetOwnSendInterval func() time.Duration
 
 	config SenderConfig[T]
 	queue  *Queue[waitingItem[T]]
@@ -276,7 +278,9 @@ func (s *Sender[T]) adjustPipeline(ticket *Ticket, grant Grant, now time.Duratio
 	}
 	wait := max(0, s.roundTrip-s.config.Peer.GetPathRoundTrip()-max(localWait, ownIterationCount*s.config.Peer.GetLoopLateness()))
 	if !s.config.IgnoresSendInterval && ticket.sentAt > s.backedOffAt {
-		s.sendInterval = grant.sendInterval
+		if s.sendInterval = grant.sendInterval; s.GetOwnSendInterval != nil {
+			s.sendInterval = max(s.sendInterval, s.GetOwnSendInterval())
+		}
 	}
 	if s.OnWait != nil && ticket.sentAt > s.sampledPacketAt {
 		s.sampledPacketAt = ticket.sentAt

@@ -77,6 +77,7 @@ func newCacheConn(client *Client, address string) *cacheConn {
 		Loop: c.loop, Peer: peer, MaxCost: math.MaxInt, MaxWait: math.MaxInt64, IgnoresSendInterval: client.batcher.maxDelay < 0,
 		Send: func(o *Operation, ticket admission.Ticket, _ time.Duration) { c.callPeer(o, ticket) }, Shed: c.shedAttempt,
 	})
+	c.sender.OnWait, c.sender.GetOwnSendInterval = client.recordPacketWait, client.getOwnSendInterval
 	return c
 }
 

@@ -90,6 +90,7 @@ type Client struct {
 	router       *router
 	watcher      *routingWatcher
 	batcher      batcher
+	packets      batching.PacketBudget
 	retryBudgets map[uint32]*retryBudget
 	hedgeCheck   *event.Trigger
 }

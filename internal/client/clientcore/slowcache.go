@@ -7,8 +7,12 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
-// minRemainingCaches must be healthy besides a slow one, because they get its load.
-const minRemainingCaches = 2
+const (
+	// minRemainingCaches must be healthy besides a slow one, because they get its load.
+	minRemainingCaches = 2
+	// One suffices if the cell has no other, as after the loss of a zone. Its latency then counts as lastCacheLatencyPercent.
+	lastCacheLatencyPercent = 150
+)
 
 // getExpectedLatency returns the mean latency of a get with its wait for a packet, or 0 if that is unknown.
 func (c *cacheConn) getExpectedLatency() time.Duration {
@@ -24,13 +28,21 @@ func (r *router) avoidIfSlow(cache *cacheConn) {
 	if probe == nil || latency < rpc.SlowMargin || !cache.health.CheckHealth(now) {
 		return
 	}
-	var otherSum, otherCount time.Duration
+	var otherSum, otherCount, otherInterval time.Duration
+	responsiveCount := 0
 	for _, address := range r.cells.GetCell(probe.operation.cell).GetCacheAddresses() {
-		if other := r.cachesByAddress[address]; other != nil && other != cache && other.getExpectedLatency() > 0 && other.health.CheckHealth(now) {
-			otherSum, otherCount = otherSum+other.getExpectedLatency(), otherCount+1
+		other := r.cachesByAddress[address]
+		if other == nil || other == cache || !other.peer.CheckResponsiveness() {
+			continue
+		}
+		if responsiveCount++; other.getExpectedLatency() > 0 && other.health.CheckHealth(now) {
+			otherSum, otherCount, otherInterval = otherSum+other.getExpectedLatency(), otherCount+1, other.sender.GetSendInterval()
 		}
 	}
-	if otherCount >= minRemainingCaches && rpc.IsSlowerThanPeers(latency, otherSum/otherCount) {
+	// The longer send interval shows a lasting lack of CPU. A pause must not double the load of the other cache.
+	isLastAlternative := otherCount == 1 && responsiveCount == 1 && cache.sender.GetSendInterval() > otherInterval
+	if otherCount >= minRemainingCaches && rpc.IsSlowerThanPeers(latency, otherSum/otherCount) ||
+		isLastAlternative && rpc.IsSlowerThanPeers(latency, otherSum*lastCacheLatencyPercent/100) {
 		cache.health.AvoidUntil(now + rpc.SlowProbeInterval)
 	}
 }
