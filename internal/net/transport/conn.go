@@ -211,6 +211,7 @@ func (c *conn) receive() {
 	c.lastReadAt = c.set.loop.now
 	c.set.counts.reads++
 	c.set.counts.receivedBytes += count
+	c.set.loop.timedPoller.recordRead(c.lastReadAt, count, len(buffer))
 	switch {
 	case err != nil:
 		c.fail(err)

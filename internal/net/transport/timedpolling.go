@@ -28,6 +28,9 @@ func (l *Loop) SetPolling(config TimedPolling) { l.timedPoller = newTimedPoller(
 type timedPoller struct {
 	TimedPolling
 	lastInputAt, meanInputGap time.Duration
+	// fullReadAt is the last iteration that may have left input in a socket. A sleep after it would cap the rate of a
+	// connection at one buffer per Interval.
+	fullReadAt time.Duration
 }
 
 func newTimedPoller(config TimedPolling) timedPoller {
@@ -41,6 +44,14 @@ func (p *timedPoller) recordInput(now time.Duration) {
 	p.lastInputAt = now
 }
 
+// recordRead records a read of byteCount bytes into a buffer of bufferBytes, in the iteration at now.
+func (p *timedPoller) recordRead(now time.Duration, byteCount, bufferBytes int) {
+	if byteCount == bufferBytes {
+		p.fullReadAt = now
+	}
+}
+
 func (p *timedPoller) isPolling(now time.Duration) bool {
-	return p.meanInputGap < p.MaxInputGap && now-p.lastInputAt < maxEmptyPollCount*p.Interval && (p.IsUseful == nil || p.IsUseful())
+	return p.meanInputGap < p.MaxInputGap && p.fullReadAt != p.lastInputAt &&
+		now-p.lastInputAt < maxEmptyPollCount*p.Interval && (p.IsUseful == nil || p.IsUseful())
 }

@@ -1,10 +1,16 @@
 package transport
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
 func TestTimedPollingFollowsTheRateOfInput(t *testing.T) {
@@ -25,4 +31,31 @@ func TestTimedPollingFollowsTheRateOfInput(t *testing.T) {
 	require.True(t, poller.isPolling(now))
 	require.False(t, disabled.isPolling(now))
 	require.False(t, poller.isPolling(now+maxEmptyPollCount*config.Interval), "after the input has stopped")
+}
+
+func TestTimedPollingDoesNotSleepWhileASocketHasInput(t *testing.T) {
+	const requestCount = 3
+	deliveredCount, countsAtSleep := 0, make(chan int, 1)
+	requests := newRecorder(func(event.Conn, *wire.Message) { deliveredCount++ })
+	server, address := startLimitedServer(t, nil, newLargeLimits(), requests)
+	conn := dialRaw(t, address)
+	_, err := conn.Write(encodeFrame(t, newGetCall()))
+	require.NoError(t, err)
+	receiveValue(t, requests.messages)
+
+	// The requests take two reads.
+	frame := encodeFrame(t, &wire.Message{CallId: 1, Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Key: strings.Repeat("k", maxClientReadBytes/2)}}})
+	server.Run(func() {
+		deliveredCount = 0
+		_, err = conn.Write(bytes.Repeat(frame, requestCount))
+		server.SetPolling(TimedPolling{Interval: time.Hour, MaxInputGap: time.Hour, IsUseful: func() bool {
+			if deliveredCount > 0 && len(countsAtSleep) == 0 {
+				countsAtSleep <- deliveredCount
+			}
+			return false
+		}})
+		server.timedPoller.meanInputGap = 0
+	})
+	require.NoError(t, err)
+	require.Equal(t, requestCount, receiveValue(t, countsAtSleep))
 }
