@@ -22,16 +22,26 @@ const (
 	overwriteCount = 100
 )
 
-// backUpRepeatedly writes backups to one URL, so all but the first are incremental, and restores each.
+// backUpRepeatedly writes backups to one URL, so all but the first are incremental, and restores each. On
+// lossy disks it restores what a power loss would leave of the repository.
 func (e *environment) backUpRepeatedly(ctx context.Context, random *rand.Rand, lanes []*lane) {
-	url := "file://" + filepath.Join(e.report.directory, "backups")
+	url := "file://" + filepath.Join(e.report.directory, repositoryDisk)
+	restoredURL := url
+	if e.disks != nil {
+		url, restoredURL = "file://"+e.disks.GetPath(repositoryDisk), "file://"+e.disks.GetPath(repositoryCopyDisk)
+	}
 	e.repeatTask(ctx, backupDelayStep, func(int) error {
 		start := readClock()
 		if err := e.runCommand(e.cluster, random, "backup", "--to="+url, "--keep=2"); err != nil {
 			return err
 		}
 		check := restoreCheck{environment: e, random: random, lanes: lanes, backup: interval{start, readClock()}, versionRounds: e.versions.listRecentRounds()}
-		return check.restoreBackup(context.WithoutCancel(ctx), url)
+		if e.disks != nil {
+			if err := e.copyAfterPowerLoss(repositoryCopyDisk, repositoryDisk, random); err != nil {
+				return err
+			}
+		}
+		return check.restoreBackup(context.WithoutCancel(ctx), restoredURL)
 	})
 }
 
@@ -63,7 +73,7 @@ func (c restoreCheck) restoreBackup(ctx context.Context, url string) (err error)
 	if err := c.runCommand(cluster, c.random, "restore", "--from="+url); err != nil {
 		return err
 	}
-	native, err := dialCluster(ctx, cluster)
+	native, err := dialCluster(ctx, cluster, "")
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (i *injector) rollBackStore() error {
 	restartsAll := i.random.IntN(2) == 0
 	i.logAction("roll back %s, restarting all nodes %t", name, restartsAll)
 	return i.replaceDisk(name, func(string) error {
-		if err := i.cluster.RestoreDisk(name); err != nil || !restartsAll {
+		if err := errors.Join(i.cluster.RestoreDisk(name), i.syncDisk(name)); err != nil || !restartsAll {
 			return err
 		}
 		return i.killAllNodes()
@@ -114,8 +114,8 @@ func (i *injector) alterDiskWithPeersAway(alter func(name string) error) (name s
 	time.Sleep(age)
 	err = errors.Join(err, i.cluster.Kill(name))
 	i.logAction("alter the disk of %s, saved %v ago", name, age)
-	undo, stopError := i.startDisturbances([]string{current}, i.killNode, i.pauseNode, i.isolateNode)
-	err = errors.Join(err, stopError, alter(name), reconnect(), i.cluster.Heal(name), i.restartNode(name))
+	undo, stopError := i.startDisturbances([]string{current}, i.crashNode, i.pauseNode, i.isolateNode)
+	err = errors.Join(err, stopError, alter(name), i.syncDisk(name), reconnect(), i.cluster.Heal(name), i.restartNode(name))
 	if i.random.IntN(3) == 0 {
 		i.logAction("restart %s", lagging)
 		err = errors.Join(err, i.restartNode(lagging))

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -18,6 +17,7 @@ import (
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/test/lossyfs"
 )
 
 const (
@@ -27,6 +27,13 @@ const (
 	deadTimeout     = 4 * time.Second
 	cellCount       = 2
 	nativeCount     = 2
+)
+
+// A layout says where the caches run: in the stores' processes, in two further processes per cell, or in both.
+const (
+	layoutColocated = "colocated"
+	layoutSeparate  = "separate"
+	layoutMixed     = "mixed"
 )
 
 // nodeArguments shorten the controllers' delays, let ranges merge while they are in use, give
@@ -55,13 +62,18 @@ type environment struct {
 	binaryPath                     string
 	cluster                        *localcluster.Cluster
 	report                         *report
-	httpClient                     *http.Client
+	httpClients                    httpClients
+	layout                         string
 	nativeClients                  []*client.Client
 	nativeEndpoints, httpEndpoints []endpoint
-	// changes is nil in a run that starts with the previous release.
-	changes *changeModel
-	admins  []zephyrv1connect.AdminServiceClient
-	// colocatedEndpoints are the caches in stores' processes, which fail with their stores. httpEndpoints and admins have the others.
+	// disks is nil unless the run has lossy disks.
+	disks *lossyfs.FileSystem
+	// changes and proxy are nil in a run that starts with the previous release.
+	changes       *changeModel
+	proxy         *localcluster.Proxy
+	proxyEndpoint httpEndpoint
+	admins        []zephyrv1connect.AdminServiceClient
+	// colocatedEndpoints are the caches in stores' processes of layoutMixed. httpEndpoints and admins have all other caches.
 	colocatedEndpoints []endpoint
 
 	// Imported keys have their own ledger, because they outnumber those of the lanes.
@@ -76,67 +88,114 @@ type environment struct {
 
 // startEnvironment starts cells that have spare stores and a spare witness, for repairs and drains.
 // Without TLS the native clients would send no datagrams.
-func startEnvironment(ctx context.Context, config runConfig, runReport *report) (*environment, error) {
-	colocatesCaches := config.previousBinaryPath == "" // The previous release has only separate caches.
-	cluster, err := localcluster.Start(ctx, localcluster.Options{
+func startEnvironment(ctx context.Context, config runConfig, runReport *report) (_ *environment, err error) {
+	e := &environment{binaryPath: config.binaryPath, layout: config.layout, timeline: newTimeline(), report: runReport}
+	options := localcluster.Options{
 		Binary: cmp.Or(config.previousBinaryPath, config.binaryPath), Directory: filepath.Join(runReport.directory, "cluster"),
 		Cells: cellCount, Stores: cmp.Or(config.storeCount, 5), Witnesses: 4, Caches: 2, TLS: true, EnableFaults: true,
-		ColocatesCaches: colocatesCaches, ExtraArguments: listNodeArguments(colocatesCaches), OnExit: runReport.addCrash,
-	})
-	if err != nil {
-		return nil, err
+		ColocatesCaches: e.layout != layoutSeparate, ExtraArguments: listNodeArguments(e.layout != layoutSeparate), OnExit: runReport.addCrash,
 	}
-	credentials, err := certs.Load(cluster.CertificateDirectory(), certs.RoleAdmin)
-	if err != nil {
-		return nil, errors.Join(err, cluster.Stop())
+	if e.layout == layoutColocated {
+		options.Caches = 0
 	}
-	e := &environment{binaryPath: config.binaryPath, timeline: newTimeline(), cluster: cluster, report: runReport, httpClient: &http.Client{
-		Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig(), MaxIdleConnsPerHost: 256},
-	}}
-	for _, node := range cluster.Nodes() {
-		if target := (httpEndpoint{name: node.Name, address: node.HTTPAddress, client: e.httpClient}); node.Host != "" {
-			e.colocatedEndpoints = append(e.colocatedEndpoints, target)
-		} else if node.Role == localcluster.RoleCache {
-			e.httpEndpoints = append(e.httpEndpoints, target)
-			e.admins = append(e.admins, zephyrv1connect.NewAdminServiceClient(e.httpClient, "https://"+node.HTTPAddress))
+	if config.hasLossyDisks {
+		if e.disks, err = mountDisks(options.Directory); err != nil {
+			return nil, err
 		}
 	}
-	for range nativeCount {
-		native, err := dialCluster(ctx, cluster)
-		if err != nil {
-			return nil, errors.Join(err, e.Close())
-		}
-		e.nativeClients, e.nativeEndpoints = append(e.nativeClients, native), append(e.nativeEndpoints, nativeEndpoint{native})
+	if e.cluster, err = localcluster.Start(ctx, options); err != nil {
+		return nil, errors.Join(err, e.unmountDisks())
+	}
+	// The previous release has no proxy.
+	if err := e.connectClients(ctx, config.previousBinaryPath == ""); err != nil {
+		return nil, errors.Join(err, e.Close())
 	}
 	return e, nil
 }
 
-func dialCluster(ctx context.Context, cluster *localcluster.Cluster) (*client.Client, error) {
+func (e *environment) connectClients(ctx context.Context, hasProxy bool) error {
+	credentials, err := certs.Load(e.cluster.CertificateDirectory(), certs.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	e.httpClients = newHTTPClients(credentials.ClientConfig())
+	for _, node := range e.cluster.Nodes() {
+		target := httpEndpoint{name: node.Name, address: node.HTTPAddress, clients: e.httpClients}
+		if node.Host != "" && e.layout == layoutMixed {
+			e.colocatedEndpoints = append(e.colocatedEndpoints, target)
+		} else if node.Role == localcluster.RoleCache {
+			e.httpEndpoints = append(e.httpEndpoints, target)
+			e.admins = append(e.admins, zephyrv1connect.NewAdminServiceClient(e.httpClients.http1, "https://"+node.HTTPAddress))
+		}
+	}
+	proxyAddresses := slices.Repeat([]string{""}, nativeCount)
+	if hasProxy {
+		if err := e.startProxy(ctx); err != nil {
+			return err
+		}
+		proxyAddresses = append(proxyAddresses, e.proxy.Address)
+	}
+	for _, proxyAddress := range proxyAddresses {
+		native, err := dialCluster(ctx, e.cluster, proxyAddress)
+		if err != nil {
+			return err
+		}
+		e.nativeClients, e.nativeEndpoints = append(e.nativeClients, native), append(e.nativeEndpoints, nativeEndpoint{native})
+	}
+	return nil
+}
+
+// dialCluster returns a client that uses the proxy at proxyAddress, unless that is empty.
+func dialCluster(ctx context.Context, cluster *localcluster.Cluster, proxyAddress string) (*client.Client, error) {
 	return client.Dial(ctx, client.Config{
-		Endpoints: cluster.Endpoints(), CertificateDirectory: cluster.CertificateDirectory(), Logger: slog.New(slog.DiscardHandler),
+		Endpoints: cluster.Endpoints(), Proxy: proxyAddress, CertificateDirectory: cluster.CertificateDirectory(), Logger: slog.New(slog.DiscardHandler),
 	})
 }
 
-// Close stops the clients and the cluster.
+// Close stops the clients, the proxy and the cluster.
 func (e *environment) Close() (err error) {
 	for _, native := range e.nativeClients {
 		err = errors.Join(err, native.Close())
 	}
-	e.httpClient.CloseIdleConnections()
-	return errors.Join(err, e.cluster.Stop())
-}
-
-// pickHTTPEndpoint picks both kinds of caches equally often.
-func (e *environment) pickHTTPEndpoint(random *rand.Rand) endpoint {
-	if len(e.colocatedEndpoints) > 0 && random.IntN(2) == 0 {
-		return pickElement(random, e.colocatedEndpoints)
+	if e.proxy != nil {
+		err = errors.Join(err, e.proxy.Stop())
 	}
-	return pickElement(random, e.httpEndpoints)
+	return errors.Join(err, e.cluster.Stop(), e.unmountDisks())
 }
 
-// listProcessOwners returns one node of each process.
-func (e *environment) listProcessOwners() []localcluster.Node {
-	return slices.DeleteFunc(e.cluster.Nodes(), func(node localcluster.Node) bool { return node.Host != "" })
+// pickHTTPEndpoint gives the proxy a sixth of the calls, and picks both kinds of caches equally often.
+func (e *environment) pickHTTPEndpoint(random *rand.Rand) endpoint {
+	switch {
+	case e.proxy != nil && random.IntN(6) == 0:
+		return e.proxyEndpoint
+	case len(e.colocatedEndpoints) > 0 && random.IntN(2) == 0:
+		return pickElement(random, e.colocatedEndpoints)
+	default:
+		return pickElement(random, e.httpEndpoints)
+	}
+}
+
+// listEndpointsBeside returns those of httpEndpoints that are not in the processes of the named nodes.
+func (e *environment) listEndpointsBeside(names []string) []endpoint {
+	return slices.DeleteFunc(slices.Clone(e.httpEndpoints), func(target endpoint) bool {
+		return slices.Contains(names, e.findNode(target.(httpEndpoint).name).GetProcessName())
+	})
+}
+
+// findNode requires that the cluster has name.
+func (e *environment) findNode(name string) localcluster.Node {
+	nodes := e.cluster.Nodes()
+	return nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Name == name })]
+}
+
+// listProcessNames returns the name of one node of each process.
+func (e *environment) listProcessNames() (names []string) {
+	for _, node := range e.cluster.Nodes() {
+		if node.Host == "" {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // pickAdmin uses an unseeded generator, because the number of polls depends on timing.

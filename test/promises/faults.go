@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +26,7 @@ var faults = []fault{
 	{"isolate", func(i *injector) error { return i.disturbNodes(i.isolateNode) }},
 	{"one-way partition", func(i *injector) error { return i.disturbNodes(i.partitionNode) }},
 	{"mixed", func(i *injector) error {
-		return i.disturbNodes(i.killNode, i.pauseNode, i.isolateNode, i.partitionNode, i.terminateNode)
+		return i.disturbNodes(i.crashNode, i.pauseNode, i.isolateNode, i.partitionNode, i.terminateNode)
 	}},
 	{"crash loop", (*injector).crashStoresRepeatedly},
 	{"wipe", (*injector).wipeStore},
@@ -63,6 +64,10 @@ func (i *injector) runFault(f fault) error {
 		return err
 	}
 	i.logAction("healed")
+	return i.waitForRecovery()
+}
+
+func (i *injector) waitForRecovery() error {
 	if err := i.checkProgress(i.ranges); err != nil {
 		return err
 	}
@@ -97,10 +102,11 @@ func (i *injector) pickUserRange() *zephyrv1.RangeStatus {
 	return pickElement(i.random, i.buildSettledProbes()).target
 }
 
-// pickNodes returns the names of the nodes of a cell that have role and own their process, in random order.
+// pickNodes returns the names of the nodes of a cell that have role, in random order. A cache in a store's process counts
+// only if there are no others.
 func (i *injector) pickNodes(cell uint32, role string) (names []string) {
-	for _, node := range shuffleCopy(i.random, i.listProcessOwners()) {
-		if node.Cell == int(cell) && node.Role == role {
+	for _, node := range shuffleCopy(i.random, i.cluster.Nodes()) {
+		if node.Cell == int(cell) && node.Role == role && (node.Host == "" || i.layout == layoutColocated) {
 			names = append(names, node.Name)
 		}
 	}
@@ -116,7 +122,11 @@ func (i *injector) pickTargets() []string {
 	}
 	// A range that moves between cells lists the other cell's nodes by address.
 	names = slices.DeleteFunc(names, i.isUnknownName)
-	return slices.Compact(slices.Sorted(slices.Values(names[:1+i.random.IntN(min(3, len(names)))])))
+	names = names[:1+i.random.IntN(min(3, len(names)))]
+	// Two disturbances of one process would undo each other.
+	getProcessName := func(name string) string { return i.findNode(name).GetProcessName() }
+	slices.SortStableFunc(names, func(a, b string) int { return strings.Compare(getProcessName(a), getProcessName(b)) })
+	return slices.CompactFunc(names, func(a, b string) bool { return getProcessName(a) == getProcessName(b) })
 }
 
 // disturbNodes starts overlapping failures of random kinds, and ends them in random order.
@@ -144,33 +154,34 @@ func (i *injector) crashStoresRepeatedly() (err error) {
 	cell := i.pickUserRange().Cell
 	for end := readClock() + i.maxHoldTime; err == nil && readClock() < end; time.Sleep(pickDuration(i.random, 5*pollInterval)) {
 		name := i.pickNodes(cell, localcluster.RoleStore)[0]
-		i.logAction("restart %s", name)
-		err = i.restartNode(name)
+		restart, crashError := i.crashNode(name)
+		err = errors.Join(crashError, restart())
 	}
 	return err
 }
 
 func (i *injector) killAllNodes() error {
-	nodes := shuffleCopy(i.random, i.listProcessOwners())
-	var kills, restarts errgroup.Group
-	for _, node := range nodes {
-		kills.Go(func() error { return i.cluster.Kill(node.Name) })
+	names := shuffleCopy(i.random, i.listProcessNames())
+	return errors.Join(runOnAll(names, i.cluster.Kill), runOnAll(names, i.restartNode))
+}
+
+// runOnAll calls run concurrently for each of names.
+func runOnAll(names []string, run func(name string) error) error {
+	var group errgroup.Group
+	for _, name := range names {
+		group.Go(func() error { return run(name) })
 	}
-	err := kills.Wait()
-	for _, node := range nodes {
-		restarts.Go(func() error { return i.restartNode(node.Name) })
-	}
-	return errors.Join(err, restarts.Wait())
+	return group.Wait()
 }
 
 // stopMajority stops two voters of target, and probes the ranges.
 func (i *injector) stopMajority(target *zephyrv1.RangeStatus) error {
 	o := &outage{before: i.ranges, stoppedNames: shuffleCopy(i.random, target.Voters)[:2]}
-	undo, err := i.startDisturbances(o.stoppedNames, i.killNode, i.pauseNode, i.isolateNode)
+	undo, err := i.startDisturbances(o.stoppedNames, i.crashNode, i.pauseNode, i.isolateNode)
 	// A pause or partition takes effect shortly after its call returns.
 	time.Sleep(3 * pollInterval)
 	probes := i.buildSettledProbes()
-	i.runProbes(probes, func(p *probe) time.Duration {
+	i.runProbes(probes, i.listEndpointsBeside(o.stoppedNames), func(p *probe) time.Duration {
 		if o.hasMajority(p.target) {
 			return containmentTimeout
 		}

@@ -6,9 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-
-	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
 // filePatterns gives each kind of file in a store's directory the same chance of damage.
@@ -16,8 +13,7 @@ var filePatterns = []string{"IDENTITY", "data-*[0-9a-f]/log/*", "data-*[0-9a-f]/
 
 // damageFile removes, truncates, corrupts or rolls back one file of a stopped store whose disk was saved.
 func (i *injector) damageFile(name string) error {
-	nodes := i.cluster.Nodes()
-	directory := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Name == name })].DataDirectory
+	directory := i.findNode(name).DataDirectory
 	var paths []string
 	for len(paths) == 0 {
 		paths, _ = fs.Glob(os.DirFS(directory), pickElement(i.random, filePatterns)) // the patterns are valid

@@ -3,20 +3,49 @@ package promises
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 )
 
-// httpEndpoint sends JSON to one cache, without generated code and without retries.
+// httpClients has a client for each version of HTTP, because each has a server of its own.
+type httpClients struct{ http1, http2 *http.Client }
+
+func newHTTPClients(config *tls.Config) httpClients {
+	var onlyHTTP2 http.Protocols
+	onlyHTTP2.SetHTTP2(true)
+	return httpClients{
+		http1: &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone(), MaxIdleConnsPerHost: 256}},
+		http2: &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone(), Protocols: &onlyHTTP2}},
+	}
+}
+
+// pickClient uses an unseeded generator, because an endpoint has many callers.
+func (c httpClients) pickClient() *http.Client { return []*http.Client{c.http1, c.http2}[rand.IntN(2)] }
+
+// httpEndpoint sends JSON to one cache or proxy, without generated code and without retries.
 type httpEndpoint struct {
 	name, address string
-	client        *http.Client
+	clients       httpClients
+}
+
+// pickService returns a generated client with a random protocol.
+func (e httpEndpoint) pickService(random *rand.Rand) zephyrv1connect.MetadataServiceClient {
+	if random.IntN(3) == 0 {
+		return zephyrv1connect.NewMetadataServiceClient(e.clients.http2, "https://"+e.address, connect.WithGRPC())
+	}
+	option := pickElement(random, []connect.ClientOption{connect.WithProtoJSON(), connect.WithClientOptions(), connect.WithGRPCWeb()})
+	return zephyrv1connect.NewMetadataServiceClient(e.clients.pickClient(), "https://"+e.address, option)
 }
 
 type jsonObject struct {
@@ -64,7 +93,7 @@ func (e httpEndpoint) postJSON(ctx context.Context, method string, fields map[st
 	deadline, _ := ctx.Deadline()
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Connect-Timeout-Ms", strconv.FormatInt(max(time.Until(deadline).Milliseconds(), 1), 10))
-	response, err := e.client.Do(request)
+	response, err := e.clients.pickClient().Do(request)
 	if err == nil {
 		defer response.Body.Close()
 		body, err = io.ReadAll(response.Body)

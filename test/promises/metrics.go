@@ -45,7 +45,7 @@ func (e *environment) scrapeMetrics(ctx context.Context, node localcluster.Node)
 	if err != nil {
 		return nil
 	}
-	response, err := e.httpClient.Do(request)
+	response, err := e.httpClients.http1.Do(request)
 	if err != nil {
 		return nil
 	}

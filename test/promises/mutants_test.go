@@ -13,12 +13,59 @@ import (
 
 var mutantsFlag = flag.Bool("mutants", false, "also check that builds with a safety rule removed have findings")
 
-var mutants = []struct {
+type mutant struct {
 	name string
 	// expected has the promises of which at least one must be violated.
 	expected []promise
 	mutation.Mutation
-}{
+}
+
+// syncMutants each lack one fsync, so only a power loss on lossy disks shows them.
+var syncMutants = []mutant{
+	{"the Raft log is not synced", []promise{promiseDurability, promiseLinearizability}, mutation.Mutation{
+		Location: "internal/store/raftlog", Original: "err = l.writer.file.SyncData()", Replacement: "err = nil",
+	}},
+	{"a table is not synced", []promise{promiseDurability}, mutation.Mutation{
+		Location: "internal/storage/blockio", Original: "err = w.handle.SyncData()", Replacement: "err = nil",
+	}},
+	{"the manifest is not synced", []promise{promiseDurability}, mutation.Mutation{
+		Location: "internal/storage/lsm:writeRecord", Original: "err = file.Sync()", Replacement: "err = nil",
+	}},
+	{"the name of a log segment is not synced", []promise{promiseDurability}, mutation.Mutation{
+		Location: "internal/store/raftlog:syncDirectory", Original: "directory.Sync(), ", Replacement: "",
+	}},
+	{"the names of a backup's files are not synced", []promise{promiseProgress, promiseBackup}, mutation.Mutation{
+		Location: "internal/backup/repository:syncDirectory", Original: "directory.Sync(), ", Replacement: "",
+	}},
+}
+
+var mutants = []mutant{
+	{"if_checksum always holds", []promise{promiseConditions}, mutation.Mutation{
+		Location: "internal/store/writeop", Original: "arguments.GetIfChecksum() != nil && !bytes", Replacement: "false && !bytes",
+	}},
+	{"an empty if_checksum is no condition", []promise{promiseConditions}, mutation.Mutation{
+		Location: "internal/store/writeop", Original: "arguments.GetIfChecksum() != nil && !bytes", Replacement: "len(arguments.GetIfChecksum()) > 0 && !bytes",
+	}},
+	{"min_size is exclusive", []promise{promiseScans}, mutation.Mutation{
+		Location: "internal/store/apply", Original: "f.minSize <= size", Replacement: "f.minSize < size",
+	}},
+	{"changes withhold no garbage", []promise{promiseRetainedBytes}, mutation.Mutation{
+		Location: "internal/store/apply", Original: "revision >= e.retainedRevision", Replacement: "false",
+	}},
+	{"min_age is ignored", []promise{promiseNoLiveEntry}, mutation.Mutation{
+		Location: "internal/store/apply", Original: "replacedAt.UnixNano() > e.maxReplacedUnixNanoseconds", Replacement: "false",
+	}},
+	{"a late write reserves no position", []promise{promiseSettled}, mutation.Mutation{
+		Location: "internal/store", Original: "return isNeeded", Replacement: "return false",
+	}},
+	{"a restore does not record which keys have versions", []promise{promiseHistory}, mutation.Mutation{
+		Location: "internal/store/versionedkeys", Original: "bytes.IndexByte(owner, 0) > 0", Replacement: "len(owner) < 0",
+	}},
+	{"the proxy changes the request ID of a put", []promise{promiseAtMostOnce}, mutation.Mutation{
+		Location: "internal/proxy", Original: "\tfinishCall := func(reply *wire.Message) {\n\t\tp.countReply(m, reply)\n",
+		Replacement: "if put := request.GetPut(); put != nil && put.FirstSentAt != nil { put.RequestId += \"-proxy\" }\n" +
+			"finishCall := func(reply *wire.Message) {\np.countReply(m, reply)\n",
+	}},
 	{"an update takes the time of its entry", []promise{promiseLinearizability}, mutation.Mutation{
 		Location: "internal/store/writeop", Original: "current.ModifiedAt.AsTime().UnixNano()", Replacement: "e.UnixNanoseconds",
 	}},
@@ -79,8 +126,8 @@ var mutants = []struct {
 }
 
 func TestMutantsApply(t *testing.T) {
-	for _, mutant := range mutants {
-		assert.NoError(t, mutation.Check(t.Context(), mutant.Mutation), mutant.name)
+	for _, m := range slices.Concat(mutants, syncMutants) {
+		assert.NoError(t, mutation.Check(t.Context(), m.Mutation), m.name)
 	}
 }
 
@@ -89,14 +136,23 @@ func TestMutantsHaveFindings(t *testing.T) {
 	if !*mutantsFlag {
 		t.Skip("needs -mutants, because each mutant takes a build and a cluster")
 	}
-	for _, mutant := range mutants {
-		t.Run(mutant.name, func(t *testing.T) {
-			runReport := runWithReport(t, runConfig{
-				binaryPath: buildBinary(t, mutant.Mutation), seed: *seedFlag, faults: faults,
-				duration: 5 * time.Minute, maxHoldTime: 3 * time.Second, loadUnits: *loadFlag,
-			})
-			assert.True(t, slices.ContainsFunc(runReport.getFindings(), func(f finding) bool { return slices.Contains(mutant.expected, f.promise) }),
-				"expected a finding for one of %v", mutant.expected)
+	runMutants(t, mutants, runConfig{faults: faults})
+}
+
+func TestMutantsWithoutASyncHaveFindings(t *testing.T) {
+	if !*mutantsFlag || !*lossyFlag {
+		t.Skip("needs -mutants and -lossy-disks")
+	}
+	runMutants(t, syncMutants, runConfig{faults: powerFaults, hasLossyDisks: true, preloadCount: *preloadFlag})
+}
+
+func runMutants(t *testing.T, selected []mutant, config runConfig) {
+	config.seed, config.layout, config.loadUnits, config.duration, config.maxHoldTime = *seedFlag, *layoutFlag, *loadFlag, 5*time.Minute, 3*time.Second
+	for _, m := range selected {
+		t.Run(m.name, func(t *testing.T) {
+			config.binaryPath = buildBinary(t, m.Mutation)
+			assert.True(t, slices.ContainsFunc(runWithReport(t, config).getFindings(), func(f finding) bool { return slices.Contains(m.expected, f.promise) }),
+				"expected a finding for one of %v", m.expected)
 		})
 	}
 }

@@ -52,10 +52,10 @@ func buildProbes(ranges []*zephyrv1.RangeStatus) (probes []*probe) {
 }
 
 // runProbes runs the probes concurrently, each until it succeeds or its timeout has passed.
-func (e *environment) runProbes(probes []*probe, getTimeout func(*probe) time.Duration) {
+func (e *environment) runProbes(probes []*probe, targets []endpoint, getTimeout func(*probe) time.Duration) {
 	var group sync.WaitGroup
 	for index, p := range probes {
-		target := e.httpEndpoints[index%len(e.httpEndpoints)]
+		target := targets[index%len(targets)]
 		group.Go(func() { p.failure = waitUntil(getTimeout(p), func() error { return e.attemptProbe(p, target) }) })
 	}
 	group.Wait()
@@ -79,7 +79,7 @@ func (e *environment) attemptProbe(p *probe, target endpoint) error {
 // checkProgress returns an error unless every range serves writes and reads.
 func (e *environment) checkProgress(ranges []*zephyrv1.RangeStatus) (err error) {
 	probes := buildProbes(ranges)
-	e.runProbes(probes, func(*probe) time.Duration { return progressTimeout })
+	e.runProbes(probes, e.httpEndpoints, func(*probe) time.Duration { return progressTimeout })
 	e.report.addCount(groupProbes, "progress", len(probes))
 	for _, p := range probes {
 		err = errors.Join(err, p.failure)

@@ -22,6 +22,8 @@ var (
 	loadFlag     = flag.Int("load", 2, "units of load, each of 14 clients")
 	preloadFlag  = flag.Int("preload", 4500, "objects to import first; 150000 give hundreds of ranges and exceed the stores' memory")
 	binaryFlag   = flag.String("binary", "", "zephyr binary to test; the default builds one")
+	layoutFlag   = flag.String("layout", layoutMixed, "where the caches run: colocated, separate or mixed")
+	lossyFlag    = flag.Bool("lossy-disks", false, "add power losses that drop unsynced changes; needs the permission to mount a FUSE file system")
 )
 
 // runWithReport runs a check in a directory that is kept if the test fails.
@@ -52,7 +54,11 @@ func buildBinary(t *testing.T, mutations ...mutation.Mutation) string {
 func newConfigFromFlags(t *testing.T) runConfig {
 	config := runConfig{
 		binaryPath: *binaryFlag, seed: *seedFlag, faults: faults, duration: *durationFlag, maxHoldTime: 1500 * time.Millisecond,
-		loadUnits: *loadFlag, preloadCount: *preloadFlag,
+		loadUnits: *loadFlag, preloadCount: *preloadFlag, layout: *layoutFlag, hasLossyDisks: *lossyFlag,
+	}
+	require.Contains(t, []string{layoutColocated, layoutSeparate, layoutMixed}, config.layout, "-layout")
+	if config.hasLossyDisks {
+		config.faults = slices.Concat(faults, powerFaults)
 	}
 	if config.binaryPath == "" {
 		config.binaryPath = buildBinary(t)
@@ -73,14 +79,20 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, kind := range requiredEvents {
 		assert.Positive(t, runReport.getCount(groupEvents, kind), "events of kind %q", kind)
 	}
-	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit", "put after a restore", "calls on versions", "batch"} {
+	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit", "put after a restore", "calls on versions", "batch", "step of an owner"} {
 		assert.Positive(t, runReport.getCount(groupOperations, name), "operations of kind %q", name)
 	}
 	for _, name := range slices.Concat(slices.Collect(maps.Values(requiredMetrics))...) {
+		if name == "cache_local_reads_total" && *layoutFlag == layoutSeparate {
+			continue
+		}
 		assert.Positive(t, runReport.getCount(groupProbes, "scrapes with "+name), "scrapes in which %s is positive", name)
 	}
 	for _, name := range []string{"refused without a majority", "listed garbage entries", "imported objects", "restored garbage entries", "restored versions"} {
 		assert.Positive(t, runReport.getCount(groupProbes, name), name)
+	}
+	if *lossyFlag {
+		assert.Positive(t, runReport.getCount(groupProbes, "disks that dropped unsynced changes"))
 	}
 }
 

@@ -31,7 +31,10 @@ var requiredEvents = []string{"split", "merge", "move"}
 type runConfig struct {
 	// storeCount is that of each cell, or 0 for 5.
 	storeCount int
-	binaryPath string
+	layout     string
+	// hasLossyDisks puts the nodes' directories and the backups on a file system that can drop unsynced changes.
+	hasLossyDisks bool
+	binaryPath    string
 	// previousBinaryPath, unless it is empty, is the release from which the run upgrades to binaryPath.
 	previousBinaryPath string
 	seed               uint64
@@ -96,6 +99,12 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 	if changeRandom := forkRandom(random); e.isFinalized.Load() {
 		e.changes = newChangeModel()
 		workers.Go(func() { e.runChangeLoad(ctx, changeRandom) })
+		proxyRandom := forkRandom(random)
+		workers.Go(func() { e.disturbProxy(ctx, proxyRandom) })
+		for index := range unitCount {
+			owner := newBucketOwner(e, fmt.Sprint("owned-", index), forkRandom(random))
+			workers.Go(func() { owner.runSteps(ctx) })
+		}
 	}
 	splitRandom, importRandom, backupRandom := forkRandom(random), forkRandom(random), forkRandom(random)
 	e.versions = &versionLane{environment: e}

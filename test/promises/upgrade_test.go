@@ -17,6 +17,7 @@ var shortUpgradeFaults = []string{"mixed", "wipe", "kill all"}
 
 func TestPromisesHoldDuringAnUpgrade(t *testing.T) {
 	config := newConfigFromFlags(t)
+	config.layout = layoutSeparate // The previous release has no other.
 	if config.previousBinaryPath = *previousBinaryFlag; config.previousBinaryPath == "" {
 		var err error
 		config.previousBinaryPath, err = release.Build(t.Context(), t.TempDir())

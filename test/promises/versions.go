@@ -106,9 +106,19 @@ func (l *versionLane) checkRound(round *versioncheck.Recorder, pickService func(
 		round.RecordState(key, entries, attachments, versioncheck.Interval{Start: int64(backup.start), End: int64(backup.end)})
 		l.report.addCount(groupProbes, "restored versions", len(entries))
 		l.report.addCount(groupProbes, "restored attachments", len(attachments))
+		if slices.ContainsFunc(entries, func(entry *zephyrv1.VersionEntry) bool { return entry.Object.IsVersioned }) {
+			l.checkUnversionedDelete(pickService(), round.Bucket, key)
+		}
 	}
 	if err := round.Check(); err != nil {
 		l.report.addFindings(finding{promise: promiseHistory, summary: fmt.Sprintf("%.120q, with the backup %v", err, backup), details: err.Error()})
+	}
+}
+
+// checkUnversionedDelete requires that a restored range knows which of its keys have versions, as key does.
+func (l *versionLane) checkUnversionedDelete(restored service, bucket, key string) {
+	if _, err := callMetadata(restored.Delete, &zephyrv1.DeleteRequest{Bucket: bucket, Key: key}); err == nil {
+		l.report.addFindings(newFinding(promiseHistory, "after a restore, a Delete without versioning of %s has succeeded", key))
 	}
 }
 
@@ -120,10 +130,8 @@ type versionSession struct {
 	random *rand.Rand
 }
 
-// pickService returns a random cache, with JSON or binary protobuf.
 func (s versionSession) pickService() zephyrv1connect.MetadataServiceClient {
-	url := "https://" + s.pickHTTPEndpoint(s.random).(httpEndpoint).address
-	return zephyrv1connect.NewMetadataServiceClient(s.httpClient, url, []connect.ClientOption{connect.WithProtoJSON()}[:s.random.IntN(2)]...)
+	return s.pickHTTPEndpoint(s.random).(httpEndpoint).pickService(s.random)
 }
 
 func newPlainService(address string) zephyrv1connect.MetadataServiceClient {
