@@ -28,3 +28,5 @@ A PUT now learns only after its body that its bucket was deleted and created aga
 `TestOneOfEqualCopiesStaysCurrentAndHasEveryObject` interrupts a PUT on each of two equal copies before each of its calls. The released gateway's tests of copies are back with their assertions: none waits or advances the generation by itself any more.
 
 Two tests of crashes had become weaker with the three calls. `TestCrashAtEveryCallOfBucketDeletionLeaksNoPart` accepted a success after a crash at any call, and now does only at the two that remove the parts. `TestCrashedWriteIntoDeletedBucketLeaksNoBlob` had been deleted, although no other test covered a part.
+
+An independent model-run test found one more case on real processes. A directory that was replaced by a current copy during an upload passed every check, and lacked that upload's blob. The released gateway had the same gap. A write now also finds its own blob after it has replaced the writer record.

@@ -118,13 +118,19 @@ func (c *Catalog) requireOriginalCluster(ctx context.Context) error {
 	return err
 }
 
+// verifyBlob returns an error unless each file of a blob exists, and has its size.
+func (c *Catalog) verifyBlob(location []byte, size uint64) error {
+	blob, err := c.openBlob(location, size)
+	if err != nil {
+		return err
+	}
+	return errors.Join(blob.VerifyParts(), blob.Close())
+}
+
 func (c *Catalog) checkBlobs(ctx context.Context, deletesMissing bool) error {
 	var missingCount int
 	err := c.visitReferences(ctx, func(reference blobReference) error {
-		blob, err := c.openBlob(reference.location, reference.size)
-		if err == nil {
-			err = errors.Join(blob.VerifyParts(), blob.Close())
-		}
+		err := c.verifyBlob(reference.location, reference.size)
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobstore.ErrDamaged) {
 			return err
 		}

@@ -115,7 +115,14 @@ func (i *intent) storeContent(ctx context.Context, content Content, bucketName s
 	}); err == nil {
 		bucketRead, err = c.recordStoredBlobs(bucketName)
 	}
-	return summary, bucketRead, err
+	if err != nil {
+		return summary, nil, err
+	}
+	// The directory may have been replaced meanwhile, by a current copy without the blob. Or the collector has removed it.
+	if err := c.verifyBlob(i.blobID[:], summary.Size); err != nil {
+		return summary, nil, cmp.Or(i.writeRecord(ctx, true), err)
+	}
+	return summary, bucketRead, nil
 }
 
 // newConsumption returns the attachment that a write of an object must have.

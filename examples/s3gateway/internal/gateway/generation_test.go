@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
@@ -25,6 +27,10 @@ func (f *fixture) copyDirectory() *fixture {
 	copied := &fixture{t: f.t, endpoint: f.endpoint, directory: filepath.Join(f.t.TempDir(), "copy"), bucket: f.bucket}
 	runCommand(f.t, "cp", "-al", f.directory, copied.directory)
 	return copied
+}
+
+func (f *fixture) replaceDirectory(copied *fixture) {
+	require.NoError(f.t, errors.Join(os.Rename(f.directory, filepath.Join(f.t.TempDir(), "replaced")), os.Rename(copied.directory, f.directory)))
 }
 
 func (f *fixture) requireStaleDirectory() {
@@ -227,9 +233,28 @@ func TestGatewayNoticesThatItsDirectoryHasBeenReplaced(t *testing.T) {
 	f.putObject("first", "body")
 	copied := f.copyDirectory()
 	require.NoError(t, f.putThroughCatalog(f.collector, "last"))
-	require.NoError(t, errors.Join(os.Rename(f.directory, filepath.Join(t.TempDir(), "current")), os.Rename(copied.directory, f.directory)))
+	f.replaceDirectory(copied)
 	require.Equal(t, "InternalError", getErrorCode(f.first.PutObject(t.Context(), f.newPutInput("first", "body"))))
 	require.ErrorIs(t, f.putThroughCatalog(f.collector, "last"), catalog.ErrStaleDirectory)
+}
+
+// The copy is current, so the gateway may go on with it.
+func TestWriteFailsIfItsBlobIsNotInTheCopyThatHasReplacedTheDirectory(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "old")
+	require.NoError(t, f.collector.ClaimDirectory(t.Context()))
+	content := func(blobs *blobstore.Store, id blobstore.ID) (catalog.Summary, error) {
+		copied := f.copyDirectory()
+		copied.forgeIdentity(f.dialZephyr())
+		size, err := blobs.Write(id, strings.NewReader("new"))
+		f.replaceDirectory(copied)
+		return catalog.Summary{Size: size}, err
+	}
+	_, _, err := f.collector.PutObject(t.Context(), *f.bucket, catalog.Write{Key: "key", Content: content})
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.Equal(t, "old", f.readObject("key"))
+	require.NoError(t, f.putThroughCatalog(f.collector, "key"))
+	require.Equal(t, "body", f.readObject("key"))
 }
 
 // No gateway writes, so the copies stay equal.
