@@ -73,6 +73,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Where the main job's time goes](time-budget.md)
 - [Waking fewer threads](wake-ups.md)
 - [The client waits, instead of the cache](client-held-batches.md)
+- [A dense loop asks all three witnesses](three-witness-checks.md)
 - [Garbage collection pacing](gc-pacing.md)
 - [The periodic spikes were garbage collections](garbage.md)
 - [The cache's request path](cache-request-path.md)

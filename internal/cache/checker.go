@@ -71,7 +71,7 @@ func newChecker(loop event.Loop, grants *grantTable, load *loadMeter, config *Co
 	return c
 }
 
-// pickSpareWitness returns the index of the witness that a check does not ask at first.
+// pickSpareWitness returns the index of the witness that a check does not ask at first, or -1 to ask all three.
 func (c *checker) pickSpareWitness(witnesses []*witnessClient) int {
 	now := c.loop.Now()
 	for index, witness := range witnesses {
@@ -86,6 +86,11 @@ func (c *checker) pickSpareWitness(witnesses []*witnessClient) int {
 				return index
 			}
 		}
+	}
+	// Dozens of gets share each message of a dense loop, so a third costs little, and no get then waits for a witness
+	// that waits for its CPU. journal/three-witness-checks.md has the measurements.
+	if c.load.isDense && c.load.packets.GetSendInterval() == 0 {
+		return -1
 	}
 	return int(now / rotationInterval % routing.WitnessCount)
 }

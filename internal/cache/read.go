@@ -91,7 +91,7 @@ func (h readHandle) isCurrent() bool { return h.read.attempt == h.attempt }
 // prefetch assumes that the read is the start of a get.
 func (h readHandle) prefetch() { prefetch.BytesForWrite(h.read, int(unsafe.Sizeof(get{}))) }
 
-// startCheck asks two witnesses of the target. If it cannot, the read falls back.
+// startCheck asks at least two witnesses of the target. If it cannot, the read falls back.
 func (r *read) startCheck() {
 	if len(r.target.witnesses) == 0 {
 		r.fallBack(fallbackNoWitnesses)

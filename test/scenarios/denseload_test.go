@@ -27,6 +27,16 @@ func (s *scenario) isCheckReply(p *simloop.Packet) bool {
 	return p.To == s.readerCache.Address && p.Message.GetCheckResponse() != nil && p.Message.MayBeLost
 }
 
+func TestDenseCacheAsksAllWitnessesAtOnce(t *testing.T) {
+	s := newDenseScenario(t)
+	checks := s.observeMessages(func(p *simloop.Packet) bool {
+		return p.From == s.readerCache.Address && p.Message.GetCheckRequest() != nil
+	})
+	s.getValue(leftKey)
+	s.RunFor(settleDelay)
+	require.Len(t, checks.packets, 3)
+}
+
 func TestLostCheckDatagramIsHedgedAtTheThirdWitness(t *testing.T) {
 	s := newDenseScenario(t)
 	expected, lostCount := s.putValue(leftKey), 0
