@@ -17,9 +17,6 @@ import (
 
 const ownerThinkTime = 10 * time.Millisecond
 
-// maxLateWriteMargins bound how long before the end of its retry window a late write is sent.
-var maxLateWriteMargins = []time.Duration{10 * time.Millisecond, 50 * time.Millisecond, 250 * time.Millisecond}
-
 var ownedKeys = []string{"a", "b/x", "b/y", "c", "d", "e"}
 
 // bucketOwner is the only client of its bucket, and makes one call at a time. So it knows every field of every
@@ -36,8 +33,8 @@ type bucketOwner struct {
 	changes map[string][]*zephyrv1.Change
 	// garbage has the unacknowledged entries by location. That of an attachment has no revision.
 	garbage map[string]*zephyrv1.Object
-	// lastWrite describes that write, for findings.
-	lastWrite string
+	// lastWrite is for the details of a finding.
+	lastWrite *zephyrv1.BatchOperation
 }
 
 func newBucketOwner(e *environment, bucket string, random *rand.Rand) *bucketOwner {
@@ -54,7 +51,7 @@ func (v violationError) Error() string { return v.summary }
 
 func (o *bucketOwner) newViolation(violated promise, format string, arguments ...any) error {
 	f := newFinding(violated, "%s: %s", o.bucket, fmt.Sprintf(format, arguments...))
-	f.details = fmt.Sprintf("at %v\nlast write: %s\nobjects: %v\nchanges: %v\ngarbage: %v", readClock(), o.lastWrite, o.objects, o.changes, o.garbage)
+	f.details = fmt.Sprintf("at %v\nlast write: %v\nobjects: %v\nchanges: %v\ngarbage: %v", readClock(), o.lastWrite, o.objects, o.changes, o.garbage)
 	return violationError{f}
 }
 
@@ -101,57 +98,21 @@ func repeatCall[Request, Response any](
 	return nil, o.newViolation(promiseRetryableErrors, "%v got %v", request, err)
 }
 
-func (o *bucketOwner) getObject(key string) (*zephyrv1.Object, error) {
-	response, err := repeatCall(o, &zephyrv1.GetRequest{Bucket: o.bucket, Key: key}, service.Get)
-	return response.GetObject(), err
-}
-
-// writeKey makes a random write, and reads its key. One write in eight is late: it is sent once, just before its retry
-// window ends, and only the read after that end tells its outcome.
+// writeKey makes a random write, and reads its key. Without a response in the retry window, that read tells the outcome.
 func (o *bucketOwner) writeKey() error {
 	key, firstSentAt := pickElement(o.random, ownedKeys), time.Now()
-	isLate := o.random.IntN(8) == 0
-	if isLate {
-		firstSentAt = firstSentAt.Add(pickDuration(o.random, pickElement(o.random, maxLateWriteMargins)) - retryWindow)
-	}
 	w := o.buildWrite(key, timestamppb.New(firstSentAt))
-	o.lastWrite = fmt.Sprintf("%v, late %t", w.operation, isLate)
+	o.lastWrite = w.operation
 	var result *zephyrv1.BatchResult
-	results := make(chan *zephyrv1.BatchResult, 1)
-	if isLate {
-		target := o.pickService()
-		go func() { results <- sendOperation(target, w.operation) }()
-	}
-	for !isLate && result == nil && time.Since(firstSentAt) < retryWindow {
+	for result == nil && time.Since(firstSentAt) < retryWindow {
 		if result = sendOperation(o.pickService(), w.operation); code(result.GetError().GetCode()).isRetryable() {
 			result = nil
 			time.Sleep(retryDelay)
 		}
 	}
-	if result == nil {
-		time.Sleep(time.Until(firstSentAt.Add(retryWindow)))
-	}
-	stored, err := o.getObject(key)
-	if err != nil {
+	read, err := repeatCall(o, &zephyrv1.GetRequest{Bucket: o.bucket, Key: key}, service.Get)
+	if err != nil || result == nil && proto.Equal(read.GetObject(), o.objects[key]) {
 		return err
 	}
-	hasChanged := !proto.Equal(stored, o.objects[key])
-	if result == nil {
-		o.report.addCount(groupProbes, fmt.Sprintf("outcomes settled by a read as applied=%t", hasChanged), 1)
-	}
-	if isLate {
-		// The attempt has ended, and must not have changed what the read has told.
-		if result = <-results; code(result.GetError().GetCode()).isRetryable() {
-			result = nil
-		}
-		if again, err := o.getObject(key); err != nil {
-			return err
-		} else if !proto.Equal(again, stored) {
-			return o.newViolation(promiseSettled, "%s was read as %v after the window of a write, and then as %v", key, stored, again)
-		}
-	}
-	if result == nil && !hasChanged {
-		return nil
-	}
-	return o.checkWrite(w, result, stored)
+	return o.checkWrite(w, result, read.GetObject())
 }

@@ -79,7 +79,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, kind := range requiredEvents {
 		assert.Positive(t, runReport.getCount(groupEvents, kind), "events of kind %q", kind)
 	}
-	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit", "put after a restore", "calls on versions", "batch", "step of an owner"} {
+	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit", "put after a restore", "calls on versions", "batch", "step of an owner", "late write"} {
 		assert.Positive(t, runReport.getCount(groupOperations, name), "operations of kind %q", name)
 	}
 	for _, name := range slices.Concat(slices.Collect(maps.Values(requiredMetrics))...) {

@@ -99,7 +99,8 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 	if changeRandom := forkRandom(random); e.isFinalized.Load() {
 		e.changes = newChangeModel()
 		workers.Go(func() { e.runChangeLoad(ctx, changeRandom) })
-		proxyRandom := forkRandom(random)
+		proxyRandom, lateRandom := forkRandom(random), forkRandom(random)
+		workers.Go(func() { e.runLateWrites(ctx, lateRandom) })
 		workers.Go(func() { e.disturbProxy(ctx, proxyRandom) })
 		for index := range unitCount {
 			owner := newBucketOwner(e, fmt.Sprint("owned-", index), forkRandom(random))
