@@ -129,6 +129,7 @@ func TestMutantsApply(t *testing.T) {
 	for _, m := range slices.Concat(mutants, syncMutants) {
 		assert.NoError(t, mutation.Check(t.Context(), m.Mutation), m.name)
 	}
+	assert.NoError(t, mutation.Check(t.Context(), denseMutations...))
 }
 
 // TestMutantsHaveFindings tests the recorder, the workload and the checker together.

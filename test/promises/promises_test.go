@@ -24,7 +24,14 @@ var (
 	binaryFlag   = flag.String("binary", "", "zephyr binary to test; the default builds one")
 	layoutFlag   = flag.String("layout", layoutMixed, "where the caches run: colocated, separate or mixed")
 	lossyFlag    = flag.Bool("lossy-disks", false, "add power losses that drop unsynced changes; needs the permission to mount a FUSE file system")
+	denseFlag    = flag.Bool("dense", false, "build a binary whose nodes always act as under a high load")
 )
+
+// denseMutations turn on the paths that the load of this test is too low for.
+var denseMutations = []mutation.Mutation{
+	{Location: "internal/base/batching:IsAligned", Original: "return ", Replacement: "return true || "},
+	{Location: "internal/cache", Original: "= config.AssumesDenseLoad", Replacement: "= true"},
+}
 
 // runWithReport runs a check in a directory that is kept if the test fails.
 func runWithReport(t *testing.T, config runConfig) *report {
@@ -47,6 +54,9 @@ func runWithReport(t *testing.T, config runConfig) *report {
 func buildBinary(t *testing.T, mutations ...mutation.Mutation) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "zephyr")
+	if *denseFlag {
+		mutations = slices.Concat(mutations, denseMutations)
+	}
 	require.NoError(t, mutation.BuildBinary(t.Context(), path, mutations...))
 	return path
 }
