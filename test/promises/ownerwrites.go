@@ -36,7 +36,7 @@ type conditions struct {
 func (o *bucketOwner) pickConditions(key string) (c conditions, expectedError string) {
 	current, isMet := o.objects[key], true
 	for range o.random.IntN(3) {
-		source := cmp.Or(pickElement(o.random, []*zephyrv1.Object{current, current, o.earlierObjects[key]}), &zephyrv1.Object{Version: 1 << 60, Revision: 1 << 60})
+		source := cmp.Or(pickElement(o.random, []*zephyrv1.Object{current, current, current, o.earlierObjects[key], nil}), &zephyrv1.Object{Version: 1 << 60, Revision: 1 << 60})
 		switch o.random.IntN(5) {
 		case 0:
 			c.ifExists = true
