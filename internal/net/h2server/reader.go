@@ -2,6 +2,7 @@ package h2server
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
 	"math"
 	"time"
@@ -26,37 +27,86 @@ func (r timedReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// dataFrame replaces http2.DataFrame, which only a framer can fill.
+type dataFrame struct {
+	http2.FrameHeader
+	data []byte
+}
+
+// frameReader parses the input of a connection. The frames that it returns are valid until the next call.
+type frameReader struct {
+	input   *bufio.Reader
+	framer  *http2.Framer
+	headers *headerDecoder
+	data    dataFrame
+}
+
+func (r *frameReader) readFrame() (http2.Frame, error) {
+	frame, err := r.framer.ReadFrame()
+	switch frame := frame.(type) {
+	case *http2.HeadersFrame:
+		return r.headers.readBlock(r.framer, frame)
+	case *http2.DataFrame:
+		r.data = dataFrame{frame.FrameHeader, frame.Data()}
+		return &r.data, nil
+	}
+	return frame, err
+}
+
+// takeBufferedFrame is readFrame without a wait, a copy or an allocation. It returns nil unless the buffer starts with
+// a whole header block or DATA frame that has nothing to validate: a stream ID, and neither padding nor a priority.
+func (r *frameReader) takeBufferedFrame() (http2.Frame, error) {
+	buffered, _ := r.input.Peek(r.input.Buffered())
+	if len(buffered) < frameHeaderBytes {
+		return nil, nil
+	}
+	header := http2.FrameHeader{
+		Length: binary.BigEndian.Uint32(buffered) >> 8, Type: http2.FrameType(buffered[3]), Flags: http2.Flags(buffered[4]),
+		StreamID: binary.BigEndian.Uint32(buffered[5:]) & math.MaxInt32,
+	}
+	flags, frameBytes := header.Flags&^http2.FlagDataEndStream, frameHeaderBytes+int(header.Length)
+	isData, isBlock := header.Type == http2.FrameData && flags == 0, header.Type == http2.FrameHeaders && flags == http2.FlagHeadersEndHeaders
+	if frameBytes > len(buffered) || header.StreamID == 0 || !isData && !isBlock {
+		return nil, nil
+	}
+	_, _ = r.input.Discard(frameBytes) // They are buffered.
+	if isBlock {
+		return r.headers.decodeBlock(header, buffered[frameHeaderBytes:frameBytes])
+	}
+	r.data.FrameHeader, r.data.data = header, buffered[frameHeaderBytes:frameBytes]
+	return &r.data, nil
+}
+
 // readFrames returns when the socket fails, or after a connection error.
 func (c *conn) readFrames() {
-	framer, headers := http2.NewFramer(nil, bufio.NewReaderSize(timedReader{c}, readBufferBytes)), newHeaderDecoder(int(c.getMaxHeaderListBytes()))
-	framer.SetMaxReadFrameSize(maxFrameBytes)
-	framer.SetReuseFrames()
-	for isFirst := true; ; isFirst = false {
-		frame, err := framer.ReadFrame()
-		if _, isSettings := frame.(*http2.SettingsFrame); err == nil && isFirst && !isSettings {
-			err = errProtocol
-		} else if first, isHeaders := frame.(*http2.HeadersFrame); isHeaders {
-			frame, err = headers.readBlock(framer, first)
-		}
-		if !c.handleInput(frame, err) {
-			return
-		}
+	reader := &frameReader{input: bufio.NewReaderSize(timedReader{c}, readBufferBytes), headers: newHeaderDecoder(int(c.getMaxHeaderListBytes()))}
+	reader.framer = http2.NewFramer(nil, reader.input)
+	reader.framer.SetMaxReadFrameSize(maxFrameBytes)
+	reader.framer.SetReuseFrames()
+	frame, err := reader.readFrame()
+	if _, isSettings := frame.(*http2.SettingsFrame); err == nil && !isSettings {
+		err = errProtocol
+	}
+	for c.handleInput(reader, frame, err) {
+		frame, err = reader.readFrame()
 	}
 }
 
-// handleInput takes a result of ReadFrame, and reports whether the connection continues.
-func (c *conn) handleInput(frame http2.Frame, err error) bool {
+// handleInput takes a result of readFrame, and the buffered frames after it. It reports whether the connection continues.
+func (c *conn) handleInput(reader *frameReader, frame http2.Frame, err error) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err == nil {
-		err = c.handleFrame(frame)
-	}
-	if err != nil && !c.handleError(err) {
-		return false
-	}
-	// Acknowledgements and resets do not wait for space, so a client that reads none must not cause more.
-	if c.output.getFreeBytes() < -outputBytes {
-		c.output.waitForSpace(new(error))
+	for ; frame != nil || err != nil; frame, err = reader.takeBufferedFrame() {
+		if err == nil {
+			err = c.handleFrame(frame)
+		}
+		if err != nil && !c.handleError(err) {
+			return false
+		}
+		// Acknowledgements and resets do not wait for space, so a client that reads none must not cause more.
+		if c.output.getFreeBytes() < -outputBytes {
+			c.output.waitForSpace(new(error))
+		}
 	}
 	return true
 }
@@ -88,7 +138,7 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 		s = c.streams.find(streamID)
 	}
 	switch frame.(type) {
-	case *http2.DataFrame, *http2.RSTStreamFrame, *http2.WindowUpdateFrame:
+	case *dataFrame, *http2.RSTStreamFrame, *http2.WindowUpdateFrame:
 		if streamID > c.lastStreamID {
 			return errProtocol
 		}
@@ -96,7 +146,7 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 	switch frame := frame.(type) {
 	case *headerBlock:
 		return c.handleHeaders(s, frame)
-	case *http2.DataFrame:
+	case *dataFrame:
 		return c.handleData(s, frame)
 	case *http2.WindowUpdateFrame:
 		return c.handleWindowUpdate(s, frame)
@@ -125,7 +175,7 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 
 // handleHeaders starts a stream, or ends the body of s. Trailers may still arrive after a reset.
 func (c *conn) handleHeaders(s *stream, frame *headerBlock) error {
-	isTrailers := frame.StreamEnded() && (len(frame.fields) == 0 || !frame.fields[0].IsPseudo())
+	isTrailers := frame.endsStream() && (len(frame.fields) == 0 || !frame.fields[0].IsPseudo())
 	switch {
 	case s != nil && s.isRequestComplete:
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
@@ -145,7 +195,7 @@ func (c *conn) handleHeaders(s *stream, frame *headerBlock) error {
 	return c.openStream(frame)
 }
 
-func (c *conn) handleData(s *stream, frame *http2.DataFrame) error {
+func (c *conn) handleData(s *stream, frame *dataFrame) error {
 	length := int(frame.Length)
 	if !c.receiveWindow.tryTake(length) {
 		return errFlowControl
@@ -157,7 +207,7 @@ func (c *conn) handleData(s *stream, frame *http2.DataFrame) error {
 	if !s.receiveWindow.tryTake(length) {
 		return errFlowControl
 	}
-	return s.receiveData(frame.Data(), length, frame.StreamEnded())
+	return s.receiveData(frame.data, length, frame.Flags.Has(http2.FlagDataEndStream))
 }
 
 func (c *conn) handleWindowUpdate(s *stream, frame *http2.WindowUpdateFrame) error {

@@ -59,13 +59,13 @@ func (h *requestHead) parse(block *headerBlock) error {
 			h.expectsContinue = field.Value == "100-continue"
 		case "content-length":
 			length, err := strconv.ParseUint(field.Value, 10, 63)
-			if err != nil || h.ContentLength >= 0 || length > 0 && block.StreamEnded() {
+			if err != nil || h.ContentLength >= 0 || length > 0 && block.endsStream() {
 				return fmt.Errorf("content-length %q is invalid or repeated", field.Value)
 			}
 			h.ContentLength = int64(length)
 		}
 	}
-	if block.StreamEnded() {
+	if block.endsStream() {
 		h.ContentLength = 0
 	}
 	return nil

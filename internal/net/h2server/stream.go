@@ -76,7 +76,7 @@ func (c *conn) openStream(block *headerBlock) error {
 		return http2.StreamError{StreamID: block.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
 	s.conn, s.id, s.startedAt, s.sendWindow = c, block.StreamID, c.readAt, c.initialSendWindow
-	s.missingBytes, s.receiveWindow.freeBytes, s.isRequestComplete = head.ContentLength, receiveWindowBytes, block.StreamEnded()
+	s.missingBytes, s.receiveWindow.freeBytes, s.isRequestComplete = head.ContentLength, receiveWindowBytes, block.endsStream()
 	s.bodyChanged.L, s.response.stream, s.response.isHead, head.Body = &c.mutex, s, head.method == http.MethodHead, requestBody{s}
 	if s.isRequestComplete {
 		s.bodyError = io.EOF

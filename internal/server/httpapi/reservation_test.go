@@ -36,7 +36,7 @@ func runWithEachHandler(t *testing.T, test func(t *testing.T, startLimitedServer
 	}
 }
 
-func startServerWithBackends(t *testing.T, config budget.Config, connectBackend, directBackend Backend) (string, *budget.Budget) {
+func startServerWithBackends(t testing.TB, config budget.Config, connectBackend, directBackend Backend) (string, *budget.Budget) {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
