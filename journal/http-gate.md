@@ -62,6 +62,29 @@ The paced reads, the shared writes of refusals and the own header decoder were i
 
 **Wrong guess:** that thousands of running calls made each one slower, by cache misses. A tenth of the memory for them changed nothing.
 
+## A cheaper refusal
+
+`BenchmarkRefusal` sends gets that are all refused. Its host's speed varied by a factor of two, so the table has each part's CPU as a share of what the benchmark's own encoder took in the same profile.
+
+| Part of a refusal | Before | After |
+| --- | --- | --- |
+| Header blocks: an own decoder of whole blocks, without the maps that only an encoder needs | 0.38 | 0.17 |
+| Frames: plain ones are parsed in the read buffer, under one lock, without an allocation | 0.32 | 0.07 |
+| The stream's record, the gate and the response, unchanged | 0.39 | 0.40 |
+| All | 1.08, or 0.90 µs | 0.64 |
+
+Two clusters side by side on a busy host were then served 59 and 75% of their capacity in a flood of 25 s: 22,800 and 26,600 gets per second. The price is 130 more lines of protocol code. A fuzz test compares the decoder with the library's.
+
+**Not built:** refusing a call from the bytes of a HEADERS and a DATA frame that are adjacent in the buffer, without a stream's record. `grpc-frames` sends them so, but libraries interleave the frames of concurrent calls, so it would mostly serve the benchmark.
+
+**Wrong guess, again:** that the thousands of running calls make an answer dearer in a flood. Three clusters side by side, without a limit and with memory for 1,024 and 256 calls, were served 50, 49 and 51%. The last halved the quiet tenant's p50 to 95 ms, but would limit a cell with distant stores.
+
+In those short runs, 13 to 19% of the CPU went to the first touch of heap pages, for the first 30 s of a process. That lowers a short flood more than a long one.
+
+## The gate in front of a cluster
+
+The gate's test used a model of a backend, in which 90% of the refusals happen on arrival. `TestFloodThroughTheGateIsServedAtTheCapacityOfACluster` puts it in front of a simulated cluster with slow links. The goodput is 97 to 107% in each second, without a quiet failure. But with ample memory the flow's credit oscillates with a period of 1 s, because it quadruples per round trip while the cache reports no wait. About half of the refusals then come late, from the gate's queue or the cache. That costs nothing where a link is the limit, so the rule is unchanged.
+
 ## What stands in the way
 
 Gets miss 90% because of r. Of a refusal's 1.2 µs, HPACK takes about 0.3, the framer and TLS 0.25, and the stream's record 0.25. A decoder that skips the fields of a refused call might halve that, which gives about 85%.
