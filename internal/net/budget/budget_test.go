@@ -70,6 +70,26 @@ func TestLargeHoldersAreRefusedFirst(t *testing.T) {
 	})
 }
 
+func TestBacklogOfPagesLeavesMemoryForGets(t *testing.T) {
+	const capacityBytes, getBytes, getCount = 128 << 20, 1 << 10, 12_000
+	for _, connectionCount := range []int{4, 100} {
+		b, leases := New(Config{CapacityBytes: capacityBytes}), []*Lease(nil)
+		for range connectionCount {
+			leases = append(leases, b.NewPeerLease())
+		}
+		for index := range capacityBytes / pageBytes {
+			leases[index%connectionCount].TryReserve(2 * pageBytes)
+		}
+		require.Greater(t, b.GetUsage().UsedBytes, capacityBytes/2)
+		for index := range getCount {
+			require.True(t, leases[index%connectionCount].TryReserve(getBytes), "get %d of %d connections", index, connectionCount)
+		}
+		for _, lease := range leases {
+			lease.Release(int(lease.requestBytes.Load()))
+		}
+	}
+}
+
 func TestEveryByteIsReturned(t *testing.T) {
 	runWithBudget(t, Config{MaxConnectionCount: 1}, func(f *fixture) {
 		lease := f.open("only", 1000)

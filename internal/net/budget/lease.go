@@ -13,6 +13,9 @@ const (
 	// times its own size. As the budget fills, the largest holders and the largest requests are
 	// therefore refused first, and one connection gets at most a third.
 	heldFactor, requestFactor = 2, 4
+	// A request needs up to headroomFactor times its size instead, but only 1/headroomDivisor of the capacity beyond
+	// smallBudgetBytes. Pages wait for their memory, so a backlog of them would take all of it, and gets would be refused.
+	headroomFactor, headroomDivisor, smallBudgetBytes = 128, 5, 16 << 20
 )
 
 // Lease is one connection's part of a budget. A nil *Lease has no limit.
@@ -39,7 +42,8 @@ func (l *Lease) TryReserve(byteCount int) bool {
 		return true
 	}
 	isAlreadyReserved := int(l.requestBytes.Load())+byteCount < requestUnitBytes
-	if !isAlreadyReserved && heldFactor*l.getHeldBytes()+requestFactor*byteCount > l.budget.getFreeBytes() {
+	headroomBytes := max(requestFactor*byteCount, min(headroomFactor*byteCount, (l.budget.config.CapacityBytes-smallBudgetBytes)/headroomDivisor))
+	if !isAlreadyReserved && heldFactor*l.getHeldBytes()+headroomBytes > l.budget.getFreeBytes() {
 		l.budget.refusalCount.Add(1)
 		return false
 	}
