@@ -24,9 +24,26 @@
 
 An earlier variant ran once at the full size, without a failure. After 100 s, clients have about five sixths of their further connections. Until then hit rates are lower, and the loss of a zone needs handshakes. Neither was measured.
 
-[On 500 real machines](fleet-runs.md) with 39 cells, errors fell only from 2.9% to 0.63%. There each sender has no idle CPU, and a cell has no connection at all when its first call comes. A simulation of two such senders, up to four times slower and with dials of up to 2 s, had no error. Sending those calls through a connected cell is the next thing to try.
+[On 500 real machines](fleet-runs.md) with 39 cells, errors fell only from 2.9% to 0.63%. [Small machines](#small-machines) has their cause.
 
 The first handshakes still take 9 s, since they get a quarter of the CPU once calls arrive. A caller of `Dial` waits for that.
+
+## Small machines
+
+**Wrong guess:** that the senders' lack of CPU and their slow dials cause those errors. One simulated front end with 117 idle caches had none, up to 2.4 times slower and with dials of up to 5 s. Nor had 24 front ends with 18 caches, with or without hosts that take up to 60%. The errors appear once the caches have little idle time too, as the real ones had with 13%:
+
+| Costs of a cache, as a multiple of the calibrated ones | Dials | Failures in 6 s, of 90,000 calls | Get p99 of the worst 2 s |
+| --- | --- | --- | --- |
+| 1 | Up to 2 s | 0 | 1.5 s |
+| 1.5 | Up to 2 s | 187 | 2.1 s |
+| 2 | Prompt | 454 | 2.3 s |
+| 2 | Up to 2 s | 1,479 | 2.4 s |
+
+Like the real ones, they are refusals from the third second on. The calls that arrive during the handshakes form a backlog, which a nearly saturated cell needs seconds to serve, and a call waits for at most a third of its timeout. At most refusals the client had connections to all three caches, and none was much better, so sending calls elsewhere would not help. The factor was chosen to produce errors, so the model shows a possible cause and no rate.
+
+A longer wait in the 1.7 or 5 s after a connection's first success cut the failures of the test's shape from about 1,300 to 750 or 280, in three seeds, and raised the p99 from 2.5 s to 3 or 3.5. It was not kept.
+
+A second trigger appeared on the way. A Go client counts as ready at its proxy's first reply. If the proxies have no routing map yet, their endpoints forward all calls, and one cell that served as every proxy's endpoint refused 6,000 of 90,000. Waiting for the proxy's `/readyz` avoids that.
 
 ## What the slow start had hidden
 
@@ -42,6 +59,6 @@ The first handshakes still take 9 s, since they get a quarter of the CPU once ca
 | That, packets spaced by the lateness of replies, and a credit of 48 after a slow handshake | 6 | 5 to 138 |
 | No spacing. The cache subtracts the wait of its checks from that at its stores. **Kept,** with the credit of 48. | 7 | None |
 
-The cause was in the cache. Its calls to the stores waited behind its clients' packets, so it lowered its own credit and shed. The spacing was in the commit "Serve a client after one handshake", and also made clients bypass a busy proxy. The eighth seed has no failure, but more than 6% of backlog.
+The cause was in the cache. Its calls to the stores waited behind its clients' packets, so it lowered its own credit and shed. The spacing was in the commit "Serve a client after one handshake", and also made clients bypass a busy proxy. The eighth seed had no failure, but more than 6% of backlog. A later build passes all eight, with up to 5.3%, though no change aimed at it.
 
 Two other tests are close to their limits, and their results scatter with any change. A slow cache's first period moves 0.12 to 0.15 of the keys against a limit of 0.16, and a threshold of 50 ms for a crowded cache raised that to 0.17. Behind proxies, the caches get 1.04 to 1.09 attempts per call against 1.10.

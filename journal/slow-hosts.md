@@ -43,6 +43,18 @@ The model of six cells, in which hosts take 55% of four caches' machines, two of
 
 **Wrong guess:** that the rising latency of the last cache would limit what it gets. Its mean lags, so noise among equal caches sent all calls to one. The kept rule matters most where the slow cache cannot carry half of its cell: with 70% steal, 70% of the load and a lost zone, the failures of 3 s fell from between 308 and 1,839 to none, and the p99 from about 950 to 210 ms.
 
+## Memory for gets
+One cell of real processes with colocated caches had two CPUs per machine, 4 million keys and four proxies. A real-time process took a share of each CPU, in slices with a mean of 8 or 25 ms. Each figure is from one run.
+
+| Hosts take | Slices | Arrivals/s | Errors before | After | Get p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 55, 15 and 10% | 8 ms | 80,000 | 0 | | 60 |
+| 55, 45 and 10% | 8 ms | 80,000 | 0 | | 63 |
+| 55, 45 and 10% | 25 ms | 100,000 | 432 | 0 | 147; 141 |
+| 60 and 25%, and the third machine is paused for 10 s | 25 ms | 60,000 | 3,652 | 0 | 190; 190 |
+
+All those errors were refusals for memory. A page reserves 512 KiB, and waits for it without an error. So when slow commits held 200 pages at their barriers, they took the cache's whole budget for clients, and the gets of every account were refused. A large reservation now leaves up to a fifth of the budget.
+
 ## Proxies
 A proxy's two loops were saturated at 60,000 calls per second once its host took 60%, and its goodput then fell to a quarter. Calls waited in its sockets for their whole timeout, which the proxy cannot see, so it served calls whose callers had given up. A client now refuses new calls while the replies show such a backlog, and a proxy has a loop for every two CPUs. On loopback, with 60,000 arrivals per second and a proxy that was stopped for 17 of every 20 ms, both together raised the goodput from 21,000 to 43,000 in single runs.
 
