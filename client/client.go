@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/certs"
@@ -44,8 +45,8 @@ type Config struct {
 	Role string
 	// MaxBatchDelay is the longest that a request waits for concurrent ones to share a network
 	// write with. The default is 1.5 ms. Calls wait over 0.25 ms only for a loaded cache, and a sequential caller never
-	// waits. Separately, a cache whose machine has too many packets asks each client to space its own, by up to 1.5 s.
-	// A negative value disables both waits.
+	// waits. A busy client also looks for new calls and replies only at short intervals. Separately, a cache whose machine
+	// has too many packets asks each client to space its own, by up to 1.5 s. A negative value disables all these waits.
 	MaxBatchDelay time.Duration
 	// MaxOutstanding is the number of unfinished calls at which new ones of the accounts with the most
 	// fail with ErrResourceExhausted. Other accounts can exceed it by a quarter. The default is 65,536.
@@ -143,6 +144,11 @@ func (c *Client) startMembers(config Config, coreConfig clientcore.Config) error
 	c.members[0].loop.Run(func() { c.group = clientcore.NewGroup(loops, coreConfig) })
 	for index, core := range c.group.Members {
 		c.members[index].core = core
+		// Each call would otherwise wake the loop twice. journal/go-client.md has the measurements.
+		loop, polling := c.members[index].loop, transport.TimedPolling{
+			Interval: batching.MinClientDelay, MaxInputGap: 2 * batching.MinClientDelay, IsUseful: core.HasIndependentArrivals,
+		}
+		loop.Run(func() { loop.SetPolling(polling) })
 	}
 	return nil
 }

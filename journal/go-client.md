@@ -108,3 +108,23 @@ On one CPU at 20,000, the loop takes 7.2, pages 3.4, and the callers' side of ge
 
 With idle CPUs, **the target of 12 µs is missed by far.** The servers then answer within about 1 ms, so the loop does not tick. Waking it and its waits take 4.4 µs instead of 0.3, the scheduler 6.8 instead of 2.2,
 and the memory of each call moves between CPUs twice. Ticks at a shorter latency could save about 4 µs by that profile, but a Go timer lasts 1 ms in an idle process, which would double the latency. Nothing was changed.
+
+## Polling below the latency of a tick
+
+On 8 idle CPUs of an EPYC of family 26, at 20,000 calls per second and client, a call took 2.9 µs to wake the loop, 2.8 to wake the threads of callers, and 1.5 in `ppoll`.
+So a client with frequent calls now uses the [timed polling](wake-ups.md) of the stores, which sleeps precisely. It does so only while the peaks of its outstanding calls differ from
+window to window, because a fixed number of callers would lose throughput. That test also leaves out some windows of independent calls.
+
+| µs per call, four clients, at | 10,000/s | 20,000/s | 50,000/s |
+| --- | --- | --- | --- |
+| No polling, three alternating runs | 51, 45 | 26, 29, 27 | 15.9, 16.9, 17.0 |
+| Every 0.25 ms, always | | 16.6 | 12.6 |
+| Every 0.5 ms, always | | 21.8 | 12.6 |
+| **Every 0.25 ms, for independent calls** | 41, 38 | 21.7, 18.9 | 15.3, 13.4 |
+| One client on one CPU, without and with it | | 19.7 and 19.1 | 10.3 and 10.0 |
+
+In closed loops of 1 s on one client, 8 callers had 10,700 gets per second either way, and 128 had 105,000 to 157,000 without it and 141,000 to 186,000 with it.
+512 callers had 187,000 to 420,000 and 202,000 to 305,000 in four pairs, of which polling lost three. The machine's other CPUs were busy, so a loss there is neither shown nor ruled out.
+The added latency was not measured. By construction it is up to 0.3 ms in each direction.
+
+**What stands in the way** of 12 µs with idle CPUs: each poll still wakes a thread for the callers, and a call's memory moves between CPUs twice. On one CPU, which has neither, the busiest client meets the target.

@@ -18,6 +18,8 @@ const (
 	smoothing = 16
 	// concurrencyWindow is how long a peak of outstanding operations is remembered, at least.
 	concurrencyWindow = 50 * time.Millisecond
+	// frequentArrivalCount per window is two per batching.MinClientDelay.
+	frequentArrivalCount = int(2 * concurrencyWindow / batching.MinClientDelay)
 )
 
 // batcher holds first attempts briefly, so that several share one write and one read at the cache.
@@ -37,6 +39,10 @@ type batcher struct {
 	// peak and previousPeak are the most outstanding operations in this window and the one before.
 	peak, previousPeak int
 	windowEnd          time.Duration
+	// arrivalCount is that of this window.
+	arrivalCount int
+	// hasIndependentArrivals describes the two windows before this one.
+	hasIndependentArrivals bool
 }
 
 // batch is the batcher's state for one cache.
@@ -88,14 +94,21 @@ func (b *batcher) recordArrival(cache *cacheConn) time.Duration {
 
 func (b *batcher) recordConcurrency(outstandingCount int) (isAtPeak bool) {
 	if now := b.loop.Now(); now >= b.windowEnd {
-		b.previousPeak = b.peak
 		if now >= b.windowEnd+concurrencyWindow {
-			b.previousPeak = 0
+			b.peak = 0
 		}
-		b.peak, b.windowEnd = 0, now+concurrencyWindow
+		b.hasIndependentArrivals = b.arrivalCount >= frequentArrivalCount && b.peak != b.previousPeak && min(b.peak, b.previousPeak) > 0
+		b.previousPeak, b.peak, b.arrivalCount, b.windowEnd = b.peak, 0, 0, now+concurrencyWindow
 	}
+	b.arrivalCount++
 	b.peak = max(b.peak, outstandingCount)
 	return outstandingCount == b.peak && (b.peak == b.previousPeak || b.previousPeak == 0)
+}
+
+// HasIndependentArrivals reports whether calls are frequent, and do not wait for earlier ones. A delay of the loop then
+// lets several share a wake-up, and costs no throughput.
+func (c *Client) HasIndependentArrivals() bool {
+	return c.batcher.hasIndependentArrivals && c.batcher.maxDelay >= batching.MinClientDelay
 }
 
 func (b *batcher) hold(cache *cacheConn, o *Operation, delay time.Duration) {

@@ -64,6 +64,28 @@ func TestIndependentArrivalsRarelyCountAsWaitingCallers(t *testing.T) {
 	require.Less(t, flushCount, arrivalCount/50)
 }
 
+func TestOnlyFrequentArrivalsWithChangingPeaksAreIndependent(t *testing.T) {
+	for name, test := range map[string]struct {
+		gap, maxDelay         time.Duration
+		isPeakFixed, expected bool
+	}{
+		"frequent":      {gap: 50 * time.Microsecond, maxDelay: DefaultMaxBatchDelay, expected: true},
+		"rare":          {gap: time.Millisecond, maxDelay: DefaultMaxBatchDelay},
+		"fixed callers": {gap: 50 * time.Microsecond, maxDelay: DefaultMaxBatchDelay, isPeakFixed: true},
+		"short delay":   {gap: 50 * time.Microsecond, maxDelay: batching.MinClientDelay / 2},
+	} {
+		world := simloop.NewWorld(1)
+		c := &Client{batcher: batcher{loop: world.StartProcess("client"), maxDelay: test.maxDelay}}
+		for outstandingCount := 1; world.Now() < 4*concurrencyWindow; world.RunFor(test.gap) {
+			if !test.isPeakFixed {
+				outstandingCount++
+			}
+			c.batcher.recordConcurrency(outstandingCount)
+		}
+		require.Equal(t, test.expected, c.HasIndependentArrivals(), name)
+	}
+}
+
 func TestIdleConnectionHasNoDelay(t *testing.T) {
 	_, maxDelay := measureBatching(t, Config{}, 20*time.Millisecond)
 	require.Less(t, maxDelay, schedulingTolerance)
