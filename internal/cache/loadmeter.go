@@ -43,8 +43,8 @@ type loadWindowState struct {
 	windowStart time.Duration
 	// These count since windowStart. A point fetch is cheap if the store in this process has the key in memory.
 	// One for a range that this store lacks does not count, because a hint sends the next to another cache.
-	requestCount, fetchCount, cheapFetchCount, hintCount int
-	cheapShare                                           float64
+	requestCount, writeCount, fetchCount, cheapFetchCount, hintCount int
+	cheapShare                                                       float64
 
 	// sampledGetCount counts the gets of sampledSender since windowStart, and getCount all.
 	sampledSender             replier
@@ -52,6 +52,9 @@ type loadWindowState struct {
 	senderRate                float64
 
 	isCrowded, isDense bool
+	// isFlooded is set if the loop is crowded, and mostly by writes. They form their batches in the stores' rounds, and are
+	// answered together, so the loop's other delays would only slow the remaining tenants.
+	isFlooded bool
 	// affinityRate is wire.Message.affinity_request_rate.
 	affinityRate uint32
 }
@@ -87,7 +90,7 @@ func (m *loadMeter) recordGet(loop event.Loop, sender replier) {
 }
 
 func (m *loadMeter) getIntakeInterval() time.Duration {
-	if m.isDense {
+	if m.isDense || m.isFlooded {
 		return cmp.Or(m.packets.GetIntakeInterval(), batching.DenseIntakeInterval)
 	}
 	return m.packets.GetIntakeInterval()
@@ -100,6 +103,8 @@ func (m *loadMeter) getReplyDelay(loop event.Loop, r *request) time.Duration {
 		return batching.GetDenseReplyDelay(r.arrivedAt, loop.Now())
 	case isGet:
 		return 0
+	case m.isFlooded:
+		return batching.FloodReplyDelay
 	case m.isCrowded:
 		return 2 * loop.GetPacingInterval()
 	default:
@@ -120,11 +125,13 @@ func (m *loadMeter) finishWindow(now, pacingInterval time.Duration) {
 		m.cheapShare += (float64(m.cheapFetchCount)/float64(m.fetchCount) - m.cheapShare) / shareSmoothing
 	}
 	m.senderRate += (float64(m.sampledGetCount)/(now-m.windowStart).Seconds() - m.senderRate) / shareSmoothing
+	hasMostlyWrites := 2*m.writeCount > m.requestCount
 	isDense := m.senderRate >= denseSenderRate || m.isDense && m.senderRate >= sparseSenderRate
 	// Only the requests of different clients make a loop pace its intake.
 	m.loadWindowState = loadWindowState{windowStart: now, cheapShare: m.cheapShare, senderRate: m.senderRate}
 	m.isCrowded = rate >= minRate && pacingInterval >= batching.CacheIntake.MaxInterval/2 || m.assumesDenseLoad
 	m.isDense = m.isCrowded && isDense || m.assumesDenseLoad
+	m.isFlooded = m.isCrowded && hasMostlyWrites
 	m.packets.HasBusySenders = m.isDense
 	if m.isCrowded && m.cheapShare >= minShare {
 		m.affinityRate = uint32(rate)

@@ -74,3 +74,22 @@ func TestLoopHoldsRepliesToGetsOnlyIfOthersAreLikelyToJoinThem(t *testing.T) {
 	meter.isDense, meter.affinityRate = true, 80_000
 	require.Zero(t, meter.getReplyDelay(loop, &request{method: method.Get.Method, arrivedAt: loop.now}), "the clients wait instead")
 }
+
+func TestLoopShortensItsDelaysDuringAFloodOfWrites(t *testing.T) {
+	var meter loadMeter
+	loop := &pacedLoop{}
+	for _, step := range []struct {
+		rate, writePercent int
+		isFlooded          bool
+	}{{20_000, 90, false}, {50_000, 90, true}, {50_000, 16, false}} {
+		for index := range step.rate {
+			loop.now += time.Second / time.Duration(step.rate)
+			meter.recordRequest(loop.now, loop.GetPacingInterval())
+			if index%100 < step.writePercent {
+				meter.writeCount++
+			}
+		}
+		require.Equal(t, step.isFlooded, meter.getIntakeInterval() == batching.DenseIntakeInterval, "%+v", step)
+		require.Equal(t, step.isFlooded, meter.getReplyDelay(loop, &request{method: method.Put.Method}) == batching.FloodReplyDelay, "%+v", step)
+	}
+}

@@ -85,6 +85,7 @@ func (w *writer) addToBatch(pending *write, ticket admission.Ticket) {
 	if batch == nil || batch.sizeBytes >= maxWriteBatchBytes || batch.previousCount == admission.MaxCopyingWrites {
 		batch = w.openBatch(pending.target, pending.store, owner)
 	}
+	w.load.writeCount++
 	batch.waiters = append(batch.waiters, writeHandle{pending, pending.attempt, ticket})
 	batch.sizeBytes += writeOverheadBytes + writeop.CountBytes(&pending.encoded)
 	if writeop.Decode(&pending.encoded).GetCost().CopiesPrevious {
@@ -113,7 +114,7 @@ func (w *writer) openBatch(target *rangeState, store *storeClient, owner batchOw
 	batch.owner, batch.previous, target.openWrite = owner, target.openWrite, batch
 	w.open = append(w.open, batch)
 	if w.load.isCrowded {
-		w.flusher.ScheduleAfter(batching.GetWriteDelay(w.loop.WallTime()))
+		w.flusher.ScheduleAfter(batching.GetWriteDelay(w.loop.WallTime(), w.load.isFlooded))
 	} else {
 		w.flusher.Schedule()
 	}

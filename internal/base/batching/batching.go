@@ -36,6 +36,8 @@ const (
 	// FollowerApplyDelay lets a follower that nobody waits for apply several entries at once, which
 	// share a job, a sort and the record of the applied position.
 	FollowerApplyDelay = 20 * time.Millisecond
+	// FloodReplyDelay lets the replies to one round's writes, which come from several leaders, share a packet.
+	FloodReplyDelay = 500 * time.Microsecond
 	// LatencyPerClientTick divides the mean latency of a client's calls to give the interval of its loop.
 	LatencyPerClientTick = 8
 	// MinClientDelay is how long a call on a busy connection waits for others.
