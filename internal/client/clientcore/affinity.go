@@ -53,13 +53,12 @@ func (r *router) applyAffinity(o *Operation) {
 	if elapsed := now - a.decidedAt; elapsed >= affinityInterval {
 		a.requestRate += (float64(a.requestCount)/elapsed.Seconds() - a.requestRate) * min(1, elapsed.Seconds()/maxOfferAge.Seconds())
 		a.decidedAt, a.requestCount = now, 0
+		a.markCaches(false)
 		a.order = r.chooseAffinity(a, listed)
+		a.markCaches(true)
 	}
-	for _, cache := range a.order {
-		if !slices.Contains(o.remoteCaches, cache) {
-			o.firstAddress = cache.peer.Address()
-			break
-		}
+	if cache := a.findCache(o); cache != nil {
+		o.firstAddress = cache.peer.Address()
 	}
 	if len(a.order) == 0 || a.requestCount >= len(listed) {
 		return
@@ -68,6 +67,26 @@ func (r *router) applyAffinity(o *Operation) {
 	if address := listed[a.requestCount]; now-r.getCache(address).offer.receivedAt >= affinityInterval {
 		o.firstAddress = address
 	}
+}
+
+func (a *affinity) markCaches(hasAffinity bool) {
+	for _, cache := range a.order {
+		cache.batch.hasAffinity = hasAffinity
+	}
+}
+
+// findCache returns the first cache with a replica for o, or nil. It prefers one with a held batch, whose packet o can share.
+func (a *affinity) findCache(o *Operation) (first *cacheConn) {
+	for _, cache := range a.order {
+		switch {
+		case slices.Contains(o.remoteCaches, cache):
+		case len(cache.batch.operations) > 0:
+			return cache
+		case first == nil:
+			first = cache
+		}
+	}
+	return first
 }
 
 // chooseAffinity returns the next value of a.order.

@@ -13,6 +13,7 @@ const (
 	maxBatchSize = 16
 	// A connection is busy while the mean gap between its requests is below busyGapFactor times
 	// the delay, and below maxBusyGap, so that a held request has a fair chance of being joined by another.
+	// Within an affinity maxBusyGap does not apply, because a held batch attracts the requests of the other connections.
 	busyGapFactor, maxBusyGap = 3, 1500 * time.Microsecond
 	// smoothing is the number of gaps that a mean averages over.
 	smoothing = 16
@@ -52,6 +53,8 @@ type batch struct {
 	lastSubmitAt time.Duration
 	// meanGap is in units of the busy gap at each arrival, so a rising delay does not make a connection busy by itself.
 	meanGap float64
+	// hasAffinity is set while the cache is in affinity.order.
+	hasAffinity bool
 }
 
 // submit sends o to cache, now or within maxDelay. outstandingCount includes o.
@@ -79,7 +82,10 @@ func (b *batcher) recordArrival(cache *cacheConn) time.Duration {
 	if cache.offer.requestRate != 0 {
 		delay = min(batching.AffinityClientDelay, b.maxDelay)
 	}
-	now, busyGap := b.loop.Now(), min(busyGapFactor*delay, maxBusyGap)
+	now, busyGap := b.loop.Now(), busyGapFactor*delay
+	if !state.hasAffinity {
+		busyGap = min(busyGap, maxBusyGap)
+	}
 	if state.lastSubmitAt == 0 {
 		state.meanGap = 2
 	}

@@ -48,3 +48,22 @@ func TestClientAvoidsCachesWithoutAReplicaUnlessAllLackOne(t *testing.T) {
 		require.Empty(t, f.failures, name)
 	}
 }
+
+func TestRequestsSharePacketsIfNoCacheHasAllReplicas(t *testing.T) {
+	const requestCount, gap = 4000, 550 * time.Microsecond
+	f, buckets := newFixture(t, Config{}), []string{"clips", "docs", "files"}
+	f.offerAffinity(map[string]uint32{"a": 40_000, "b": 40_000, "c": 40_000})
+	for index, cache := range []string{"a", "b", "c"} {
+		span := &wire.Span{StartKey: []byte(buckets[index]), EndKey: keys.GetPrefixEnd([]byte(buckets[index]))}
+		f.client.router.getCache(cache).peer.OnMessage(&wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: &wire.RoutingUpdate{RemoteSpan: span}}})
+	}
+	startGet := func(index int) { f.startGet(buckets[f.world.Rand().IntN(len(buckets))], index) }
+	f.runLoad(3*requestCount, gap, startGet)
+	f.takeCounts()
+	f.runLoad(requestCount, gap, startGet)
+	packets := map[receivedRequest]bool{}
+	for _, request := range f.received {
+		packets[receivedRequest{cache: request.cache, arrivedAt: request.arrivedAt}] = true
+	}
+	require.Less(t, float64(len(packets))/requestCount, 0.41, "packets per request")
+}
