@@ -6,6 +6,8 @@ const (
 	// A disk is slow if its syncs take slowSyncLatency, and slowSyncFactor times as long as those of most stores.
 	slowSyncLatency = 20 * time.Millisecond
 	slowSyncFactor  = 4
+	// A sync also waits for a worker's CPU and for the loop. So lagsPerSync times the loop's mean lag does not count.
+	lagsPerSync = 8
 	// A single such sync of urgentSyncTicks excludes a store that leads a range, because all its writes are waiting. Busy disks have
 	// lone syncs of 200 to 300 ms, which end before a hand-off would. A silent store is replaced one tick later.
 	urgentSyncTicks = 7

@@ -128,7 +128,7 @@ func (m *Monitor) addCauses(faults ...wire.StoreFault) {
 
 // HasSlowDisk reports whether the latest sync is an outlier. The store must then keep syncing, even without writes, to notice a recovery.
 func (m *Monitor) HasSlowDisk() bool {
-	latency := m.Disk.getLatency()
+	latency := m.Disk.getLatency() - lagsPerSync*max(m.pauses.meanLag, 0)
 	return latency >= slowSyncLatency && m.holdsForMajority(func(link *Link) bool {
 		other := link.heartbeat.SyncLatencyNanoseconds
 		return other != nil && latency >= slowSyncFactor*time.Duration(*other)

@@ -13,6 +13,8 @@ const (
 	// intervals. Its round trips then show its pauses, and not the network.
 	maxIntervalDuration = (HeartbeatTicks + 1) * TickInterval
 	lateIntervalCount   = 10
+	// lagSmoothing is the inverse weight of a tick in meanLag.
+	lagSmoothing = 8
 )
 
 // pauseMeter notices that this process does not run.
@@ -20,6 +22,8 @@ type pauseMeter struct {
 	// lateTickCount counts the consecutive ticks up to tickedAt that exceeded maxTickGap.
 	lateTickCount int
 	tickedAt      time.Duration
+	// meanLag is how long a tick waits for the loop. It can be negative, because an idle store runs ticks together.
+	meanLag time.Duration
 	// pauseBalance is the recent time in pauses minus the running time, and at least 0.
 	pauseBalance      time.Duration
 	intervalStartedAt time.Duration
@@ -30,6 +34,7 @@ func (m *pauseMeter) recordTick(now time.Duration) {
 	if m.lateTickCount++; now-m.tickedAt <= maxTickGap {
 		m.lateTickCount = 0
 	}
+	m.meanLag += (min(now-m.tickedAt, maxIntervalDuration) - TickInterval - m.meanLag) / lagSmoothing
 	// Of the time between two ticks, one tick interval is running time.
 	m.pauseBalance += min(now-m.tickedAt, pauseBalanceLimit) - 2*TickInterval
 	m.pauseBalance, m.tickedAt = max(0, min(m.pauseBalance, maxPauseBalance)), now
