@@ -109,6 +109,11 @@ func TestColocatedStoresDivideTheCPUs(t *testing.T) {
 		"witness-1": {2, 3}, "witness-2": {6, 7}, "witness-3": {22, 23},
 	}, assignCPUs(cpus, &nodes, 2))
 	require.Nil(t, assignCPUs(cpus[:5], &nodes, 1))
+
+	options.Stores = 6
+	require.NoError(t, nodes.grow(&options, &ports))
+	assigned := assignCPUs(cpus, &nodes, 1)
+	require.Equal(t, [][]int{{0, 1}, {2, 3}, {1, 3}}, [][]int{assigned["store-1"], assigned["store-2"], assigned["witness-1"]})
 }
 
 func TestLauncherPinsBeforeExec(t *testing.T) {

@@ -108,21 +108,27 @@ func assignCPUs(cpus []int, layout *layout, cpusPerCache int) map[string][]int {
 	return assigned
 }
 
-// assignColocatedCPUs divides cpus among the stores. Each witness shares those of a store that its cache leaves.
+// assignColocatedCPUs divides cpus among the stores. Each witness shares those that the caches leave on as many stores
+// as there are per witness.
 func assignColocatedCPUs(cpus []int, layout *layout) map[string][]int {
 	storeCount := layout.countNodes(RoleStore)
 	if len(cpus) < storeCount*minCPUsPerStore || layout.countCaches(0, false) > 0 {
 		return nil
 	}
 	assigned, counts := map[string][]int{}, map[string]int{}
+	getShare := func(index int) []int { return cpus[index*len(cpus)/storeCount : (index+1)*len(cpus)/storeCount] }
+	storesPerWitness := max(1, storeCount/layout.countNodes(RoleWitness))
 	for _, node := range layout.Nodes {
 		index := counts[node.Role] % storeCount
 		counts[node.Role]++
-		switch share := cpus[index*len(cpus)/storeCount : (index+1)*len(cpus)/storeCount]; node.Role {
+		switch node.Role {
 		case RoleStore:
-			assigned[node.Name] = share
+			assigned[node.Name] = getShare(index)
 		case RoleWitness:
-			assigned[node.Name] = share[len(share)/2:]
+			for offset := range storesPerWitness {
+				share := getShare(index*storesPerWitness + offset)
+				assigned[node.Name] = append(assigned[node.Name], share[len(share)/2:]...)
+			}
 		}
 	}
 	return assigned
