@@ -237,3 +237,7 @@ Four cells of three machines took 480,000 arrivals per second from 160 clients b
 **It does not.** The default no longer has errors, but with few senders the packet budget seldom paces, and a loop on a quiet host still polls. Two loops also send a quarter to a half more packets than one. A better signal would be the round trip to the witnesses, since polling saves 0.1 ms of 2. It was not built.
 
 **A wrong guess** on the way: that a paced loop should never reserve its CPU. The reservation also enables the offload of pages, and without it the goodput of one machine beyond its capacity fell from 77,300 to 59,800 per core.
+
+## Run 15: the full size with colocated caches
+
+**Question.** Do 50 cells of three machines in the default layout serve 6 million operations per second on the same 600 cores, with under 0.01% errors and a get p99 of at most 150 ms? They halve the load of a store and need no fetch between machines, which [removes the refusals of slow stores on loopback](slow-hosts.md#memory-for-gets). But each proxy has 150 caches, which only the model has tried with [a front end's own packet budget](packet-budget.md#the-budget-of-a-front-end). Do the generators' weights end their errors? Do errors end within 2 s of each fault at 60% of the rate, and do ranges stay where they are? What rate do direct clients get without errors, and how fast do 50 real cells scatter ranges? No smaller cluster has both 100 senders per cache and 150 caches per sender.

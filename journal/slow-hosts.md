@@ -43,6 +43,17 @@ The model of six cells, in which hosts take 55% of four caches' machines, two of
 
 **Wrong guess:** that the rising latency of the last cache would limit what it gets. Its mean lags, so noise among equal caches sent all calls to one. The kept rule matters most where the slow cache cannot carry half of its cell: with 70% steal, 70% of the load and a lost zone, the failures of 3 s fell from between 308 and 1,839 to none, and the p99 from about 950 to 210 ms.
 
+### Earlier hedges
+The same model, with the steal of 18 machines of the second run, from 3 to 55%. Three seeds each. None of these was kept, because the gains are within the scatter or cost 5% more load.
+
+| A client hedges | Get p99, ms | Attempts per call |
+| --- | --- | --- |
+| After 8 mean deviations, or a silence of 3 mean latencies, as now | 130 to 147 | 1.02 to 1.04 |
+| After 4 deviations | 126 to 141 | 1.05 to 1.06 |
+| That, without the wait for a further send interval | 128 to 152 | 1.09 to 1.10 |
+| After a silence of 2 latencies | 117 to 137 | 1.02 to 1.03 |
+| After a silence of 1 | 112 to 133 | 1.07 to 1.08 |
+
 ## Memory for gets
 One cell of real processes with colocated caches had two CPUs per machine, 4 million keys and four proxies. A real-time process took a share of each CPU, in slices with a mean of 8 or 25 ms. Each figure is from one run.
 
