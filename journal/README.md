@@ -195,6 +195,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [An unreadable sector in the log or the manifest was a crash loop](bugs/bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bugs/bad-sector.md)
 - [`bench` could count the servers' work from before the measured interval](bugs/bench-counts-warm-up.md)
+- [The generators of `bench` divided an import differently, and left gaps](bugs/bench-preload-has-gaps.md)
 - [A store panicked at boot after the removal of a replica](bugs/boot-panics-after-removal.md)
 - [One broken link kept a range frozen](bugs/broken-link-keeps-range-frozen.md)
 - [The promise check tolerated failed imports, backups and restores](bugs/bulk-commands-beside-faults.md)

@@ -49,11 +49,11 @@ type bulkJob struct {
 
 // Preload stores this generator's part of the preloaded keys: by import, or by puts if clients is nil.
 func (d *Driver) Preload(ctx context.Context, clients *ImportClients) error {
-	err := d.beginPreload(ctx)
+	cellCount, err := d.beginPreload(ctx, clients.countCells)
 	switch {
 	case err != nil:
 	case clients != nil:
-		err = d.importKeys(ctx, clients)
+		err = d.importKeys(ctx, clients, cellCount)
 	default:
 		err = d.putKeys(ctx)
 	}

@@ -28,23 +28,28 @@ type ImportClients struct {
 	Loader *importer.Loader
 }
 
-// importKeys stores this generator's preloaded keys.
-func (d *Driver) importKeys(ctx context.Context, clients *ImportClients) error {
-	var cells []uint32
-	err := adminclient.CallWithRetries(ctx, clients.Loader.Timeout, func(ctx context.Context) (err error) {
-		cells, err = adminclient.ListCells(ctx, clients.Admin)
+// countCells accepts nil, for a preload by puts, which ignores cells.
+func (c *ImportClients) countCells(ctx context.Context) (cellCount int, err error) {
+	if c == nil {
+		return 1, nil
+	}
+	err = adminclient.CallWithRetries(ctx, c.Loader.Timeout, func(ctx context.Context) error {
+		cells, err := adminclient.ListCells(ctx, c.Admin)
+		cellCount = len(cells)
 		return err
 	})
-	if err != nil {
-		return err
-	}
+	return cellCount, err
+}
+
+// importKeys stores this generator's preloaded keys.
+func (d *Driver) importKeys(ctx context.Context, clients *ImportClients, cellCount int) error {
 	streamCount, generator := d.config.PreloadStreamCount, d.config.Share
 	return importer.ReportProgress(d.config.Progress, "preload: imported", 0, func(count *atomic.Int64) error {
 		group, ctx := errgroup.WithContext(ctx)
 		for index := range streamCount {
 			stream := generator.Subdivide(keyspace.Share{Index: index, Count: streamCount})
 			group.Go(func() error {
-				return importSlices(ctx, clients, d.config.Dataset.GetSlicesByCell(len(cells), stream), count)
+				return importSlices(ctx, clients, d.config.Dataset.GetSlicesByCell(cellCount, stream), count)
 			})
 		}
 		return group.Wait()

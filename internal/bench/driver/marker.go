@@ -22,7 +22,7 @@ const (
 	// dirtyMarker exists if the buckets may hold anything but one preload. Its size is the common start time, in
 	// nanoseconds, if only the generators of that one run have written since the preload.
 	dirtyMarker = "dirty"
-	// datasetMarker has the digest of the latest preload that started as its checksum.
+	// datasetMarker has the digest of the latest preload that started as its checksum, and its number of cells as its size.
 	datasetMarker = "dataset"
 	// preloadMarker, followed by a generator's index, says that its part of the preload is
 	// complete. The checksum is the dataset's digest, and the size is the number of parts.
@@ -48,34 +48,43 @@ func (d *Driver) MarkDirty(cleanStartAt time.Time) error {
 	return d.writeMarker(request)
 }
 
-// beginPreload marks the cluster as dirty if it has seen the preload of another dataset. Other
-// generators than the first wait until the first has done so.
-func (d *Driver) beginPreload(ctx context.Context) error {
+// beginPreload marks the cluster as dirty if it has seen the preload of another dataset. Other generators than the first
+// wait until the first has done so. All get the first one's cellCount, because they divide the keys by it, and a busy
+// cluster may list fewer cells to some.
+func (d *Driver) beginPreload(ctx context.Context, countCells func(context.Context) (int, error)) (cellCount int, err error) {
 	digest := d.config.Workload.GetDatasetDigest()
 	if d.config.Share.Index > 0 {
 		return d.waitForDatasetMarker(ctx, digest)
 	}
 	marker, err := d.readMarker(datasetMarker)
-	if err == nil && marker != nil && !bytes.Equal(marker.Checksum, digest) {
+	if err != nil || bytes.Equal(marker.GetChecksum(), digest) { // Others may have begun with that marker.
+		return getCellCount(marker), err
+	}
+	if marker != nil {
 		err = d.MarkDirty(time.Time{})
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		cellCount, err = countCells(ctx)
 	}
-	return d.writeMarker(&zephyrv1.PutRequest{Key: datasetMarker, Checksum: digest})
+	if err != nil {
+		return 0, err
+	}
+	return cellCount, d.writeMarker(&zephyrv1.PutRequest{Key: datasetMarker, Checksum: digest, Size: uint64(cellCount)})
 }
 
-func (d *Driver) waitForDatasetMarker(ctx context.Context, digest []byte) error {
+func getCellCount(marker *zephyrv1.Object) int { return max(1, int(marker.GetSize())) }
+
+func (d *Driver) waitForDatasetMarker(ctx context.Context, digest []byte) (cellCount int, err error) {
 	for attempt := 0; ; attempt++ {
 		marker, err := d.readMarker(datasetMarker)
 		if err != nil || bytes.Equal(marker.GetChecksum(), digest) {
-			return err
+			return getCellCount(marker), err
 		}
 		if attempt == 0 {
 			fmt.Fprintln(d.config.Progress, "waiting until generator 0 has begun its preload")
 		}
 		if err := SleepUntil(ctx, time.Now().Add(markerPollInterval)); err != nil {
-			return fmt.Errorf("wait for generator 0: %w", err)
+			return 0, fmt.Errorf("wait for generator 0: %w", err)
 		}
 	}
 }
