@@ -18,7 +18,11 @@ const (
 	defaultPollInterval         = 100 * time.Millisecond
 	defaultCompletePassInterval = time.Minute
 	// A page spends most of its time in its listing and its acknowledgement, so each handler is supplied by several.
-	pagesPerHandler = 8
+	// The default of 512 pages visits 4,000 busy ranges in 0.6 s, and holds at most about 128 MiB.
+	pagesPerHandler = 32
+	// firstPageEntries is the size of the first page of a span. A cache bounds its running listings by the sizes that they
+	// ask for, and most spans have few changes. It runs 32 of this size per loop, and 4 of the default size.
+	firstPageEntries = 64
 )
 
 // ConsumerOptions configures ConsumeChanges. The zero value consumes all buckets.
@@ -179,7 +183,7 @@ func (c *consumer) consumeSpan(ctx context.Context, lock *spanLock) error {
 }
 
 func (c *consumer) listPages(ctx context.Context, lock *spanLock, pages *pagePipeline) error {
-	for request := (ListChangesRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: new(lock.span)}); ; {
+	for request := (ListChangesRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: new(lock.span), MaxEntries: firstPageEntries}); ; request.MaxEntries = 0 {
 		c.pageSlots <- struct{}{}
 		callCtx, cancel := limitCall(ctx)
 		page, err := c.client.ListChanges(callCtx, request)
