@@ -100,11 +100,13 @@ func runSalvage(command *cobra.Command, config salvage.Config, output *os.File) 
 	if summary.Summary, err = backupclient.BackUp(ctx, source, files, options); err != nil {
 		return nil, err
 	}
-	manifest, err := backup.FindManifest(ctx, files, summary.Number)
+	manifest, err := backup.FindRootManifest(ctx, files, summary.Number)
 	if err != nil {
 		return nil, err
 	}
-	summary.ExportedSpans = source.ListExportedSpans(manifest)
+	if summary.ExportedSpans, err = source.ListExportedSpans(ctx, files, manifest); err != nil {
+		return nil, err
+	}
 	summary.UnprovenKeyCount, err = source.WriteUnproven(ctx, files, manifest, output)
 	if err := errors.Join(err, output.Sync()); err != nil {
 		return nil, fmt.Errorf("backup %d is valid, but the unproven writes are not saved, so repeat the command: %w", manifest.Number, err)

@@ -20,7 +20,7 @@ const minFormatVersion, formatVersion = 1, 4
 // formatVersionWithoutRevisions is the highest that the previous release reads. A backup has it until the upgrade is finalized.
 const formatVersionWithoutRevisions = 3
 
-// FindManifest is FindRootManifest with all parts in place of the segments. Its memory grows with the backup.
+// FindManifest is FindRootManifest with all parts in place of the segments. Its memory grows with the backup, so it is for tests.
 func FindManifest(ctx context.Context, files repository.Repository, number uint32) (*zephyrv1.BackupManifest, error) {
 	manifest, err := FindRootManifest(ctx, files, number)
 	if err != nil {

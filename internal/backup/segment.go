@@ -73,6 +73,47 @@ func VisitManifest(ctx context.Context, files repository.Repository, manifest *z
 	}
 }
 
+// maxCachedSegments covers the segments between which the keys of one range's log or of one table file alternate.
+const maxCachedSegments = 8
+
+// SegmentCache reads the segments of Manifest on demand, and keeps the last few.
+type SegmentCache struct {
+	Files    repository.Repository
+	Manifest *zephyrv1.BackupManifest
+
+	partsBySegment map[*zephyrv1.BackupSegment][]*zephyrv1.BackupPart
+}
+
+// ReadParts returns parts in key order, among which are all that have records of storageKey.
+func (c *SegmentCache) ReadParts(ctx context.Context, storageKey []byte) (parts []*zephyrv1.BackupPart, err error) {
+	segments := selectSegments(c.Manifest.Segments, storage.Span{Start: EncodeBound(storageKey), End: allBounds.End})
+	if len(segments) == 0 {
+		return c.Manifest.Parts, nil
+	}
+	parts, isCached := c.partsBySegment[segments[0]]
+	if isCached {
+		return parts, nil
+	}
+	if parts, err = readSegment(ctx, c.Files, c.Manifest, segments[0]); err != nil {
+		return nil, err
+	}
+	if c.partsBySegment == nil || len(c.partsBySegment) == maxCachedSegments {
+		c.partsBySegment = map[*zephyrv1.BackupSegment][]*zephyrv1.BackupPart{}
+	}
+	c.partsBySegment[segments[0]] = parts
+	return parts, nil
+}
+
+// ListPreviousSegments returns the storage keys of each segment of the backup that j builds on, or nil if that has none.
+func (j *Job) ListPreviousSegments() (spans []storage.Span) {
+	for _, segment := range j.previousManifest.GetSegments() {
+		start, _ := DecodeBound(segment.StartBound)
+		end, _ := DecodeBound(segment.EndBound)
+		spans = append(spans, storage.Span{Start: start, End: end})
+	}
+	return spans
+}
+
 // inlineSegments replaces the segments of manifest with their parts.
 func inlineSegments(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest) error {
 	var parts []*zephyrv1.BackupPart

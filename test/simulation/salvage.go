@@ -67,7 +67,9 @@ func SalvageImages(files *backuptest.Repository, images []*vfs.MemFS) (*Salvaged
 	if result.Manifest, err = backup.FindManifest(ctx, files, 0); err != nil {
 		return nil, err
 	}
-	result.Spans = source.ListExportedSpans(result.Manifest)
+	if result.Spans, err = source.ListExportedSpans(ctx, files, result.Manifest); err != nil {
+		return nil, err
+	}
 	if _, err := source.WriteUnproven(ctx, files, result.Manifest, output); err != nil {
 		return nil, err
 	}

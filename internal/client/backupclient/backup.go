@@ -78,6 +78,10 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 	if err != nil {
 		return nil, err
 	}
+	// Disks have a small share of a fleet's ranges, and the backup keeps the previous parts of all others.
+	if previous := job.ListPreviousSegments(); !isCluster && previous != nil {
+		spans = previous
+	}
 	job.LimitVerification(options.KeepCount)
 	// Adjacent segments are often in the same cell.
 	rand.Shuffle(len(spans), func(a, b int) { spans[a], spans[b] = spans[b], spans[a] })

@@ -6,6 +6,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
@@ -75,12 +76,12 @@ type ExportedSpan struct {
 }
 
 // ListExportedSpans returns what manifest, the backup of s, has from the disks.
-func (s *Salvage) ListExportedSpans(manifest *zephyrv1.BackupManifest) (spans []ExportedSpan) {
+func (s *Salvage) ListExportedSpans(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest) (spans []ExportedSpan, err error) {
 	var bounds storage.Span
 	previousIndex := -1
-	for _, part := range manifest.Parts {
+	err = backup.VisitManifest(ctx, files, manifest, backup.AllBounds(), func(part *zephyrv1.BackupPart) error {
 		if part.BackupNumber != manifest.Number {
-			continue
+			return nil
 		}
 		key, _ := backup.DecodeBound(part.StartBound)
 		index := s.findSelection(key)
@@ -93,6 +94,7 @@ func (s *Salvage) ListExportedSpans(manifest *zephyrv1.BackupManifest) (spans []
 		if cause := s.selections[index].notCurrentCause; cause != nil {
 			span.NotCurrentCause = cause.Error()
 		}
-	}
-	return spans
+		return nil
+	})
+	return spans, err
 }

@@ -29,7 +29,7 @@ import (
 // This file finds the unproven writes in the logs and on the disks.
 
 // addLog adds the writes of the entries that have not been replaced by committed ones, and that may follow the backup.
-func (u *unprovenWrites) addLog(rangeID uint64, log *rangeLog) error {
+func (u *unprovenWrites) addLog(ctx context.Context, rangeID uint64, log *rangeLog) error {
 	committed, sortTime := log.getPrefix(log.committed...), int64(math.MinInt64)
 	for _, entry := range log.entries {
 		command, err := replica.DecodeCommand(&wire.Command{}, entry)
@@ -47,8 +47,8 @@ func (u *unprovenWrites) addLog(rangeID uint64, log *rangeLog) error {
 		}
 		sortTime = max(sortTime, command.UnixNanoseconds)
 		err = visitWrites(command, func(key []byte, write unproven.Write) error {
-			if u.isSettled(key, isIncluded) {
-				return nil
+			if isSettled, err := u.isSettled(ctx, key, isIncluded); err != nil || isSettled {
+				return err
 			}
 			u.loggedCount++
 			write.Source, write.Time = fmt.Sprintf("entry %s of range %d", entry.Position, rangeID), time.Unix(0, command.UnixNanoseconds).UTC()
@@ -139,7 +139,10 @@ func (u *unprovenWrites) addDisk(ctx context.Context, fs vfs.FS, d *disk) error 
 			return write.Version != 0 && write.GetRevision() <= part.LastVersion-part.SkippedVersionCount ||
 				state != nil && compareState(state, part.Generation, part.Position) <= 0 && (write.Operation != unproven.Other || !part.LacksGarbage)
 		}
-		if err := cmp.Or(err, context.Cause(ctx)); err != nil || u.isSettled(ownerKey, isIncluded) {
+		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		if isSettled, err := u.isSettled(ctx, ownerKey, isIncluded); err != nil || isSettled {
 			return err
 		}
 		write.Source = d.path
@@ -171,11 +174,9 @@ func (u *unprovenWrites) listUnexportedSpans(d *disk) (spans []storedSpan) {
 			spans = append(spans, storedSpan{storage.Span{Start: keyspace.GetBound(owners.Start), End: keyspace.GetBound(owners.End)}, damaged.state})
 		}
 	}
-	for _, part := range u.manifest.Parts {
-		if part.LacksGarbage {
-			for _, queue := range keys.Queues {
-				spans = append(spans, storedSpan{Span: backup.GetEngineSpan(part, queue)})
-			}
+	for _, part := range u.partsLackingQueues {
+		for _, queue := range keys.Queues {
+			spans = append(spans, storedSpan{Span: backup.GetEngineSpan(part, queue)})
 		}
 	}
 	return spans

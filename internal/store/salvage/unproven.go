@@ -26,7 +26,9 @@ import (
 
 // unprovenWrites collects the readable writes that a backup is not known to reflect.
 type unprovenWrites struct {
-	manifest *zephyrv1.BackupManifest
+	segments backup.SegmentCache
+	// partsLackingQueues are those with LacksGarbage, which only a salvage of damaged disks writes.
+	partsLackingQueues []*zephyrv1.BackupPart
 	// sorted has the encoded writes. It is on disk, because they may be all records of a store.
 	sorted storage.Engine
 	// loggedCount orders the logged writes that have the same time.
@@ -38,13 +40,22 @@ type unprovenWrites struct {
 func (s *Salvage) WriteUnproven(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest, output io.Writer) (keyCount int, err error) {
 	options := s.config.getEngineOptions(filepath.Join(s.config.TemporaryDirectory, "unproven"))
 	options.DisableMerges = false // An iterator needs memory for each run.
-	u := &unprovenWrites{manifest: manifest}
+	u := &unprovenWrites{segments: backup.SegmentCache{Files: files, Manifest: manifest}}
+	err = backup.VisitManifest(ctx, files, manifest, backup.AllBounds(), func(part *zephyrv1.BackupPart) error {
+		if part.LacksGarbage {
+			u.partsLackingQueues = append(u.partsLackingQueues, part)
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
 	if u.sorted, err = lsm.Open(options); err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, u.sorted.Close()) }()
 	for _, rangeID := range slices.Sorted(maps.Keys(s.logs)) {
-		if err := u.addLog(rangeID, s.logs[rangeID]); err != nil {
+		if err := u.addLog(ctx, rangeID, s.logs[rangeID]); err != nil {
 			return 0, err
 		}
 	}
@@ -59,19 +70,20 @@ func (s *Salvage) WriteUnproven(ctx context.Context, files repository.Repository
 }
 
 // findPart returns the part that has the object with key, or nil.
-func (u *unprovenWrites) findPart(key []byte) *zephyrv1.BackupPart {
-	parts, bound := u.manifest.Parts, append(backup.EncodeBound(key), 0, 1) // It follows the key's dependent records.
+func (u *unprovenWrites) findPart(ctx context.Context, key []byte) (*zephyrv1.BackupPart, error) {
+	parts, err := u.segments.ReadParts(ctx, key)
+	bound := append(backup.EncodeBound(key), 0, 1) // It follows the key's dependent records.
 	index := sort.Search(len(parts), func(index int) bool { return bytes.Compare(parts[index].EndBound, bound) >= 0 })
 	if index == len(parts) || bytes.Compare(parts[index].StartBound, bound) >= 0 {
-		return nil
+		return nil, err
 	}
-	return parts[index]
+	return parts[index], nil
 }
 
 // isSettled reports whether the backup has a current state of key, or an exact one that isIncluded accepts.
-func (u *unprovenWrites) isSettled(key []byte, isIncluded func(part *zephyrv1.BackupPart) bool) bool {
-	part := u.findPart(key)
-	return isExact(part) && (part.BackupNumber == u.manifest.Number && part.IncompleteUntil == nil || isIncluded(part))
+func (u *unprovenWrites) isSettled(ctx context.Context, key []byte, isIncluded func(part *zephyrv1.BackupPart) bool) (bool, error) {
+	part, err := u.findPart(ctx, key)
+	return isExact(part) && (part.BackupNumber == u.segments.Manifest.Number && part.IncompleteUntil == nil || isIncluded(part)), err
 }
 
 // addWrite sorts write among those of key by its time, and then by order. Of two with equal ones, it keeps the last.
@@ -105,8 +117,9 @@ func (u *unprovenWrites) writeLines(ctx context.Context, files repository.Reposi
 		isVersioned       bool
 	}
 	versions := map[string]objectNumbers{}
-	startLine := func(key []byte) (err error) {
-		if part := u.findPart(key); part != nil && part != loadedPart {
+	startLine := func(key []byte) error {
+		part, err := u.findPart(ctx, key)
+		if part != nil && part != loadedPart {
 			clear(versions)
 			loadedPart = part
 			err = backup.VisitParts(ctx, files, []*zephyrv1.BackupPart{part}, key, func(key, value []byte) error {
