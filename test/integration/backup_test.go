@@ -102,8 +102,8 @@ func TestBackupRestoresIntoAClusterOfAnotherShape(t *testing.T) {
 
 	target.runClientCommand("restore", "--from", url).requireSuccess(t)
 	require.Equal(t, expected, target.readContent())
-	require.NotEqual(t, target.findRange(backupBucket, "000000").Cell, target.findRange(backupBucket, "003000").Cell)
-	for _, key := range []string{"!", "003000", "lost"} {
+	require.NotEqual(t, target.findRange(backupBucket, "000000").Cell, target.findRange(backupBucket, "007000").Cell)
+	for _, key := range []string{"!", "003000", "007000", "lost"} {
 		require.Greater(t, target.putObject(key).Version, lostVersion+1<<39)
 	}
 	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "the cluster is not empty: it has clips/!")

@@ -43,6 +43,9 @@ func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint
 		if err := checkOwnBackup(ctx, manifest, options); err != nil {
 			return result, err
 		}
+		if err := checkBeforeReplacement(ctx, files, manifest, lostCell, options); err != nil {
+			return result, err
+		}
 	}
 	fmt.Fprintf(options.Progress, "replacing the ranges of cell %d, once its leases have run out\n", lostCell)
 	err = adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
@@ -92,19 +95,77 @@ func checkOwnBackup(ctx context.Context, manifest *zephyrv1.BackupManifest, opti
 	})
 }
 
+// cellListing is what one listing of all ranges shows of a lost cell.
+type cellListing struct {
+	// closed are the ranges that replace its keys and are not open yet, and remaining are those that it still has.
+	closed, remaining []storage.Span
+	// unreported are the keys for which no cell lists a range.
+	unreported      []storage.Span
+	incompleteCells map[uint32]bool
+}
+
+func listLostCell(ctx context.Context, lostCell uint32, options RestoreOptions) (listing cellListing, err error) {
+	coveredEnd := userStart
+	addGapBefore := func(key []byte) {
+		if gap := (storage.Span{Start: coveredEnd, End: key}); !gap.IsEmpty() {
+			listing.unreported = append(listing.unreported, gap)
+		}
+	}
+	listing.incompleteCells, err = visitRanges(ctx, options.Admin, options.Loader.Timeout, userSpan, func(listed *zephyrv1.RangeStatus) {
+		addGapBefore(listed.StartKey)
+		coveredEnd = storage.GetMaxKey(coveredEnd, listed.EndKey)
+		if span := (storage.Span{Start: listed.StartKey, End: listed.EndKey}); listed.RestoringCell == lostCell {
+			listing.closed = append(listing.closed, span)
+		} else if listed.Cell == lostCell {
+			listing.remaining = append(listing.remaining, span)
+		}
+	})
+	addGapBefore(userEnd)
+	return listing, err
+}
+
+// checkBeforeReplacement refuses a backup that lacks keys of lostCell, while the cell could still return. It passes if the
+// keys are not known yet, because another cell does not answer either. restoreClosedSpans has the exact check.
+func checkBeforeReplacement(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest, lostCell uint32, options RestoreOptions) error {
+	if !manifest.IsPartial || options.AllowsGaps {
+		return nil
+	}
+	var listing cellListing
+	err := adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) (err error) {
+		listing, err = listLostCell(ctx, lostCell, options)
+		return err
+	})
+	if err == nil && len(listing.incompleteCells) == 1 && listing.incompleteCells[lostCell] {
+		_, err = measureLostSpans(ctx, files, manifest, slices.Concat(listing.remaining, listing.unreported), false)
+	}
+	return err
+}
+
+// measureLostSpans returns the bytes that manifest has of spans, or an error if it lacks any of their keys.
+func measureLostSpans(
+	ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest, spans []storage.Span, allowsGaps bool,
+) (totalBytes uint64, _ error) {
+	for _, span := range spans {
+		summary, err := summarizeSpan(ctx, files, manifest, encodeBounds(span))
+		if err != nil {
+			return 0, err
+		}
+		summary.OlderSpans = nil // Every backup since the loss has them.
+		if err := summary.checkRestorability(allowsGaps); err != nil {
+			return 0, err
+		}
+		totalBytes += summary.TotalBytes
+	}
+	return totalBytes, nil
+}
+
 // listClosedSpans returns the bounds of the ranges that replace keys of lostCell, and are not open yet. It fails unless
 // it can account for every key, except while another cell is lost too.
 func listClosedSpans(ctx context.Context, lostCell uint32, options RestoreOptions) (spans []storage.Span, err error) {
 	err = adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
-		spans = nil
-		coveredEnd, hasGap := userStart, false
-		isComplete, err := visitRanges(ctx, options.Admin, options.Loader.Timeout, userSpan, func(listed *zephyrv1.RangeStatus) {
-			hasGap, coveredEnd = hasGap || bytes.Compare(listed.StartKey, coveredEnd) > 0, storage.GetMaxKey(coveredEnd, listed.EndKey)
-			if listed.RestoringCell == lostCell {
-				spans = append(spans, storage.Span{Start: listed.StartKey, End: listed.EndKey})
-			}
-		})
-		if err == nil && isComplete && (hasGap || bytes.Compare(coveredEnd, userEnd) < 0) {
+		listing, err := listLostCell(ctx, lostCell, options)
+		spans = listing.closed
+		if isComplete := len(listing.incompleteCells) == 0; err == nil && isComplete && len(listing.unreported) > 0 {
 			return connect.NewError(connect.CodeUnavailable, errors.New("no cell reports a range for some keys"))
 		} else if err != nil || isComplete {
 			return err
@@ -117,17 +178,9 @@ func listClosedSpans(ctx context.Context, lostCell uint32, options RestoreOption
 }
 
 func (l *streamLoader) restoreClosedSpans(ctx context.Context, spans []storage.Span, lostCell uint32) error {
-	var totalBytes uint64
-	for _, span := range spans {
-		summary, err := summarizeSpan(ctx, l.files, l.manifest, encodeBounds(span))
-		if err != nil {
-			return err
-		}
-		summary.OlderSpans = nil // Every backup since the loss has them.
-		if err := summary.checkRestorability(l.AllowsGaps); err != nil {
-			return err
-		}
-		totalBytes += summary.TotalBytes
+	totalBytes, err := measureLostSpans(ctx, l.files, l.manifest, spans, l.AllowsGaps)
+	if err != nil {
+		return err
 	}
 	fmt.Fprintf(l.Progress, "restoring %d ranges from backup %d\n", len(spans), l.manifest.Number)
 	visitAll := func(ctx context.Context, visit func(stream) error) (err error) {
@@ -136,7 +189,7 @@ func (l *streamLoader) restoreClosedSpans(ctx context.Context, spans []storage.S
 		}
 		return err
 	}
-	err := bulkjob.ForEach(ctx, spans, len(l.cells), func(ctx context.Context, span storage.Span) error {
+	err = bulkjob.ForEach(ctx, spans, len(l.cells), func(ctx context.Context, span storage.Span) error {
 		cells := l.cells
 		err := l.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
 			if target.Range.RestoringCell != lostCell || len(target.ImportHistory.GetSpans()) > 0 {
@@ -147,7 +200,7 @@ func (l *streamLoader) restoreClosedSpans(ctx context.Context, spans []storage.S
 		if err != nil {
 			return err
 		}
-		return l.scatterStreams(ctx, span, l.getStreamBytes(totalBytes), cells)
+		return l.scatterStreams(ctx, span, totalBytes, cells)
 	})
 	if err != nil {
 		return err
@@ -200,7 +253,7 @@ func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCe
 			err = readClosedRanges()
 		}
 		if err == nil {
-			err = l.loadStream(ctx, stream{span, parts}, run, recordCount)
+			err = l.loadStream(ctx, stream{span: span, parts: parts}, run, recordCount)
 		}
 		if err == nil {
 			err = l.Loader.OpenRanges(ctx, span.Start, span.End, lostCell, run)

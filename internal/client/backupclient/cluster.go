@@ -56,25 +56,28 @@ func (c *Cluster) divideKeys(ctx context.Context) (spans []storage.Span, cellCou
 	return append(spans, storage.Span{Start: start, End: userEnd}), len(cells), err
 }
 
-// visitRanges calls visit for the listed ranges that overlap span, by their start keys. isComplete is false if a controller has not answered.
+// visitRanges calls visit for the listed ranges that overlap span, by their start keys. It returns the cells whose controller has not answered.
 func visitRanges(
 	ctx context.Context, admin zephyrv1connect.AdminServiceClient, timeout time.Duration, span storage.Span, visit func(*zephyrv1.RangeStatus),
-) (isComplete bool, _ error) {
-	isComplete = true
+) (incompleteCells map[uint32]bool, _ error) {
+	incompleteCells = map[uint32]bool{}
 	for start := span.Start; len(start) > 0 && bytes.Compare(start, span.End) < 0; {
 		pageContext, cancel := context.WithTimeout(ctx, timeout)
 		response, err := admin.ListRanges(pageContext, connect.NewRequest(&zephyrv1.ListRangesRequest{AllowPartial: true, StartKey: start}))
 		if cancel(); err != nil {
-			return false, fmt.Errorf("list the ranges: %w", err)
+			return nil, fmt.Errorf("list the ranges: %w", err)
 		}
 		for _, listed := range response.Msg.Ranges {
 			if (storage.Span{Start: start, End: span.End}).Overlaps(storage.Span{Start: listed.StartKey, End: listed.EndKey}) {
 				visit(listed)
 			}
 		}
-		start, isComplete = response.Msg.NextKey, isComplete && len(response.Msg.IncompleteCells) == 0
+		for _, incomplete := range response.Msg.IncompleteCells {
+			incompleteCells[incomplete.Cell] = true
+		}
+		start = response.Msg.NextKey
 	}
-	return isComplete, nil
+	return incompleteCells, nil
 }
 
 // ListRanges implements Source. With SkipsOutages, it returns the ranges that any of several listings has shown as

@@ -108,7 +108,7 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 		return err
 	}
 	fmt.Fprintf(r.Progress, "restoring backup %d\n", r.manifest.Number)
-	if err := r.scatterStreams(ctx, userSpan, r.getStreamBytes(r.summary.TotalBytes), r.cells); err != nil {
+	if err := r.scatterStreams(ctx, userSpan, r.summary.TotalBytes, r.cells); err != nil {
 		return err
 	}
 	if err := r.verifyFiles(ctx); err != nil {
@@ -196,9 +196,7 @@ func (r *restorer) verifyFiles(ctx context.Context) error {
 	return bulkjob.ReportProgress(r.Progress, formatProgress, func() error {
 		return r.runStreams(ctx, r.visitAllStreams, func(ctx context.Context, s stream) error {
 			err := r.loadStream(ctx, s, nil, &atomic.Int64{})
-			for _, part := range s.parts {
-				byteCount.Add(countBytes(part, 0))
-			}
+			byteCount.Add(s.byteCount)
 			return err
 		})
 	})

@@ -2,7 +2,11 @@ package backupclient
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,25 +18,85 @@ import (
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-// splittingAdmin records the keys of its splits.
+// splittingAdmin records the keys of its splits, and the cells of those that have one.
 type splittingAdmin struct {
 	zephyrv1connect.AdminServiceClient
+	mutex     sync.Mutex
 	splitKeys []string
+	cellByKey map[string]uint32
 }
 
 func (a *splittingAdmin) Split(_ context.Context, request *connect.Request[zephyrv1.SplitRequest]) (*connect.Response[zephyrv1.SplitResponse], error) {
-	a.splitKeys = append(a.splitKeys, string(request.Msg.StartKey))
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.splitKeys = append(a.splitKeys, string(request.Msg.StartKey)); request.Msg.Cell != 0 {
+		a.cellByKey[string(request.Msg.StartKey)] = request.Msg.Cell
+	}
 	return connect.NewResponse(&zephyrv1.SplitResponse{}), nil
 }
 
+func TestScatterMigratesOnceForTheStreamsThatACellLoadsTogether(t *testing.T) {
+	const partCount = 2 * 2 * streamsPerCell
+	manifest, admin := &zephyrv1.BackupManifest{}, &splittingAdmin{cellByKey: map[string]uint32{}}
+	getKey := func(index int) string { return fmt.Sprintf("bucket\x00%02d", index) }
+	for index := range partCount {
+		manifest.Parts = append(manifest.Parts, &zephyrv1.BackupPart{
+			StartBound: backup.EncodeBound([]byte(getKey(index))), EndBound: backup.EncodeBound([]byte(getKey(index + 1))), Base: &zephyrv1.BackupFile{Size: maxStreamBytes},
+		})
+	}
+	loader := newStreamLoader(RestoreOptions{Admin: admin, Loader: &importer.Loader{Timeout: time.Minute}}, nil, manifest, []uint32{1, 2})
+	require.NoError(t, loader.scatterStreams(t.Context(), userSpan, partCount*maxStreamBytes, loader.cells))
+	require.Equal(t, map[string]uint32{getKey(1): 1, getKey(8): 2, getKey(16): 1, getKey(24): 2}, admin.cellByKey)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(admin.splitKeys))), partCount-1)
+}
+
+// lostCellAdmin has the keys below "m" in cell 1, and no answer from incompleteCells. It refuses to replace a cell.
+type lostCellAdmin struct {
+	zephyrv1connect.AdminServiceClient
+	incompleteCells []uint32
+}
+
+func (lostCellAdmin) LocateKey(context.Context, *connect.Request[zephyrv1.LocateKeyRequest]) (*connect.Response[zephyrv1.LocateKeyResponse], error) {
+	return connect.NewResponse(&zephyrv1.LocateKeyResponse{}), nil
+}
+
+func (a lostCellAdmin) ListRanges(context.Context, *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+	response := &zephyrv1.ListRangesResponse{Ranges: []*zephyrv1.RangeStatus{{Cell: 1, StartKey: userStart, EndKey: []byte("m")}}}
+	for _, cell := range a.incompleteCells {
+		response.IncompleteCells = append(response.IncompleteCells, &zephyrv1.IncompleteCell{Cell: cell})
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (lostCellAdmin) ReplaceCell(context.Context, *connect.Request[zephyrv1.ReplaceCellRequest]) (*connect.Response[zephyrv1.ReplaceCellResponse], error) {
+	return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("the replacement has begun"))
+}
+
+func TestBackupThatLacksKeysOfALostCellIsRefusedBeforeItsReplacement(t *testing.T) {
+	restoreCell := func(backedUpStart, backedUpEnd []byte, allowsGaps bool, incompleteCells ...uint32) error {
+		files, source := &backuptest.Repository{}, listedSource{{StartKey: backedUpStart, EndKey: backedUpEnd, State: "healthy"}}
+		_, err := BackUp(t.Context(), source, files, Options{Mode: backup.Partial, Progress: io.Discard})
+		require.NoError(t, err)
+		_, err = RestoreCell(t.Context(), files, 2, RestoreOptions{
+			Admin: lostCellAdmin{incompleteCells: incompleteCells}, AllowsGaps: allowsGaps, Loader: &importer.Loader{Timeout: time.Minute}, Progress: io.Discard,
+		})
+		return err
+	}
+	require.ErrorContains(t, restoreCell(userStart, []byte("n"), false, 2), "it lacks 1 spans")
+	require.ErrorContains(t, restoreCell(userStart, []byte("n"), true, 2), "has begun")
+	require.ErrorContains(t, restoreCell([]byte("m"), userEnd, false, 2), "has begun", "it lacks only keys of cell 1")
+	require.ErrorContains(t, restoreCell(userStart, []byte("n"), false, 2, 3), "has begun", "the missing keys may be those of cell 3")
+}
+
 func TestScatterOfALostSpanNeedsNoOtherRange(t *testing.T) {
-	admin, span := &splittingAdmin{}, storage.Span{Start: []byte("bucket\x00a"), End: []byte("bucket\x00m")}
+	admin, span := &splittingAdmin{cellByKey: map[string]uint32{}}, storage.Span{Start: []byte("bucket\x00a"), End: []byte("bucket\x00m")}
 	loader := newStreamLoader(RestoreOptions{Admin: admin, Loader: &importer.Loader{Timeout: time.Minute}}, nil, &zephyrv1.BackupManifest{}, []uint32{1})
 	require.NoError(t, loader.scatterStreams(t.Context(), span, minStreamBytes, loader.cells))
 	require.Equal(t, []string{string(span.Start)}, admin.splitKeys)

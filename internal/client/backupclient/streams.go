@@ -36,8 +36,9 @@ const (
 // stream is what a restore loads into one range.
 type stream struct {
 	// span has user keys.
-	span  storage.Span
-	parts []*zephyrv1.BackupPart
+	span      storage.Span
+	parts     []*zephyrv1.BackupPart
+	byteCount uint64
 }
 
 // streamLoader divides a backup into streams, and has the stores load them. It holds only the running ones.
@@ -50,8 +51,8 @@ type streamLoader struct {
 	// localSlots has an element for each stream whose files the command is reading.
 	localSlots chan struct{}
 	notice     sync.Once
-	// rangeCount selects the cell of the next range.
-	rangeCount atomic.Int64
+	// scatteredBytes selects the cell of the next stream.
+	scatteredBytes atomic.Uint64
 }
 
 func newStreamLoader(options RestoreOptions, files repository.Repository, manifest *zephyrv1.BackupManifest, cells []uint32) *streamLoader {
@@ -71,15 +72,16 @@ func (l *streamLoader) getStreamBytes(totalBytes uint64) uint64 {
 
 // visitStreams tiles span with streams of at least streamBytes, except for the last. Each starts where a range can.
 func (l *streamLoader) visitStreams(ctx context.Context, span storage.Span, streamBytes uint64, visit func(stream) error) error {
-	next, byteCount, bounds := stream{span: span}, uint64(0), encodeBounds(span)
+	next, bounds := stream{span: span}, encodeBounds(span)
 	err := backup.VisitManifest(ctx, l.files, l.manifest, bounds, func(part *zephyrv1.BackupPart) error {
-		if key, position := backup.DecodeBound(part.StartBound); byteCount >= streamBytes && position == nil && keys.ValidateBoundary(key) == nil {
-			if err := visit(stream{storage.Span{Start: next.span.Start, End: key}, next.parts}); err != nil {
+		if key, position := backup.DecodeBound(part.StartBound); next.byteCount >= streamBytes && position == nil && keys.ValidateBoundary(key) == nil {
+			next.span.End = key
+			if err := visit(next); err != nil {
 				return err
 			}
-			next, byteCount = stream{span: storage.Span{Start: key, End: span.End}}, 0
+			next = stream{span: storage.Span{Start: key, End: span.End}}
 		}
-		next.parts, byteCount = append(next.parts, backup.NarrowPart(part, bounds)), byteCount+countBytes(part, 0)
+		next.parts, next.byteCount = append(next.parts, backup.NarrowPart(part, bounds)), next.byteCount+countBytes(part, 0)
 		return nil
 	})
 	if err != nil {
@@ -102,26 +104,38 @@ func (l *streamLoader) runStreams(ctx context.Context, visitAll func(context.Con
 	return err
 }
 
-// scatterStreams gives each stream of span a range, in cells by turns. Cell 0 leaves the range where it is. A range must end at span.End.
-func (l *streamLoader) scatterStreams(ctx context.Context, span storage.Span, streamBytes uint64, cells []uint32) error {
-	var boundaries [][]byte
+// scatterStreams gives each stream of span a range, in a restore that reads totalBytes. The cells take turns, each with as
+// many adjacent streams as it loads at a time, because a migration takes much longer than a split. Cell 0 leaves the
+// ranges where they are. A range must end at span.End.
+func (l *streamLoader) scatterStreams(ctx context.Context, span storage.Span, totalBytes uint64, cells []uint32) error {
+	streamBytes := l.getStreamBytes(totalBytes)
+	turnBytes := min(max(totalBytes/uint64(len(cells)), streamBytes), streamsPerCell*streamBytes)
+	// turnStarts are those of boundaries at which the cell changes.
+	var boundaries, turnStarts [][]byte
+	var turnCells []uint32
 	scatterUntil := func(end []byte) error {
-		defer func() { boundaries = nil }()
+		defer func() { boundaries, turnStarts, turnCells = nil, nil, nil }()
 		if len(boundaries) == 0 {
 			return nil
 		}
-		first := int(l.rangeCount.Add(int64(len(boundaries)))-int64(len(boundaries))) % len(cells)
-		_, err := adminclient.Scatter(ctx, l.Loader.WithSplitRetries(l.Admin), append(boundaries, end), slices.Concat(cells[first:], cells[:first]))
+		admin := l.Loader.WithSplitRetries(l.Admin)
+		_, err := adminclient.Scatter(ctx, admin, append(turnStarts, end), turnCells)
+		if err == nil && len(boundaries) > len(turnStarts) {
+			_, err = adminclient.Scatter(ctx, admin, append(boundaries, end), []uint32{0})
+		}
 		return err
 	}
 	err := l.visitStreams(ctx, span, streamBytes, func(s stream) (err error) {
 		if len(boundaries) == maxScatteredRanges {
 			err = scatterUntil(s.span.Start)
 		}
+		middle := l.scatteredBytes.Add(s.byteCount) - (s.byteCount+1)/2
 		if string(s.span.Start) == keys.UserStart {
-			l.rangeCount.Add(1) // It is no valid split key, so that range stays.
-		} else {
-			boundaries = append(boundaries, s.span.Start)
+			return err // It is no valid split key, so that range stays.
+		}
+		boundaries = append(boundaries, s.span.Start)
+		if cell := cells[middle/turnBytes%uint64(len(cells))]; len(turnCells) == 0 || cell != turnCells[len(turnCells)-1] {
+			turnStarts, turnCells = append(turnStarts, s.span.Start), append(turnCells, cell)
 		}
 		return err
 	})
