@@ -169,11 +169,13 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 	switch {
 	case record == nil:
 		record = t.add(d.RangeId)
+		record.transferBackoff.extendTo(c.loop.Now() + partSettlePeriod)
 	case record.route == nil:
 		t.holdLoad(record)
 		c.operator.finishInboundMigration(record)
 	case !bytes.Equal(record.route.Range.EndKey, d.EndKey):
 		record.load.release()
+		record.transferBackoff.extendTo(c.loop.Now() + partSettlePeriod)
 	case record.route.LeaderStoreId != route.LeaderStoreId:
 		t.holdLoad(record)
 	}
