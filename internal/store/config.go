@@ -49,8 +49,6 @@ type Config struct {
 	MemTableBytes int64
 	// CPUCount is that of the node. It bounds the work for outgoing snapshots.
 	CPUCount int
-	// CacheCPUCount of them run the loops of a cache in the same process. They add nothing to the store's capacity.
-	CacheCPUCount int
 	// GetStealPercent, unless it is nil, returns how much of those CPUs the host of a virtual machine takes.
 	GetStealPercent func() int
 	// WorkerCount bounds the concurrent reads, which mostly wait for the disk, and separately the

@@ -76,7 +76,7 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 		}
 	}
 	r.wasReplaying = r.replicas.isReplaying()
-	report := &wire.StoreReport{IsFirst: isFirst, ShedPerSecond: r.measureShedRate(), CpuCount: uint32(max(1, r.config.CPUCount-r.config.CacheCPUCount))}
+	report := &wire.StoreReport{IsFirst: isFirst, ShedPerSecond: r.measureShedRate(), CpuCount: uint32(r.config.CPUCount)}
 	if r.config.GetStealPercent != nil {
 		report.StealPercent = uint32(r.config.GetStealPercent())
 	}

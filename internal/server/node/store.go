@@ -50,7 +50,7 @@ func openStoreService(env *environment) (service, error) {
 		MemoryBytes: env.config.MemoryBytes, EngineBytes: env.config.getTableBytes(), OnBorrow: env.process.memoryLimiter.borrowedBytes.Store,
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, DeadTimeout: settings.DeadTimeout,
 		NewRestorer: s.newRestorer, GetStealPercent: new(cpuset.StealMeter).GetPercent,
-		AppliesOnLoop: env.config.hasColocatedCache(), CacheCPUCount: env.config.getCacheCPUCount(),
+		AppliesOnLoop: env.config.hasColocatedCache(),
 		StartController: controller.NewStarter(env.loops[0], controller.Config{
 			DeadTimeout: settings.DeadTimeout, LeaseDuration: settings.WitnessLease,
 			SplitPinDuration: settings.SplitPinDuration, MergeMaxRate: float64(settings.MergeMaxRate),

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"os"
 	"runtime"
 	"time"
@@ -36,14 +35,6 @@ func (c *Config) getCacheThreadCount() int {
 		threadCount = min(threadCount, (len(online)+1)/2)
 	}
 	return max(threadCount, 1)
-}
-
-// getCacheCPUCount returns how many of a store's CPUs the loops of its cache can keep busy. The store gets at least half.
-func (c *Config) getCacheCPUCount() int {
-	if !c.hasColocatedCache() {
-		return 0
-	}
-	return min(cmp.Or(c.Cache.ThreadCount, usableCPUCount), usableCPUCount/2)
 }
 
 func (p *Process) configureThreads() {

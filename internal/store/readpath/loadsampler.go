@@ -10,9 +10,6 @@ import (
 const (
 	// meanSampleCost is the mean cost of the reads that one sample stands for.
 	meanSampleCost = 64
-	// memoryReadsPerCost reads from memory on another loop count as one read. They use no CPU of the store's own, and
-	// clients balance the caches' loops by themselves.
-	memoryReadsPerCost = 4
 	// sampleInterval is far below the interval at which a store evaluates its load.
 	sampleInterval = 50 * time.Millisecond
 )
@@ -21,10 +18,9 @@ const (
 type loadSampler struct {
 	reader *Reader
 	// remainingCost is what passes before the next sample.
-	remainingCost   int
-	memoryReadCount int
-	samples         []loadSample
-	flusher         *event.Trigger
+	remainingCost int
+	samples       []loadSample
+	flusher       *event.Trigger
 }
 
 type loadSample struct {
@@ -39,12 +35,6 @@ func (s *loadSampler) initialize(reader *Reader) {
 
 func (s *loadSampler) record(item *Read, key []byte, cost int, isShared bool) {
 	s.recordInRange(item.replica.rangeID, key, cost, isShared)
-}
-
-func (s *loadSampler) recordMemoryRead(rangeID uint64, key []byte) {
-	if s.memoryReadCount++; s.memoryReadCount%memoryReadsPerCost == 0 || s.reader.isOnStoreLoop {
-		s.recordInRange(rangeID, key, 1, false)
-	}
 }
 
 func (s *loadSampler) recordInRange(rangeID uint64, key []byte, cost int, isShared bool) {
