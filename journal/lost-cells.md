@@ -19,15 +19,36 @@ deleted their copies. `restore` then asked for a `recover`, which found no survi
 
 ## A cell that returns
 
-A lease from the root would fence it for certain, but then no cell could serve while the root is down. So the lost cell's witness leases are awaited first, and
-a controller whose store has just booted asks all other cells about itself before it answers any node. Stores form no quorum without its list of recoveries.
-A failover within a running cell asks nothing. The price is up to 1 s at the boot of a cell while another is silent.
+**It cannot be fenced for certain.** Take a cluster of two cells, and a client that reaches only cell 2:
+
+1. Cell 2 loses power, or is suspended. Cell 1 loses power too, and cell 2 returns first.
+2. Cell 2 loses power, or is suspended. It is replaced, and returns behind a partition.
+
+Cell 2 has the same disks in both, and gets no message from cell 1. The guarantee of containment requires service in the first, so it serves in the second.
+`TestBeyondFaultModelReplacedCellServesWhileItReachesNoOtherCell` runs both. Only the operator can exclude the second, so `restore --cell` demands that confirmation.
+`remove --cell` does not, because released scripts call it, and it alone changes no key.
+
+| Rejected | Why |
+| --- | --- |
+| A lease from the root | No cell would serve while the root is down, and a suspension with stopped clocks outlasts any lease. |
+| A booting cell waits for the root | No cell could restart while the root is down. |
+| A booting cell waits for any one other cell | With two cells, a power loss of one during an outage of the other would stop both. A cell that was suspended or cut off does not boot, so the assumption would stay. |
+| Each request carries the replacements that its sender knows | It costs every request, and adds nothing: a Go client that knows can avoid the cell itself, and a caller over HTTP knows nothing. |
+
+**Everything that knows of the replacement acts on it.** Each rule has a mutant, and each of the last three was a wrong answer that a scenario showed.
+
+| Rule | Without it |
+| --- | --- |
+| A controller whose store has just booted asks all other cells about itself before it answers any node. That costs up to 1 s while another cell is silent. | Every boot of the lost cell serves until its first report to the root. |
+| A controller asks one other cell per second while it has no answer from the root, or hosts the root itself. | A lost cell that had the root range reports to its own copy, and serves for ever, even after the partition has healed. |
+| A cache ignores the routes of a replaced cell. | A cache of a **surviving** cell that had once read from the lost stores returns to them whenever it reaches no cache of the new owner. The lost cell's caches serve until their leases end. |
+| A Go client that knows of a replacement sends no call to its configured endpoints, only to listed caches. | When the listed caches are silent, it falls back to an endpoint in the lost cell. |
 
 The controller of a replaced cell also stops its cleaner. It would otherwise delete the replicas, which may be newer than the backup.
 
 ## What stands in the way
 
-- A lost cell that boots without reaching any other cell, or resumes from suspension, serves its old data to the clients that reach it, [until it reaches the root](bugs/replaced-cell-forgets-its-replacement.md).
+- A lost cell that boots without reaching any other cell, or resumes from suspension, serves its old data to the clients that reach it, [until it reaches one](#a-cell-that-returns). So does a surviving cache that has been cut off from its controller since before the replacement.
 - If the target cell is rebuilt between the root's decision and the creation of the ranges, it creates none, because it cannot know which exist.
 - If the only copy of a new range is lost before its followers have their snapshots, `recover` finds no survivor.
 - A range whose outgoing replicas are left in another cell must be recovered from those, although the backup may be newer. The command refuses to choose.

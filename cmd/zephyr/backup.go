@@ -78,7 +78,8 @@ interrupted run with --resume and the --number that it has printed.
 
 With --cell, give the keys of a cell that "zephyr remove --cell" has declared lost to the
 other cells, for good. They serve nothing until their objects are loaded. Repeat the command
-to complete an interrupted run. With --empty in place of --from, they start without objects.` + backupURLHelp,
+to complete an interrupted run. With --empty in place of --from, they start without objects.
+The command first asks you to confirm that all machines of that cell are off.` + backupURLHelp,
 		Args: cobra.NoArgs,
 	}
 	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
@@ -95,8 +96,8 @@ to complete an interrupted run. With --empty in place of --from, they start with
 		if err := checkBucketFlags(command); err != nil {
 			return err
 		}
-		if mode.isEmpty && mode.lostCell == 0 {
-			return newUsageError("--empty needs --cell")
+		if err := mode.checkFlags(); err != nil {
+			return err
 		}
 		var files repository.Repository
 		var err error
@@ -121,6 +122,9 @@ to complete an interrupted run. With --empty in place of --from, they start with
 			fmt.Fprintf(command.OutOrStdout(), "ended the restore in %d ranges\n", rangeCount)
 			return nil
 		case mode.lostCell != 0:
+			if err := mode.confirmStoppedCell(command); err != nil {
+				return err
+			}
 			result, err := backupclient.RestoreCell(command.Context(), files, uint32(min(mode.lostCell, math.MaxUint32)), options)
 			if err != nil {
 				return err

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -12,12 +14,14 @@ import (
 type restoreMode struct {
 	lostCell             int
 	isEmpty, isAbandoned bool
+	isStopConfirmed      bool
 }
 
 func addRestoreModeFlags(command *cobra.Command) *restoreMode {
 	mode, flags := &restoreMode{}, command.Flags()
 	flags.Var((*positiveCount)(&mode.lostCell), "cell", "restore only the keys of the lost cell with this number, into the other cells")
 	flags.BoolVar(&mode.isEmpty, "empty", false, "with --cell and without --from, give up its objects and make its keys writable")
+	flags.BoolVar(&mode.isStopConfirmed, "confirm-stopped", false, "with --cell, confirm without a prompt that all machines of that cell are off, and stay off")
 	flags.BoolVar(&mode.isAbandoned, "abandon", false, "without --from, end an interrupted restore of a whole cluster, and keep what it has loaded")
 	command.MarkFlagsMutuallyExclusive("bucket", "cell", "verify-only", "abandon")
 	for _, name := range []string{"from", "number", "allow-partial"} {
@@ -25,6 +29,30 @@ func addRestoreModeFlags(command *cobra.Command) *restoreMode {
 		command.MarkFlagsMutuallyExclusive(name, "abandon")
 	}
 	return mode
+}
+
+// checkFlags refuses the flags that are only valid with --cell.
+func (m *restoreMode) checkFlags() error {
+	switch {
+	case m.lostCell == 0 && m.isEmpty:
+		return newUsageError("--empty needs --cell")
+	case m.lostCell == 0 && m.isStopConfirmed:
+		return newUsageError("--confirm-stopped needs --cell")
+	}
+	return nil
+}
+
+// confirmStoppedCell asks the operator what no node can observe: that the lost cell is off, and not cut off or suspended.
+func (m *restoreMode) confirmStoppedCell(command *cobra.Command) error {
+	if m.isStopConfirmed {
+		return nil
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "All machines of cell %d must be off, and stay off until their disks are erased. A cell that boots or resumes\n"+
+		"without reaching another one serves outdated objects, and acknowledges writes that are lost.\n", m.lostCell)
+	if !readConfirmation(command, strconv.Itoa(m.lostCell)) {
+		return errors.New("not confirmed; nothing changed. A script confirms with --confirm-stopped")
+	}
+	return nil
 }
 
 func printCellResult(command *cobra.Command, result backupclient.CellResult, isJSON bool) error {

@@ -146,7 +146,7 @@ func (o *operation) abandonForward(cause string) {
 func (o *operation) hasLeaderChanged(key []byte, store *storeClient) bool {
 	target := o.target
 	if router := o.worker.router; o.routesVersion != router.routes.GetVersion() {
-		target = router.findRange(key) // a key that had a route always has one
+		target = router.findRange(key)
 	}
-	return target.pickLeader() != store
+	return target == nil || target.pickLeader() != store
 }

@@ -76,7 +76,8 @@ func newRouter(loop event.Loop, node *wire.Node, spans *sharedSpans, grants *gra
 	return r
 }
 
-// findRange returns the state of the range that holds key, or nil if no route is known.
+// findRange returns the state of the range that holds key, or nil if no route is known. A route of
+// a replaced cell does not count: if that cell runs again, its stores and witnesses confirm outdated objects.
 func (r *router) findRange(key []byte) *rangeState {
 	if version := r.routes.GetVersion(); version != r.index.tableVersion {
 		r.index.reset(version)
@@ -85,7 +86,7 @@ func (r *router) findRange(key []byte) *rangeState {
 		return state
 	}
 	route, start, end := r.routes.FindInterval(key)
-	if route == nil {
+	if route == nil || routing.IsReplaced(r.cells.GetCell(route.Range.Cell)) {
 		return nil
 	}
 	tag := routing.GetTag(route.Range)
@@ -192,6 +193,9 @@ func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 	}
 	previous := r.cells.GetCell(r.cell).GetCacheAddresses()
 	r.feed.applyUpdate(update)
+	if slices.ContainsFunc(update.Cells, routing.IsReplaced) {
+		r.index.reset(r.routes.GetVersion())
+	}
 	listed := r.cells.GetCell(r.cell).GetCacheAddresses()
 	unlisted := slices.DeleteFunc(slices.Concat(previous, r.unlistedCaches), func(address string) bool { return slices.Contains(listed, address) })
 	r.unlistedCaches = unlisted[:min(len(unlisted), maxUnlistedCacheCount)]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,7 +72,7 @@ func TestLostCellRestoresIntoTheLiveCluster(t *testing.T) {
 	}
 	expected, expectedVersions := c.readContent(), readVersions()
 	require.Len(t, expectedVersions, 2)
-	c.runClientCommand("restore", "--from", url, "--cell", "2").requireFailure(t, 4, `run "zephyr remove --cell 2"`)
+	c.runClientCommand("restore", "--from", url, "--cell", "2", "--confirm-stopped").requireFailure(t, 4, `run "zephyr remove --cell 2"`)
 
 	const lostKey = "002000"
 	lost := c.putObject(lostKey)
@@ -101,10 +102,17 @@ func TestLostCellRestoresIntoTheLiveCluster(t *testing.T) {
 	require.NotErrorIs(t, err, client.ErrNotFound)
 	_, err = dialed.Put(newShortContext(t), client.PutRequest{Bucket: backupBucket, Key: "000100"})
 	require.Error(t, err)
-	c.runClientCommand("backup", "--to", url, "--timeout", "1s").requireFailure(t, 1, "zephyr restore --cell")
+	waitUntil(t, "a backup names the closed range", func() error { // On a slow machine, another range can time out first.
+		result := c.runClientCommand("backup", "--to", url, "--timeout", "1s")
+		require.NotZero(t, result.exitCode, "%+v", result)
+		if result.exitCode != 1 || !strings.Contains(result.stderr, "zephyr restore --cell") {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
 	survivor := c.putObject("y")
 
-	result := c.runClientCommand("restore", "--from", url, "--cell", "2")
+	result := c.runClientCommand("restore", "--from", url, "--cell", "2", "--confirm-stopped")
 	require.Contains(t, result.requireSuccess(t), "restored from backup 1")
 	require.NotContains(t, result.stderr, "reading files in this command")
 	_, err = dialed.Delete(newContext(t), client.DeleteRequest{Bucket: backupBucket, Key: "y", IfVersion: new(survivor.Version)})
@@ -117,7 +125,7 @@ func TestLostCellRestoresIntoTheLiveCluster(t *testing.T) {
 
 	_, err = dialed.Delete(newContext(t), client.DeleteRequest{Bucket: backupBucket, Key: "000100"})
 	require.NoError(t, err)
-	c.runClientCommand("restore", "--from", url, "--cell", "2").requireSuccess(t)
+	c.runClientCommand("restore", "--from", url, "--cell", "2", "--confirm-stopped").requireSuccess(t)
 	_, err = dialed.Get(newContext(t), client.GetRequest{Bucket: backupBucket, Key: "000100"})
 	require.ErrorIs(t, err, client.ErrNotFound)
 	c.runClientCommand("backup", "--to", url).requireSuccess(t)
@@ -145,8 +153,9 @@ func TestLostCellWithoutABackupBecomesEmpty(t *testing.T) {
 	lost, dialed := c.putObject("z"), c.dialFirstCell()
 	c.loseCell(2)
 	c.runClientCommand("restore", "--empty").requireFailure(t, 2, "--empty needs --cell")
-	c.runClientCommand("restore", "--from", "file://"+t.TempDir(), "--cell", "2").requireFailure(t, 1, "no complete backup")
-	require.Contains(t, c.runClientCommand("restore", "--cell", "2", "--empty").requireSuccess(t), "serving again: clips/m to (end)")
+	c.runClientCommand("restore", "--from", "file://"+t.TempDir(), "--cell", "2", "--confirm-stopped").requireFailure(t, 1, "no complete backup")
+	c.runClientCommand("restore", "--cell", "2", "--empty").requireFailure(t, 1, "not confirmed")
+	require.Contains(t, c.runClientCommand("restore", "--cell", "2", "--empty", "--confirm-stopped").requireSuccess(t), "serving again: clips/m to (end)")
 	created, err := dialed.Put(newContext(t), client.PutRequest{Bucket: backupBucket, Key: "z", IfAbsent: true})
 	require.NoError(t, err)
 	require.Greater(t, created.Object.Version, lost.Version)

@@ -2,8 +2,8 @@ package scenarios
 
 import (
 	"context"
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,13 +21,30 @@ import (
 // lostCell has rightKey in cell 2, whose stores are stopped. Its caches have the key's last object, and keep running like its witnesses.
 type lostCell struct {
 	*scenario
-	cache      *node
-	lostObject *zephyrv1.Object
+	cache          *node
+	lostObject     *zephyrv1.Object
+	isDeclaredLost bool
 }
 
 // newLostCell calls beforeLoss, unless it is nil, while cell 2 runs.
 func newLostCell(t *testing.T, beforeLoss func(*lostCell)) *lostCell {
-	l := &lostCell{scenario: newScenario(t, simulation.Options{CellCount: 2, StoreCount: 4})}
+	return newLostCellAmong(t, 2, beforeLoss)
+}
+
+func newLostCellAmong(t *testing.T, cellCount int, beforeLoss func(*lostCell)) *lostCell {
+	l := prepareLostCell(t, cellCount)
+	if beforeLoss != nil {
+		beforeLoss(l)
+	}
+	for _, store := range l.GetNodes(2, simulation.RoleStore) {
+		store.Kill()
+	}
+	return l
+}
+
+// prepareLostCell leaves cell 2 running. If the script declares it lost, its nodes are destroyed before the final checks.
+func prepareLostCell(t *testing.T, cellCount int) *lostCell {
+	l := &lostCell{scenario: newScenario(t, simulation.Options{CellCount: cellCount, StoreCount: 4})}
 	l.splitRange(splitKey)
 	l.requireSuccess(l.startMigration(rightKey, 2))
 	l.RunFor(5 * time.Second)
@@ -37,15 +54,9 @@ func newLostCell(t *testing.T, beforeLoss func(*lostCell)) *lostCell {
 		l.lostObject, isHit = l.getObject(l.cache, rightKey)
 		return isHit
 	})
-	if beforeLoss != nil {
-		beforeLoss(l)
-	}
-	for _, store := range l.GetNodes(2, simulation.RoleStore) {
-		store.Kill()
-	}
 	t.Cleanup(func() {
-		for _, role := range []wire.NodeRole{simulation.RoleStore, simulation.RoleWitness, simulation.RoleCache} {
-			for _, lost := range l.GetNodes(2, role) {
+		if l.isDeclaredLost {
+			for _, lost := range l.listNodesOfCell(2) {
 				lost.Destroy()
 			}
 		}
@@ -53,14 +64,29 @@ func newLostCell(t *testing.T, beforeLoss func(*lostCell)) *lostCell {
 	return l
 }
 
+func (l *lostCell) listNodesOfCell(cell uint32) []*node {
+	return slices.DeleteFunc(slices.Clone(l.Nodes), func(n *node) bool { return n.Cell != cell })
+}
+
+func (l *lostCell) declareLoss() {
+	l.isDeclaredLost = true
+	require.Nil(l.t, l.callController(&wire.Control{Cell: 1, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: 2}}}).GetError())
+}
+
 func (l *lostCell) startMigration(key string, cell uint32) *pendingCall {
+	return l.startMigrationOfRoute(l.getRoute(key), cell)
+}
+
+func (l *lostCell) startMigrationOfRoute(route *wire.Route, cell uint32) *pendingCall {
 	placement := &wire.Reconfigure{Cell: cell}
 	for index := range 3 {
 		placement.Stores = append(placement.Stores, l.GetNodes(cell, simulation.RoleStore)[index].GetMember())
-		placement.Witnesses = append(placement.Witnesses, l.GetNodes(cell, simulation.RoleWitness)[index].GetMember())
+		if !routing.IsSystem(route.Range) {
+			placement.Witnesses = append(placement.Witnesses, l.GetNodes(cell, simulation.RoleWitness)[index].GetMember())
+		}
 	}
 	placement.LeaderStoreId = placement.Stores[0].Id
-	return l.startReconfiguration(l.getRoute(key), placement, waitTimeout)
+	return l.startReconfiguration(route, placement, waitTimeout)
 }
 
 // holdLastMigrationStep returns once the range of rightKey has a joint configuration with the stores of cell.
@@ -87,7 +113,7 @@ func (l *lostCell) callReplaceCell(controllerCell uint32) *wire.Message {
 // orderReplacement returns once the root has reassigned the keys.
 func (l *lostCell) orderReplacement() {
 	require.Equal(l.t, wire.Code_CODE_FAILED_PRECONDITION, l.callReplaceCell(1).GetError().GetCode())
-	require.Nil(l.t, l.callController(&wire.Control{Cell: 1, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: 2}}}).GetError())
+	l.declareLoss()
 	l.pollUntil("cell 1 has no objection", func() bool { return l.callReplaceCell(1).GetError() == nil })
 	l.ReplacedCell = 2
 	require.Nil(l.t, l.callReplaceCell(0).GetError())
@@ -98,7 +124,11 @@ func (l *lostCell) finishReplacement() uint64 {
 	l.pollUntil("the range exists", func() bool { return l.callReplaceCell(1).GetControlResponse().GetReplaceCell().GetIsComplete() })
 	l.RunFor(settleDelay)
 	for _, request := range []*wire.Message{newGetOfRightKey(), method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})} {
-		require.Contains(l.t, l.waitForReply(l.startCall(l.writerCache, request, callTimeout)).GetError().GetMessage(), "zephyr restore")
+		l.pollUntil("the error names the restore", func() bool { // The cache retries a write, so the script's own timeout can come first.
+			failure := l.waitForReply(l.startCall(l.writerCache, request, callTimeout)).GetError()
+			require.NotNil(l.t, failure)
+			return strings.Contains(failure.Message, "zephyr restore")
+		})
 	}
 	opener := l.NewImporter(throughLog)
 	opener.Start(func(ctx context.Context) error {
@@ -113,81 +143,6 @@ func (l *lostCell) finishReplacement() uint64 {
 
 func newGetOfRightKey() *wire.Message {
 	return method.Get.Wrap(&zephyrv1.GetRequest{Bucket: simulation.Bucket, Key: rightKey})
-}
-
-func TestReplacedCellServesNothingWhenItReturns(t *testing.T) {
-	for _, isRootSilent := range []bool{false, true} {
-		t.Run(fmt.Sprint("isRootSilent=", isRootSilent), func(t *testing.T) {
-			l := newLostCell(t, nil)
-			l.orderReplacement()
-			version := l.finishReplacement()
-			if isRootSilent {
-				l.holdMessages(func(packet *simloop.Packet) bool {
-					return packet.Message.GetControl().GetCellReport().GetCell().GetId() == 2
-				})
-			}
-			l.StartAll()
-			var calls []*pendingCall
-			for range 500 {
-				calls = append(calls, l.startCall(l.cache, newGetOfRightKey(), 50*time.Millisecond))
-				l.RunFor(20 * time.Millisecond)
-			}
-			for _, call := range calls {
-				if reply := l.waitForReply(call); reply.GetError() == nil {
-					require.Equal(t, version, keys.GetVersion(reply.GetGetReply().GetValue()))
-				}
-			}
-			put := method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})
-			if l.waitForReply(l.startCall(l.cache, put, callTimeout)).GetError() == nil {
-				object, _ := l.getObject(l.readerCache, rightKey)
-				require.Greater(t, object.Version, version, "the replaced cell has acknowledged a write")
-			}
-		})
-	}
-}
-
-func TestReplacedCellServesNothingAfterFurtherBoots(t *testing.T) {
-	for _, isAlone := range []bool{false, true} {
-		t.Run(fmt.Sprint("isAlone=", isAlone), func(t *testing.T) {
-			l := newLostCell(t, nil)
-			l.orderReplacement()
-			l.finishReplacement()
-			bootCount := 0
-			l.holdMessages(func(packet *simloop.Packet) bool {
-				control := packet.Message.GetControl()
-				return control.GetCellReport().GetCell().GetId() == 2 || isAlone && bootCount > 0 && control.GetListCells() != nil
-			})
-			for ; bootCount < 3; bootCount++ {
-				l.StartAll()
-				l.RunFor(15 * time.Second)
-				require.NotNil(t, l.waitForReply(l.startCall(l.cache, newGetOfRightKey(), time.Second)).GetError(), "after %d earlier boots", bootCount)
-				for _, store := range l.GetNodes(2, simulation.RoleStore) {
-					store.Kill()
-				}
-			}
-		})
-	}
-}
-
-func TestReplacedCellThatHasBootedAloneStopsServingOnceItReachesTheRoot(t *testing.T) {
-	l := newLostCell(t, nil)
-	l.orderReplacement()
-	l.finishReplacement()
-	isolation := l.holdMessages(func(packet *simloop.Packet) bool {
-		control := packet.Message.GetControl()
-		return control.GetCellReport().GetCell().GetId() == 2 || control.GetListCells() != nil
-	})
-	isServing := func() bool {
-		return l.waitForReply(l.startCall(l.cache, newGetOfRightKey(), time.Second)).GetError() == nil
-	}
-	l.StartAll()
-	l.pollUntil("the cell serves its old data", isServing)
-	isolation.release()
-	l.RunFor(20 * time.Second)
-	for range 10 {
-		require.False(t, isServing())
-		l.RunFor(3 * time.Second)
-	}
 }
 
 func TestReplacementOutlastsTheStoreThatWasToCreateTheRange(t *testing.T) {
@@ -223,7 +178,7 @@ func TestReplacementStartsAboveARestoreThatOnlyTheLostCellKnew(t *testing.T) {
 
 func TestReplacementNamesARangeThatWasLeavingTheLostCell(t *testing.T) {
 	l := newLostCell(t, func(l *lostCell) { l.holdLastMigrationStep(1) })
-	require.Nil(t, l.callController(&wire.Control{Cell: 1, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: 2}}}).GetError())
+	l.declareLoss()
 	l.pollUntil("the leases have run out", func() bool { return l.callReplaceCell(1).GetError().GetCode() != wire.Code_CODE_UNAVAILABLE })
 	require.Contains(t, l.callReplaceCell(1).GetError().GetMessage(), "zephyr recover")
 	l.recoverRange(rightKey)

@@ -8,7 +8,11 @@ const backupPackage, exporterPackage = "internal/backup", "internal/store/export
 var backupMutants = []mutant{
 	{"export-without-read-index", scenariosPackage, replace("store", "!round.isConfirmed() || ", "")},
 	{"replaced-cell-serves", scenariosPackage, replace("control/controller", "s.cell.directory.GetCell(cell).GetReplacement() != nil", "false")},
-	{"booted-cell-asks-no-other", scenariosPackage, replace("control/controller", "!c.term.IsAfterBoot || ", "true || ")},
+	{"booted-cell-asks-no-other", scenariosPackage, replace("control/controller", "if c.term.IsAfterBoot {", "if false {")},
+	{"running-cell-asks-no-other", scenariosPackage, replace("control/controller", "c.rootClient.isDirectoryCurrent && !c.mayHostRoot()", "!c.mayHostRoot()")},
+	{"replaced-cell-trusts-its-own-root", scenariosPackage, replace("control/controller", "isDirectoryCurrent && !c.mayHostRoot()", "isDirectoryCurrent")},
+	{"cache-uses-route-of-replaced-cell", scenariosPackage, replace("cache", " || routing.IsReplaced(r.cells.GetCell(route.Range.Cell))", "")},
+	{"client-uses-seed-of-replaced-cell", scenariosPackage, replace("client/clientcore", "if r.seedSubstitutes != nil {", "if false {")},
 	{"replacement-awaits-removed-replica", scenariosPackage, replace("control/controller", "d.Generation && c.ranges.isReported(d.RangeId) &&", "d.Generation &&")},
 	{"replacement-awaits-split-off-keys", scenariosPackage, replace("control/controller", "record.route.Range.Generation == d.Generation && c.ranges.isReported", "c.ranges.isReported")},
 	{"closed-range-takes-writes", scenariosPackage, replace("store", "d.RestoringCell != 0 || write.Arguments", "write.Arguments")},

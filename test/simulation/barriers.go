@@ -226,6 +226,9 @@ func (m *barrierMonitor) expectBounds(request *wire.CheckRequest, isLate bool) f
 
 // recordMissedWrite permits one witness to miss a write, and fails if another has missed the same one.
 func (m *barrierMonitor) recordMissedWrite(view *keyView, added missedWrite, bound routing.Position) {
+	if m.cluster.IsReplacedCellUninformed && routing.GetIssuingCell(added.witnessID) == m.cluster.ReplacedCell {
+		return
+	}
 	isKnown := false
 	for i, earlier := range view.missedWrites {
 		if earlier.witnessID == added.witnessID && earlier.isLate == added.isLate {

@@ -100,6 +100,9 @@ type Cluster struct {
 	Backups *backuptest.Repository
 	// ReplacedCell is set by a script that replaces a cell. Only its stores may end with store.ErrCellReplaced.
 	ReplacedCell uint32
+	// IsReplacedCellUninformed is set by a script that keeps ReplacedCell from learning of its replacement, which is beyond
+	// the fault model. The witnesses of that cell may then pass superseded versions.
+	IsReplacedCellUninformed bool
 
 	id uint64
 	// namePrefix starts the addresses of all processes.

@@ -47,3 +47,6 @@ func (t *CellTable) Cells() []*wire.Cell { return t.cells }
 func (t *CellTable) searchCell(id uint32) (index int, isKnown bool) {
 	return slices.BinarySearchFunc(t.cells, id, func(cell *wire.Cell, id uint32) int { return cmp.Compare(cell.Id, id) })
 }
+
+// IsReplaced reports whether other cells have taken over the keys of cell, which may be nil.
+func IsReplaced(cell *wire.Cell) bool { return cell.GetReplacement() != nil }

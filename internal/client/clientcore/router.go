@@ -25,7 +25,11 @@ type router struct {
 	// onChange is called after a change of the cells or the seeds.
 	onChange func()
 	// seeds are the caches at the configured addresses. They serve the keys of a cell without caches.
-	seeds   []string
+	seeds []string
+	// seedSubstitutes, unless it is nil, serves those keys instead, because a seed may be a cache of a replaced cell.
+	// It has the last known caches of the home cell.
+	seedSubstitutes []string
+
 	cells   routing.CellTable
 	home    homeCell
 	hotKeys hotKeyDetector
@@ -96,6 +100,9 @@ func (r *router) getCellAddresses(cell uint32) []string {
 	if addresses := r.cells.GetCell(cell).GetCacheAddresses(); len(addresses) > 0 {
 		return addresses
 	}
+	if r.seedSubstitutes != nil {
+		return r.seedSubstitutes
+	}
 	return r.seeds
 }
 
@@ -125,6 +132,9 @@ func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 			r.postponeNewCaches(previous.GetCell(cell.Id).GetCacheAddresses(), r.cells.GetCell(cell.Id).CacheAddresses)
 		}
 		r.home.chooseCell(r.cells.Cells())
+		if r.home.id != 0 && slices.ContainsFunc(r.cells.Cells(), routing.IsReplaced) {
+			r.seedSubstitutes = r.cells.GetCell(r.home.id).CacheAddresses
+		}
 		r.removeUnlistedCaches()
 		r.onChange()
 	}

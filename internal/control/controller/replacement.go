@@ -8,6 +8,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -21,15 +22,16 @@ import (
 //  4. "zephyr restore" loads and opens the ranges.
 //
 // If the lost cell boots again, its controller asks the other cells first, and then answers no node. So its stores
-// form no quorum, its witnesses get no lease, and its disks stay as they are. Stores that were serving before it knew exit.
+// form no quorum, its witnesses get no lease, and its disks stay as they are. If no cell answers, it must
+// serve, and keeps asking. Once it knows, its stores exit. No cache or client that knows uses the cell.
 
 const (
 	// replacementGenerationGap allows for 256 recoveries of which the directory knows nothing.
 	replacementGenerationGap = 256 * routing.RecoveryGenerationGap
 	// lastCellVersionBits make a version the highest of its epoch, so that no later term of a replaced cell supersedes its record.
 	lastCellVersionBits = 1<<cellEpochShift - 1
-	// bootCheckTimeout is what a silent cell adds to the boot of another one.
-	bootCheckTimeout = time.Second
+	// replacementQueryTimeout is what a silent cell adds to the boot of another one, and the interval of later queries.
+	replacementQueryTimeout = time.Second
 	// attemptIDBits are the low bits of a new range's ID, which count the attempts to create it.
 	attemptIDBits = 8
 )
@@ -74,31 +76,61 @@ type replacementSet struct {
 	cell *cellController
 	// pendingAnswerCount is the number of cells that have yet to say whether this one is replaced.
 	pendingAnswerCount int
+	// queryCount selects the cell that queryNextCell asks.
+	queryCount int
 	// haveLeasesEnded has an entry for each lost cell for which this term waits or has waited.
 	haveLeasesEnded map[uint32]bool
 }
 
 func newReplacementSet(c *cellController) *replacementSet {
 	s := &replacementSet{cell: c, haveLeasesEnded: map[uint32]bool{}}
-	if !c.term.IsAfterBoot || c.getClusterVersion() < clusterversion.V5 {
-		return s
-	}
-	for _, other := range c.directory.listCells() {
-		if other.Id == c.term.Cell || c.migrations.isCellLost(other.Id) {
-			continue
+	if c.term.IsAfterBoot {
+		for _, other := range s.listOtherCells() {
+			s.pendingAnswerCount++
+			s.queryOwnRecord(other, func() { s.pendingAnswerCount-- })
 		}
-		s.pendingAnswerCount++
-		query := &wire.Control{Cell: other.Id, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{BriefForCell: new(c.term.Cell)}}}
-		c.rootClient.caller.Call(query, bootCheckTimeout, func(reply *wire.Message) {
-			s.pendingAnswerCount--
-			for _, record := range reply.GetControlResponse().GetListCells().GetRecords() {
-				if record.Id == c.term.Cell && record.Replacement != nil {
-					c.rootClient.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{record.CloneVT()}})
-				}
-			}
-		})
 	}
+	event.Every(c.loop, replacementQueryTimeout, s.queryNextCell)
 	return s
+}
+
+// listOtherCells returns the cells that would know of this one's replacement.
+func (s *replacementSet) listOtherCells() []*wire.Cell {
+	c := s.cell
+	if c.getClusterVersion() < clusterversion.V5 {
+		return nil
+	}
+	return slices.DeleteFunc(c.directory.listCells(), func(other *wire.Cell) bool {
+		return other.Id == c.term.Cell || c.migrations.isCellLost(other.Id)
+	})
+}
+
+// queryOwnRecord adopts this cell's replacement if other knows of one, and calls done after the reply or the timeout.
+func (s *replacementSet) queryOwnRecord(other *wire.Cell, done func()) {
+	c := s.cell
+	query := &wire.Control{Cell: other.Id, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{BriefForCell: new(c.term.Cell)}}}
+	c.rootClient.caller.Call(query, replacementQueryTimeout, func(reply *wire.Message) {
+		for _, record := range reply.GetControlResponse().GetListCells().GetRecords() {
+			if record.Id == c.term.Cell && routing.IsReplaced(record) {
+				c.rootClient.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{record.CloneVT()}})
+			}
+		}
+		done()
+	})
+}
+
+// queryNextCell asks the other cells in turn, unless the root would tell this one of its replacement. A root range
+// in this cell would not: it was rebuilt elsewhere before the replacement.
+func (s *replacementSet) queryNextCell() (shouldRepeat bool) {
+	c := s.cell
+	if c.rootClient.isDirectoryCurrent && !c.mayHostRoot() {
+		return true
+	}
+	if others := s.listOtherCells(); len(others) > 0 {
+		s.queryCount++
+		s.queryOwnRecord(others[s.queryCount%len(others)], func() {})
+	}
+	return !routing.IsReplaced(c.directory.GetCell(c.term.Cell))
 }
 
 // checkOwnCell returns a failure while the cell is or may be replaced.
