@@ -504,3 +504,23 @@ func TestRebuiltRootWaitsForTheCopyOfEachCell(t *testing.T) {
 	startNodes(l.GetNodes(2, simulation.RoleStore)...)
 	require.Equal(t, []uint32{1, 2}, l.waitForDirectory(0).Cells)
 }
+
+func TestStatusAfterARebuildListsNoLostCacheAsLive(t *testing.T) {
+	l := newLostSystem(t, sixMachines)
+	killNodes(slices.Concat(l.getMachine(l.stores[0]), l.getMachine(l.stores[1]))...) // They refuse connections, so the others find the controller at once.
+	l.rebuildCell(rebuild.Options{})
+	caches, query := l.GetNodes(1, simulation.RoleCache), &wire.Control_GetStatus{GetStatus: &zephyrv1.GetStatusRequest{}}
+	l.pollUntil("all running caches are live", func() bool {
+		liveCount := 0
+		for _, cell := range l.callController(&wire.Control{Cell: 1, Body: query}).GetControlResponse().GetGetStatus().GetCells() {
+			for _, status := range cell.Nodes {
+				if status.Role == "cache" && status.IsUp {
+					require.NotContains(t, []string{caches[0].Address, caches[1].Address}, status.Address)
+					liveCount++
+				}
+			}
+		}
+		return liveCount == len(caches)-2
+	})
+	l.recoverRange(leftKey)
+}

@@ -29,6 +29,8 @@ type cacheNode struct {
 	node       *wire.Node
 	report     *wire.CacheReport
 	lastSeenAt time.Duration // controller uptime
+	// hasSentHeartbeat is false for a cache that only the previous controller has heard.
+	hasSentHeartbeat bool
 	// exclusion follows the blame for a failing connection to a store.
 	exclusion health.Exclusion
 	health    *wire.HealthReport
@@ -65,7 +67,7 @@ func (s *cacheSet) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	if heartbeat.Cache != nil { // A cache of another cell only registers.
 		cache := s.findOrAdd(heartbeat.Node.Address)
 		cache.node, cache.report, cache.lastSeenAt = heartbeat.Node, heartbeat.Cache, s.cell.uptime
-		cache.health = heartbeat.Health
+		cache.health, cache.hasSentHeartbeat = heartbeat.Health, true
 		delete(s.searches, heartbeat.Node.Address)
 		s.cell.feed.subscribe(r.conn)
 		s.publishCell()
@@ -102,6 +104,11 @@ func (s *cacheSet) removeDeadCaches() {
 
 func (s *cacheSet) isServing(cache *cacheNode) bool {
 	return cache.report.GetIsServing() && s.confirmedAt-cache.lastSeenAt < s.cell.config.SuspectTimeout
+}
+
+// isLive is stricter than isServing, which presumes a cache to serve until it has been silent for the suspect timeout.
+func (s *cacheSet) isLive(cache *cacheNode) bool {
+	return cache.hasSentHeartbeat && s.isServing(cache) && !cache.isExcluded()
 }
 
 func (s *cacheSet) isDraining(cache *cacheNode) bool {

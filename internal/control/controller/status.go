@@ -87,7 +87,7 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	slices.SortStableFunc(statuses, func(a, b *zephyrv1.NodeStatus) int { return strings.Compare(a.Role, b.Role) })
 	for _, cache := range c.caches.caches {
 		state := placement.Live
-		if !c.caches.isServing(cache) || cache.isExcluded() {
+		if !c.caches.isLive(cache) {
 			state = placement.Suspect
 		} else if c.caches.isDraining(cache) {
 			state = placement.Draining
