@@ -11,3 +11,7 @@
 **Options.** A walk by reflection allocates for each list and costs more than the decoder. A second pass over the encoding parses each request twice. Hand-written checks would miss the next nested message. The generated code compares one length per message.
 
 **Tests.** `TestReplicaStopsAtUnknownEntry`, `TestRequestWithUnknownFieldIsRefused`, `knownfields.TestUnknownFieldIsFoundInEveryNestedMessage`, `httpapi.TestUnknownBinaryFieldNeverReachesBackend` and those of `apply/unknown_test.go`.
+
+**Merges beside a stopped replica.** A stopped follower of either range leaves nothing frozen: the merge commits or aborts (`TestMergeBesideAReplicaThatHasStoppedLeavesNoRangeFrozen`). If the left range's leader has stopped,
+only a replica that can read the entry ends the merge, so the right range stays frozen until one returns (`TestMergeBesideALeaderThatHasStoppedWaitsForIt`). That is the documented outage of a frozen range beside a neighbour that is out of service.
+Unfreezing without the left range would be unsafe, because the unknown entry may be the merge. The version gates keep such an entry from being written.

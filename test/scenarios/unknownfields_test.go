@@ -48,14 +48,9 @@ func TestRequestWithUnknownFieldIsRefused(t *testing.T) {
 	}
 }
 
-func TestReplicaStopsAtUnknownEntry(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
-	s.splitRange(splitKey)
-	s.putValue(leftKey)
-	s.RunFor(settleDelay)
-	leader, follower, _ := s.getReplicas(leftKey)
-	initialPosition, rangeID := s.getAppliedPosition(follower, leftKey), s.getRangeID(leftKey)
-	chunks := s.holdSnapshotChunks(follower)
+// sendUnknownEntry writes to key, and adds an unknown field to the copy of that entry which follower receives.
+func (s *scenario) sendUnknownEntry(key string, follower *node) {
+	rangeID := s.getRangeID(key)
 	appends := s.observeMessages(func(packet *simloop.Packet) (isModified bool) {
 		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
 			if packet.To == follower.Address && message.RangeId == rangeID && len(message.Entries) > 0 {
@@ -64,9 +59,54 @@ func TestReplicaStopsAtUnknownEntry(t *testing.T) {
 		}
 		return isModified
 	})
-	s.putValue(leftKey)
+	s.putValue(key)
 	s.waitUntil("the modified entry", appends.hasMatched)
 	appends.stop()
+}
+
+func TestMergeBesideAReplicaThatHasStoppedLeavesNoRangeFrozen(t *testing.T) {
+	for _, stoppedKey := range []string{leftKey, rightKey} {
+		t.Run(stoppedKey, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			s.splitRange(splitKey)
+			s.RunFor(settleDelay)
+			_, stopped, _ := s.getReplicas(stoppedKey)
+			s.holdSnapshotChunks(stopped)
+			s.sendUnknownEntry(stoppedKey, stopped)
+			s.freezeRightRange()
+			s.controller.stop()
+			s.requireWriteWithin(rightKey, 5*time.Second)
+			s.putValue(leftKey)
+		})
+	}
+}
+
+// Only the left range can commit or abort the merge, so this is the documented outage of a frozen range beside a neighbour that is out of service.
+func TestMergeBesideALeaderThatHasStoppedWaitsForIt(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	s.RunFor(settleDelay)
+	leader := s.getLeader(leftKey)
+	s.commitUnknownEntry()
+	s.waitForNewLeader(leftKey, leader)
+	s.RunFor(settleDelay)
+	s.freezeRightRange()
+	s.controller.stop()
+	s.requireNoWrite(rightKey, 20*time.Second)
+	leader.Start()
+	s.putValue(rightKey)
+	s.putValue(leftKey)
+}
+
+func TestReplicaStopsAtUnknownEntry(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	leader, follower, _ := s.getReplicas(leftKey)
+	initialPosition := s.getAppliedPosition(follower, leftKey)
+	chunks := s.holdSnapshotChunks(follower)
+	s.sendUnknownEntry(leftKey, follower)
 	s.putValue(leftKey)
 	s.putValue(rightKey)
 	s.RunFor(settleDelay)
@@ -77,13 +117,9 @@ func TestReplicaStopsAtUnknownEntry(t *testing.T) {
 	s.pollUntil("a snapshot", func() bool { return s.getAppliedPosition(follower, leftKey) == s.getAppliedPosition(leader, leftKey) })
 }
 
-func TestLeaderSurvivesAnEntryOfAnUnknownKind(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
-	s.splitRange(splitKey)
-	s.putValue(leftKey)
-	s.RunFor(settleDelay)
-	leader, follower, other := s.getReplicas(leftKey)
-	initialPosition, rangeID := s.getAppliedPosition(follower, leftKey), s.getRangeID(leftKey)
+// commitUnknownEntry cuts the power of the leader of leftKey, after it has sent an entry of an unknown kind.
+func (s *scenario) commitUnknownEntry() {
+	leader, rangeID := s.getLeader(leftKey), s.getRangeID(leftKey)
 	// Both followers get the modified entry, and neither learns that it is committed.
 	appends := s.observeMessages(func(packet *simloop.Packet) (isModified bool) {
 		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
@@ -101,6 +137,16 @@ func TestLeaderSurvivesAnEntryOfAnUnknownKind(t *testing.T) {
 	acknowledgements.stop()
 	s.RunFor(10 * time.Millisecond)
 	appends.stop()
+}
+
+func TestLeaderSurvivesAnEntryOfAnUnknownKind(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	_, follower, other := s.getReplicas(leftKey)
+	initialPosition, rangeID := s.getAppliedPosition(follower, leftKey), s.getRangeID(leftKey)
+	s.commitUnknownEntry()
 	announcements := s.observeMessages(func(packet *simloop.Packet) bool {
 		return slices.ContainsFunc(packet.Message.GetAnnounceRequest().GetAnnouncements(), func(a *wire.Announcement) bool { return a.RangeId == rangeID && a.RaisesFloor })
 	})
