@@ -19,4 +19,15 @@ Names that resolve late, and pods that move to unused addresses, already worked.
 
 The manifests were applied to kube-apiserver 1.34 with strict validation and the `restricted` Pod Security level. No kubelet was available.
 
+A later run added the controller manager and the scheduler, three nodes in three zones, and a script in place of the kubelet. A client sent about two puts per second to the ready pods.
+
+| Step | Result |
+| --- | --- |
+| All three stores are deleted at once. | The hooks let them stop in turn, after 0.1, 7 and 13 s. For 6 s no pod was both ready and not terminating, so the client had no endpoint. |
+| Each node is drained, and then the witnesses are restarted. | No put failed. |
+| A node with two of six stores is drained. | **The drain never ended.** The first store could be scheduled nowhere else, and the budget of one then refused the second. |
+| The same with a budget of two, for each node. | All drains ended. None of 120 puts failed or was lost. |
+
+A budget of 33% would need no editing. But with six stores on six nodes it would admit two machines, and a hook gives up after 10 minutes.
+
 `zephyr certs --hosts` failed halfway with its default roles, because it passed the hosts to the client certificate too. Following the Kubernetes steps found that.

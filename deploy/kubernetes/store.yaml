@@ -126,6 +126,7 @@ kind: PodDisruptionBudget
 metadata:
   name: store
 spec:
+  # The highest number of stores on one Kubernetes node. With less, a drain of that node waits for ever.
   maxUnavailable: 1
   selector:
     matchLabels: {app.kubernetes.io/name: zephyr, app.kubernetes.io/component: store}
