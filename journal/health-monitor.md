@@ -71,3 +71,23 @@ A run on 20 machines, with a zone cut off for 12 s, showed three.
   a probe's ping, only after a ReadIndex round. In the simulation it had named all 11 other members.
 - **A lone sync of 200 to 250 ms handed off six leaderships.** One store of six had five such syncs in two minutes. No store can know how long a running sync
   will take, so this is a trade: the threshold rose from 200–250 to 300–350 ms, and a disk that stays slow costs writes 0.1 s more, once. Applying before the leader's own sync would end the trade.
+
+## Flapping links
+
+A simulation let some links of a leader flap for 90 s, under 60 writes per second, with the controller balancing. No write failed. The table has the share of the last 30 s's writes that took over 100 ms.
+
+| Links to | Down 0.2 s, up 0.8 s | 0.3 and 3 s | 1 and 1 s | 1 and 5 s | 3 and 10 s |
+| --- | --- | --- | --- | --- | --- |
+| All nodes | 0 | 9% | 0 | 0 | 0 |
+| Both other stores | 0 | 9% | 1% | 0 | 0 |
+| One store, or one cache | 0 | 0 | 0 | 0 | 0 |
+| All witnesses | 20% | 9% | 30% | 10% | 4% |
+| All caches | 20% | 9% | 50% | 18% | 3% |
+
+A flapping port affects all nodes, and the store then loses its leaderships for good. Gaps of 0.3 s that are 3 s apart are below the monitor's threshold on purpose, and delay a write by at most their length.
+
+The last two rows are [a known issue](../docs/known-issues.md#a-leader-stays-while-only-its-links-to-caches-or-witnesses-flap). A cache reports a store only after a connection has failed, and an `Exclusion` needs more time with
+the fault than without. Counting recurring silences in the cache would catch them. It was not built: an overloaded fleet has such silences on healthy links, the verdict would then move leaders and unlist caches, and no fleet was run with it.
+With a cache and a witness on each store's machine, those links cannot fail alone.
+
+`TestFlappingLinksOfALeaderStopDelayingWrites` keeps five of these cases.

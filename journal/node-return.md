@@ -41,6 +41,8 @@ that witness, and the machine restarted only after the store's 10 s. A hand-off 
 
 - **A killed store is noticed after 60 to 130 ms,** which is half of the writes' outage, and makes some kills miss the target of 200 ms. The kernel destroys a process's AIO contexts before it closes its sockets.
   A test process's pipe closed 1 to 6 ms after SIGKILL, and 63 to 91 ms with one context or with four. Reads through io_uring should avoid that, but container runtimes often forbid it, so AIO would have to stay as well. It was not built.
+  The kernel also frees the memory first. On a loaded host, a pipe closed after 1 to 2 ms without memory, 55 to 97 ms with one context, and 234 to 503 ms with 1 GiB in small pages and no context. Huge pages, which the tables and the heap ask for, were not measured.
+  Only a second process that shares the address space would avoid both, which Go cannot start without assembly, and which an OOM kill ends too. The silence timeout bounds the delay at 0.4 s.
 - **A paused or isolated leader costs 400 ms of silence** before the election, so the goal of 300 ms needs a shorter timeout. That would depose live leaders on busy hosts.
 - **A slow disk costs 350 ms,** because [a leader applies only what it has synced](health-monitor.md#choices).
 - **A store without a cache** still had one second with a get p99 of 30 ms when it returned. Those runs share six CPUs among nine processes, and the cause was not traced.

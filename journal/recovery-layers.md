@@ -33,7 +33,13 @@ A model-run review checked the four arguments of [the manual](../docs/recovery.m
 | One store is down for 5 s, a second goes down, and the first returns. | It holds as a choice between two waits. The running voter cannot tell a restart of its peer from a rollback after a commit with the absent voter. If only stores fail, the argument also needs two old disks of witnesses. |
 | All stores restart just after a drain of half of the witnesses. | It holds only because a finished drain can be cancelled. A drain that ended with the witness's removal would have no such wait. |
 
-The manual now names those conditions.
+**The second and third are one theorem.** Let A fall silent, and take any later time t. In history R, B reboots at t and A never returns. In history T, C is cut off at t and A returns.
+Suppose that a design commits a write in T. Continue T: A goes down, B reboots with its disk of time t, and C is connected again. C has heard nothing since t, and B has the disk that it has in R,
+so they act as in R. If they serve, the write is lost, with one old disk and one silent machine. So for each t, every design waits in R or in T. At t = 0, T is a single failure and must serve, so R waits.
+Zephyr waits in R before the absence commits, and in T afterwards. It waits in both only while that entry is in flight. `TestEitherARebootOrAReturnWaitsAfterTheLossOfAMachine` runs R and the continued T for three values of t.
+The 5 s are a choice, but no other value removes a wait without adding one for the same t.
+
+The fourth is no necessity, and is now a known issue. Ending a witness's drain with its removal would change what `drain --cancel` does in the released versions.
 
 ## Next: four and five machines
 
@@ -41,3 +47,5 @@ The manual now names those conditions.
 still share a holder with every other two, and that holder's disk is current if the store's own is the one old disk. It was not built, because it costs availability elsewhere.
 With four or five machines in three zones, some store has two of its three holders in one zone, and its ranges would stop with that zone, which today they survive.
 It would suit only a cell without zones, and there a range with one voter down would stop if two holders were down.
+
+The controller's record of [a cancelled absence](bugs/absent-voter.md#a-larger-cell-designed-and-not-built) was not built either. It has no rule yet for deleting a record, and no model.

@@ -43,7 +43,7 @@ A model that had written none of these changes compared each with its version in
 | `TestBackupToS3AndAnInterruptedRestore` | As strict. One exact exit code replaces another. |
 | `TestReadableDeleteRemovesTheObjectOfALaggingDisk` | Can fail. Three cases do if another copy's logged deletes are ignored, and the other two if garbage records are. |
 | `TestSalvageWithoutRangeRecordsHasLoggedImports` | Fails if logged imports are skipped. It also requires that the damage was noticed. |
-| `TestRestartedCellWaitsForDrainedWitnesses` | Fails if half of the witnesses suffice, which ends the wait. |
+| `TestKnownBugRestartedCellWaitsForDrainedWitnesses` | Fails if half of the witnesses suffice, which ends the wait. |
 | The simulation's rollbacks, suspensions, file faults and lost witnesses | Stricter. The removed lines spared faults. The operator's removal of awaited stores has only moved. |
 | The simulation's salvage check and options | Stricter. Salvage is now also checked after a disk has lost data, and only such runs excuse a span. Imports had started only after the faults. |
 | The recovery mutants | As strict. Each of the seven removed lines has a successor of the same name. |

@@ -26,4 +26,4 @@ for good excludes the second history, and `zephyr remove` is that order.
 
 **Cost.** If half of a cell's witnesses are stopped less than about 20 s before all its stores, the cell waits until one of them starts or they are removed. `status` names them.
 
-**Test.** `TestRestartedCellWaitsForDrainedWitnesses` shows the wait and its end.
+**Test.** `TestKnownBugRestartedCellWaitsForDrainedWitnesses` shows the wait and its end.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -112,6 +113,60 @@ func TestPowerLossWithALostMachineWaitsForIt(t *testing.T) {
 			startNodes(lostMachine...)
 			require.Equal(t, latest, s.getValue(leftKey))
 		})
+	}
+}
+
+// Of three machines, the first falls silent. After delay, either the second reboots, or the third is cut off while the first
+// returns. If the range commits in that case, the second's disk can lose the write in a reboot, and the second and the third
+// are then as after the first case. So at every delay one of the two cases must wait, and Zephyr waits in no more than one.
+func TestEitherARebootOrAReturnWaitsAfterTheLossOfAMachine(t *testing.T) {
+	const rebootDuration = 8 * time.Second
+	for delay, isRebootServed := range map[time.Duration]bool{0: false, 4 * time.Second: false, 7 * time.Second: true} {
+		for _, hasReturned := range []bool{false, true} {
+			t.Run(fmt.Sprintf("delay=%v,hasReturned=%t", delay, hasReturned), func(t *testing.T) {
+				s := newScenario(t, simulation.Options{})
+				firstStore, secondStore, thirdStore := s.getReplicas(leftKey)
+				witnesses := s.GetNodes(1, simulation.RoleWitness)
+				first, second, third := []*node{firstStore, witnesses[0]}, []*node{secondStore, witnesses[1]}, []*node{thirdStore, witnesses[2]}
+				latest := s.putValue(leftKey)
+				s.RunFor(settleDelay)
+				s.setUnreachable(first, true)
+				s.RunFor(delay)
+				images, rebootEnd := saveDisks(second), s.Now()+rebootDuration
+				if hasReturned {
+					s.setUnreachable(third, true)
+					for _, returning := range first {
+						for _, other := range s.Nodes {
+							s.setLinkPartition(returning, other, slices.Contains(third, other))
+						}
+					}
+					if isRebootServed {
+						s.requireNoWrite(rightKey, rebootDuration)
+					} else {
+						latest = s.putValue(leftKey)
+					}
+				} else {
+					cutPower(second)
+				}
+				s.RunFor(max(0, rebootEnd-s.Now()))
+
+				healedAt := s.Now()
+				s.holdMessages(func(packet *simloop.Packet) bool { // No delayed message reveals the rollback.
+					return packet.SentAt < healedAt && slices.ContainsFunc(slices.Concat(first, second), func(n *node) bool { return n.Address == packet.From })
+				})
+				cutPower(slices.Concat(first, second))
+				restoreDisks(second, images)
+				s.Heal()
+				startNodes(second...)
+				if isRebootServed {
+					s.requireWriteWithin(rightKey, maxSkipDuration)
+				} else {
+					s.requireNoWrite(rightKey, 10*time.Second)
+					startNodes(first...)
+				}
+				require.Equal(t, latest, s.getValue(leftKey))
+			})
+		}
 	}
 }
 

@@ -334,7 +334,7 @@ func TestPendingSkipAcknowledgesNothingInASkippedTerm(t *testing.T) {
 }
 
 // See journal/bugs/restart-waits-for-drained-witnesses.md.
-func TestRestartedCellWaitsForDrainedWitnesses(t *testing.T) {
+func TestKnownBugRestartedCellWaitsForDrainedWitnesses(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	s.controller.stop()
 	drained := s.GetNodes(1, simulation.RoleWitness)[:3]
@@ -361,7 +361,7 @@ func TestRestartedCellWaitsForDrainedWitnesses(t *testing.T) {
 	s.requireWriteWithin(leftKey, maxSkipDuration)
 }
 
-// The running nodes have the same disks as in TestRestartedCellWaitsForDrainedWitnesses.
+// The running nodes have the same disks as in TestKnownBugRestartedCellWaitsForDrainedWitnesses.
 func TestCancelledDrainHidesNoRollback(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	witnesses := s.GetNodes(1, simulation.RoleWitness)
