@@ -41,6 +41,23 @@ func TestRangesSpreadOverStoresAndThenStay(t *testing.T) {
 	require.Equal(t, events[len(events)-1].String(), f.getStatus(1).Events[len(events)-1].String())
 }
 
+func TestPartsOfASplitKeepTheirLeadersAtFirst(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	countLeaderStores := func() int {
+		storeIDs := map[uint32]bool{}
+		for _, route := range f.listUserRanges() {
+			storeIDs[route.LeaderStoreId] = true
+		}
+		return len(storeIDs)
+	}
+	f.RunFor(5 * time.Second)
+	f.splitAtLeader(5)
+	f.RunFor(time.Second)
+	require.Equal(t, 1, countLeaderStores())
+	f.RunFor(5 * time.Second)
+	require.Equal(t, 3, countLeaderStores())
+}
+
 func TestRatesOfAnIdleRangeDoNotOutliveItsLeader(t *testing.T) {
 	f := newFixture(t, simulation.Options{})
 	hasWriteRate := func() bool {
