@@ -74,6 +74,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Waking fewer threads](wake-ups.md)
 - [The client waits, instead of the cache](client-held-batches.md)
 - [A dense loop asks all three witnesses](three-witness-checks.md)
+- [Recovering from a stall](stall-recovery.md)
 - [Garbage collection pacing](gc-pacing.md)
 - [The periodic spikes were garbage collections](garbage.md)
 - [The cache's request path](cache-request-path.md)

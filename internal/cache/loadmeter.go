@@ -22,6 +22,11 @@ const (
 	denseSenderRate, sparseSenderRate = 450, 300
 	// One get in senderSampleStride selects the sender whose gets are counted.
 	senderSampleStride = 512
+	// The rate of a crowded loop falls by at most its whole value per rateMemory. One stall would otherwise end the
+	// clients' affinities, and so double the packets while the loop has a backlog. journal/stall-recovery.md has the measurements.
+	rateMemory = time.Second
+	// A loop has many clients if the sender of a typical get has at most 1/manySendersDivisor of its requests.
+	manySendersDivisor = 4
 	// shareSmoothing is the inverse weight of a window in cheapShare and senderRate.
 	shareSmoothing = 8
 )
@@ -31,7 +36,9 @@ type loadMeter struct {
 	loadWindowState
 	// assumesDenseLoad is that of Config.
 	assumesDenseLoad bool
-	packets          batching.PacketBudget
+	// requestRate is that of the last window, per second.
+	requestRate float64
+	packets     batching.PacketBudget
 	// publishedSendInterval is that of packets, for other threads.
 	publishedSendInterval atomic.Int64
 	// A request from lastSender at lastRequestAt is in the same packet as the previous one.
@@ -115,9 +122,13 @@ func (m *loadMeter) getReplyDelay(loop event.Loop, r *request) time.Duration {
 
 func (m *loadMeter) finishWindow(now, pacingInterval time.Duration) {
 	rate, minRate, minShare := float64(m.requestCount)/(now-m.windowStart).Seconds(), float64(crowdedRate), offerShare
+	// Only the requests of different clients make a loop pace its intake, but the long iterations of a backlog do not.
+	hasManySenders := pacingInterval >= batching.CacheIntake.MaxInterval/2
 	if m.isCrowded {
-		minRate = uncrowdedRate
+		rate, minRate = max(rate, m.requestRate*(1-float64(now-m.windowStart)/float64(rateMemory))), uncrowdedRate
+		hasManySenders = hasManySenders || m.senderRate > 0 && manySendersDivisor*m.senderRate <= rate
 	}
+	m.requestRate = rate
 	if m.affinityRate != 0 {
 		minShare = withdrawalShare
 	}
@@ -127,9 +138,8 @@ func (m *loadMeter) finishWindow(now, pacingInterval time.Duration) {
 	m.senderRate += (float64(m.sampledGetCount)/(now-m.windowStart).Seconds() - m.senderRate) / shareSmoothing
 	hasMostlyWrites := 2*m.writeCount > m.requestCount
 	isDense := m.senderRate >= denseSenderRate || m.isDense && m.senderRate >= sparseSenderRate
-	// Only the requests of different clients make a loop pace its intake.
 	m.loadWindowState = loadWindowState{windowStart: now, cheapShare: m.cheapShare, senderRate: m.senderRate}
-	m.isCrowded = rate >= minRate && pacingInterval >= batching.CacheIntake.MaxInterval/2 || m.assumesDenseLoad
+	m.isCrowded = rate >= minRate && hasManySenders || m.assumesDenseLoad
 	m.isDense = m.isCrowded && isDense || m.assumesDenseLoad
 	m.isFlooded = m.isCrowded && hasMostlyWrites
 	m.packets.HasBusySenders = m.isDense

@@ -93,3 +93,29 @@ func TestLoopShortensItsDelaysDuringAFloodOfWrites(t *testing.T) {
 		require.Equal(t, step.isFlooded, meter.getReplyDelay(loop, &request{method: method.Put.Method}) == batching.FloodReplyDelay, "%+v", step)
 	}
 }
+
+func TestLoopKeepsItsOfferThroughAStallAndItsBacklog(t *testing.T) {
+	const rate = 100_000
+	meter, loop, random, senders := loadMeter{}, &pacedLoop{}, rand.New(rand.NewPCG(1, 1)), make([]callbackReplier, 50)
+	meter.cheapShare = 1
+	sendGets := func(count, senderCount int, pacingInterval time.Duration) (hasAlwaysOffered bool) {
+		hasAlwaysOffered = true
+		for range count {
+			loop.now += time.Second / rate
+			meter.recordRequest(loop.now, pacingInterval)
+			meter.recordGet(loop, &senders[random.IntN(senderCount)])
+			hasAlwaysOffered = hasAlwaysOffered && meter.isDense && meter.affinityRate >= rate/2
+		}
+		return hasAlwaysOffered
+	}
+	sendGets(3*rate+rate/100, len(senders), loop.GetPacingInterval())
+	loop.now += 300 * time.Millisecond
+	require.True(t, sendGets(rate, len(senders), 0), "long iterations read each connection rarely")
+	sendGets(rate, 1, 0)
+	require.False(t, meter.isCrowded, "a single client remains")
+
+	sendGets(3*rate, len(senders), loop.GetPacingInterval())
+	loop.now += rateMemory
+	sendGets(1, len(senders), loop.GetPacingInterval())
+	require.False(t, meter.isCrowded, "the loop has been idle")
+}

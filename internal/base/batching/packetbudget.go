@@ -91,7 +91,8 @@ func (b *PacketBudget) finishPeriod(now time.Duration) {
 		b.timelyAt = now
 	}
 	switch {
-	case interval == 0 && b.HasBusySenders && now-b.timelyAt < maxPause:
+	case b.GetSendInterval() == 0 && b.HasBusySenders && now-b.timelyAt < maxPause:
+		interval = 0 // The rest of an earlier interval takes 8 s to decay.
 	case excess > 0:
 		interval = min(max(time.Duration(float64(interval)*(1+maxIntervalRise*excess)), b.shortestLateWait), maxSendInterval)
 	case b.lateCount == 0 && packetGap*lateArrivalCount > 2*interval: // Too few clients are left to need it.

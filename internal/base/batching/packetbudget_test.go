@@ -86,3 +86,16 @@ func TestBusySendersGetAnIntervalOnlyAfterMoreThanAPause(t *testing.T) {
 	_, longest = f.runFor(maxPause)
 	assert.Positive(t, longest)
 }
+
+func TestBusySendersGetNoIntervalInAPauseSoonAfterAnEarlierInterval(t *testing.T) {
+	f := &budgetFixture{budget: PacketBudget{HasBusySenders: true}, senderCount: 40, minGap: time.Millisecond, getWait: newQueue(10_000)}
+	_, longest := f.runFor(3 * maxPause)
+	assert.Positive(t, longest)
+	f.getWait = newQueue(100_000)
+	for f.budget.GetSendInterval() > 0 {
+		f.runFor(maxPause)
+	}
+	f.getWait = newQueue(10_000)
+	_, longest = f.runFor(maxPause / 2)
+	assert.Zero(t, longest)
+}
