@@ -32,8 +32,7 @@ const (
 	maxMoveBackoff = 64 * time.Second
 	// Transfers for balance have such a delay too. It outlasts the rates that are held from the previous leader.
 	minTransferBackoff = rateHoldPeriod + balanceCooldown
-	// The parts of a split keep their leaders for partSettlePeriod, in which the reports show whether they must move.
-	// A transfer and its cooldown would delay that move by more than a second.
+	// partSettlePeriod after a split, the reports have shown whether its parts must move for their load.
 	partSettlePeriod = 2 * time.Second
 
 	offerTimeout = 2 * time.Second
@@ -185,8 +184,6 @@ func (o *operator) recordFailedTargets(record *rangeRecord, action placement.Act
 
 // backoff delays the next move, or the next transfer, of one range.
 type backoff struct{ delay, endsAt time.Duration }
-
-func (b *backoff) extendTo(endsAt time.Duration) { b.endsAt = max(b.endsAt, endsAt) }
 
 func (o *operator) extendBackoff(b *backoff, minDelay time.Duration) {
 	loop := o.cell.loop

@@ -35,7 +35,9 @@ type rangeRecord struct {
 	// busyBuckets is from the last report of load. It is replaced and never modified.
 	busyBuckets                  []string
 	moveBackoff, transferBackoff backoff
-	exportableAt                 time.Duration
+	// settledAt is placement.Range.SettledAt.
+	settledAt    time.Duration
+	exportableAt time.Duration
 
 	// operation is nil unless one is running or cooling down.
 	operation *operation
@@ -169,13 +171,13 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 	switch {
 	case record == nil:
 		record = t.add(d.RangeId)
-		record.transferBackoff.extendTo(c.loop.Now() + partSettlePeriod)
+		t.delayBalancing(record)
 	case record.route == nil:
 		t.holdLoad(record)
 		c.operator.finishInboundMigration(record)
 	case !bytes.Equal(record.route.Range.EndKey, d.EndKey):
 		record.load.release()
-		record.transferBackoff.extendTo(c.loop.Now() + partSettlePeriod)
+		t.delayBalancing(record)
 	case record.route.LeaderStoreId != route.LeaderStoreId:
 		t.holdLoad(record)
 	}
@@ -184,6 +186,11 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 	}
 	record.route = route
 	t.refresh(record)
+}
+
+func (t *rangeTable) delayBalancing(record *rangeRecord) {
+	record.settledAt = t.cell.loop.Now() + partSettlePeriod
+	t.cell.loop.After(partSettlePeriod, t.cell.scheduler.requestPlan)
 }
 
 func (t *rangeTable) holdLoad(record *rangeRecord) {
@@ -220,6 +227,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 	}
 	summary := &placement.Range{
 		ID: record.id, MovableAt: record.moveBackoff.endsAt, TransferableAt: record.transferBackoff.endsAt, MigratableAt: record.exportableAt,
+		SettledAt:     record.settledAt,
 		FailedTargets: record.failedTargets, TriedSuccessors: record.triedSuccessors,
 	}
 	record.load.fillSummary(summary, t.cell.loop.Now(), t.cell.config.MergeMaxRate, t.cell.scheduler.getTotalUsage())

@@ -41,21 +41,24 @@ func TestRangesSpreadOverStoresAndThenStay(t *testing.T) {
 	require.Equal(t, events[len(events)-1].String(), f.getStatus(1).Events[len(events)-1].String())
 }
 
-func TestPartsOfASplitKeepTheirLeadersAtFirst(t *testing.T) {
-	f := newFixture(t, simulation.Options{})
-	countLeaderStores := func() int {
-		storeIDs := map[uint32]bool{}
+func TestPartsOfASplitKeepTheirLeadersAndStoresAtFirst(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	countStores := func() []int {
+		leaderIDs, storeIDs := map[uint32]bool{}, map[uint32]bool{}
 		for _, route := range f.listUserRanges() {
-			storeIDs[route.LeaderStoreId] = true
+			leaderIDs[route.LeaderStoreId] = true
+			for _, replica := range route.Range.Replicas {
+				storeIDs[replica.Store.Id] = true
+			}
 		}
-		return len(storeIDs)
+		return []int{len(leaderIDs), len(storeIDs)}
 	}
 	f.RunFor(5 * time.Second)
-	f.splitAtLeader(5)
+	f.splitAtLeader(11)
 	f.RunFor(time.Second)
-	require.Equal(t, 1, countLeaderStores())
-	f.RunFor(5 * time.Second)
-	require.Equal(t, 3, countLeaderStores())
+	require.Equal(t, []int{1, 3}, countStores())
+	f.RunFor(20 * time.Second)
+	require.Equal(t, []int{6, 6}, countStores())
 }
 
 func TestRatesOfAnIdleRangeDoNotOutliveItsLeader(t *testing.T) {

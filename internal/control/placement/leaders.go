@@ -28,7 +28,7 @@ func (p *planner) getLeaderLevel(store *node, delta usage) float64 {
 
 // balanceLeaders evens out the stores by transfers, which copy nothing, and reports whether it planned one.
 func (p *planner) balanceLeaders() (isPlanned bool) {
-	isEligible := func(r *Range) bool { return p.isTransferable(r) && p.Now >= r.TransferableAt }
+	isEligible := func(r *Range) bool { return p.isTransferable(r) && p.Now >= max(r.TransferableAt, r.SettledAt) }
 	for range maxTransfersPerStore {
 		actionCount := len(p.actions)
 		for _, from := range p.sortStores(func(b *bin) float64 { return p.getLeaderLevel(p.getNode(b.id), usage{}) }) {

@@ -86,7 +86,7 @@ func (p *planner) shiftSpace(s source, to *bin, meanFill float64) (isPlanned boo
 		case !fits:
 			coarse.keepBest(r, size)
 		default:
-			if best.keepBest(r, score); p.isMovable(r) && s.isReady(r, to, ForSpace) {
+			if best.keepBest(r, score); p.isMovable(r) && p.Now >= r.SettledAt && s.isReady(r, to, ForSpace) {
 				ready.keepBest(r, score)
 			}
 		}

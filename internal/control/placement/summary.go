@@ -134,6 +134,8 @@ type Range struct {
 	MovableAt, MigratableAt time.Duration
 	// TransferableAt is the same for a change of its leader.
 	TransferableAt time.Duration
+	// SettledAt is shortly after the range's last split. Until then, a transfer or a move for space could delay the relief of a flood.
+	SettledAt time.Duration
 	// IsAboutToSplit means that the range has just become hot. Balancing leaves it alone, because
 	// a move would block its leader's split, and a transfer would discard the leader's samples.
 	IsAboutToSplit bool
