@@ -33,7 +33,7 @@ func Mount(mountPoint string, maxSyncDelay time.Duration) (*FileSystem, error) {
 	f := &FileSystem{mountPoint: mountPoint, handler: newHandler(maxSyncDelay)}
 	var err error
 	f.server, err = fuse.NewServer(f.handler, mountPoint, &fuse.MountOptions{
-		Name: "lossyfs", DirectMount: true, DisableReadDirPlus: true, DisableXAttrs: true, MaxWrite: 1 << 20,
+		Name: "lossyfs", DirectMount: true, DisableReadDirPlus: true, DisableXAttrs: true, DisableSplice: true, MaxWrite: 1 << 20,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("mount a FUSE file system at %s: %w", mountPoint, err)
