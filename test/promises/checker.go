@@ -54,6 +54,11 @@ func newFinding(violated promise, format string, arguments ...any) finding {
 	return finding{promise: violated, summary: fmt.Sprintf(format, arguments...)}
 }
 
+// violationError is a finding after which its client cannot continue.
+type violationError struct{ finding }
+
+func (v violationError) Error() string { return v.summary }
+
 // observation is evidence of a key's state at some time between start and end.
 type observation struct {
 	key        string

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
@@ -26,6 +27,10 @@ var maxKillDelays = []time.Duration{100 * time.Millisecond, 500 * time.Milliseco
 // that a wrong endpoint is reported at once.
 var firstCallFailure = regexp.MustCompile(`^zephyr: .*list the (cells|ranges): `)
 
+func (e *environment) newCommand(ctx context.Context, cluster *localcluster.Cluster, address string, arguments []string) *exec.Cmd {
+	return exec.CommandContext(ctx, e.binaryPath, slices.Concat(arguments, []string{"--endpoint=" + address, "--certs-dir=" + cluster.CertificateDirectory()})...)
+}
+
 // runCommand repeats a zephyr command until it succeeds, and kills half of the runs after a random delay.
 // A run may fail only at its first call, and only in the cluster that has faults.
 func (e *environment) runCommand(cluster *localcluster.Cluster, random *rand.Rand, arguments ...string) error {
@@ -33,8 +38,7 @@ func (e *environment) runCommand(cluster *localcluster.Cluster, random *rand.Ran
 	for len(failures) < maxCommandFailures {
 		timeout := pickElement(random, []time.Duration{commandTimeout, pickDuration(random, pickElement(random, maxKillDelays))})
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		command := exec.CommandContext(ctx, e.binaryPath, arguments...)
-		command.Args = append(command.Args, "--endpoint="+pickElement(random, cluster.Endpoints()), "--certs-dir="+cluster.CertificateDirectory())
+		command := e.newCommand(ctx, cluster, pickElement(random, cluster.Endpoints()), arguments)
 		output, err := command.CombinedOutput()
 		isKilled := ctx.Err() != nil && timeout < commandTimeout
 		cancel()

@@ -13,6 +13,9 @@ import (
 
 var mutantsFlag = flag.Bool("mutants", false, "also check that builds with a safety rule removed have findings")
 
+// mutantDuration is how long a mutant may go without a finding.
+const mutantDuration = 5 * time.Minute
+
 type mutant struct {
 	name string
 	// expected has the promises of which at least one must be violated.
@@ -36,6 +39,16 @@ var syncMutants = []mutant{
 	}},
 	{"the names of a backup's files are not synced", []promise{promiseProgress, promiseBackup}, mutation.Mutation{
 		Location: "internal/backup/repository:syncDirectory", Original: "directory.Sync(), ", Replacement: "",
+	}},
+}
+
+// lostCellMutants show only in the restore of a cell.
+var lostCellMutants = []mutant{
+	{"a stream lacks its first part", []promise{promiseBackup}, mutation.Mutation{
+		Location: "internal/client/backupclient:restoreClosedStream", Original: "parts: parts}", Replacement: "parts: parts[min(1, len(parts)):]}",
+	}},
+	{"a replaced cell does not notice it", []promise{promiseLinearizability}, mutation.Mutation{
+		Location: "internal/control/controller:queryOwnRecord", Original: "routing.IsReplaced(record)", Replacement: "false",
 	}},
 }
 
@@ -126,7 +139,7 @@ var mutants = []mutant{
 }
 
 func TestMutantsApply(t *testing.T) {
-	for _, m := range slices.Concat(mutants, syncMutants) {
+	for _, m := range slices.Concat(mutants, syncMutants, lostCellMutants) {
 		assert.NoError(t, mutation.Check(t.Context(), m.Mutation), m.name)
 	}
 	assert.NoError(t, mutation.Check(t.Context(), denseMutations...))
@@ -137,18 +150,19 @@ func TestMutantsHaveFindings(t *testing.T) {
 	if !*mutantsFlag {
 		t.Skip("needs -mutants, because each mutant takes a build and a cluster")
 	}
-	runMutants(t, mutants, runConfig{faults: faults})
+	runMutants(t, mutants, runConfig{faults: faults, duration: mutantDuration})
+	runMutants(t, lostCellMutants, runConfig{faults: faults[:1], losesCell: true, preloadCount: *preloadFlag})
 }
 
 func TestMutantsWithoutASyncHaveFindings(t *testing.T) {
 	if !*mutantsFlag || !*lossyFlag {
 		t.Skip("needs -mutants and -lossy-disks")
 	}
-	runMutants(t, syncMutants, runConfig{faults: powerFaults, hasLossyDisks: true, preloadCount: *preloadFlag})
+	runMutants(t, syncMutants, runConfig{faults: powerFaults, duration: mutantDuration, hasLossyDisks: true, preloadCount: *preloadFlag})
 }
 
 func runMutants(t *testing.T, selected []mutant, config runConfig) {
-	config.seed, config.layout, config.loadUnits, config.duration, config.maxHoldTime = *seedFlag, *layoutFlag, *loadFlag, 5*time.Minute, 3*time.Second
+	config.seed, config.layout, config.loadUnits, config.maxHoldTime = *seedFlag, *layoutFlag, *loadFlag, 3*time.Second
 	for _, m := range selected {
 		t.Run(m.name, func(t *testing.T) {
 			config.binaryPath = buildBinary(t, m.Mutation)

@@ -7,12 +7,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 )
 
 const ownerThinkTime = 10 * time.Millisecond
@@ -44,11 +42,6 @@ func newBucketOwner(e *environment, bucket string, random *rand.Rand) *bucketOwn
 	}
 }
 
-// violationError ends an owner, whose model is no longer valid.
-type violationError struct{ finding }
-
-func (v violationError) Error() string { return v.summary }
-
 func (o *bucketOwner) newViolation(violated promise, format string, arguments ...any) error {
 	f := newFinding(violated, "%s: %s", o.bucket, fmt.Sprintf(format, arguments...))
 	f.details = fmt.Sprintf("at %v\nlast write: %v\nobjects: %v\nchanges: %v\ngarbage: %v", readClock(), o.lastWrite, o.objects, o.changes, o.garbage)
@@ -74,28 +67,8 @@ func (o *bucketOwner) runSteps(ctx context.Context) {
 	}
 }
 
-func (o *bucketOwner) pickService() zephyrv1connect.MetadataServiceClient {
+func (o *bucketOwner) pickService() service {
 	return o.pickHTTPEndpoint(o.random).(httpEndpoint).pickService(o.random)
-}
-
-// repeatCall sends request through random endpoints until it gets a response, which is nil for not_found.
-func repeatCall[Request, Response any](
-	o *bucketOwner, request *Request,
-	method func(zephyrv1connect.MetadataServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
-) (response *Response, err error) {
-	timeoutError := waitUntil(progressTimeout, func() error {
-		response, err = callMetadata(func(ctx context.Context, r *connect.Request[Request]) (*connect.Response[Response], error) {
-			return method(o.pickService(), ctx, r)
-		}, request)
-		if err != nil && code(convertToBatchError(err).Code).isRetryable() {
-			return err
-		}
-		return nil
-	})
-	if timeoutError != nil || err == nil || connect.CodeOf(err) == connect.CodeNotFound {
-		return response, timeoutError
-	}
-	return nil, o.newViolation(promiseRetryableErrors, "%v got %v", request, err)
 }
 
 // writeKey makes a random write, and reads its key. Without a response in the retry window, that read tells the outcome.
@@ -110,7 +83,7 @@ func (o *bucketOwner) writeKey() error {
 			time.Sleep(retryDelay)
 		}
 	}
-	read, err := repeatCall(o, &zephyrv1.GetRequest{Bucket: o.bucket, Key: key}, service.Get)
+	read, err := repeatCall(o.pickService, &zephyrv1.GetRequest{Bucket: o.bucket, Key: key}, service.Get)
 	if err != nil || result == nil && proto.Equal(read.GetObject(), o.objects[key]) {
 		return err
 	}

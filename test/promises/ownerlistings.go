@@ -3,41 +3,16 @@ package promises
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 )
-
-type service = zephyrv1connect.MetadataServiceClient
-
-// listPages returns all pages of request as one. pageToken is that field of request.
-func listPages[Request, Response any, Page interface {
-	*Response
-	proto.Message
-	GetNextPageToken() string
-}](
-	o *bucketOwner, request *Request, pageToken *string, method func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
-) (Page, error) {
-	for all := Page(new(Response)); ; {
-		page, err := repeatCall(o, request, method)
-		if err != nil {
-			return nil, err
-		}
-		if proto.Merge(all, Page(page)); Page(page).GetNextPageToken() == "" {
-			return all, nil
-		}
-		*pageToken = Page(page).GetNextPageToken()
-	}
-}
 
 func (o *bucketOwner) pickFilter() *zephyrv1.ScanFilter {
 	return &zephyrv1.ScanFilter{
@@ -60,7 +35,7 @@ func matchesFilter(object *zephyrv1.Object, filter *zephyrv1.ScanFilter) bool {
 // scanBucket makes a filtered scan and an aggregate of each span that ListSpans returns for the bucket.
 func (o *bucketOwner) scanBucket() error {
 	spanRequest, filter := &zephyrv1.ListSpansRequest{Bucket: o.bucket}, o.pickFilter()
-	listed, err := listPages(o, spanRequest, &spanRequest.PageToken, service.ListSpans)
+	listed, err := listPages(o.pickService, spanRequest, &spanRequest.PageToken, service.ListSpans)
 	if err != nil {
 		return err
 	}
@@ -68,7 +43,7 @@ func (o *bucketOwner) scanBucket() error {
 	for _, span := range listed.Spans {
 		for _, isAggregate := range []bool{false, true} {
 			request := &zephyrv1.ScanRequest{Span: span, Filter: filter, Aggregate: isAggregate, MaxKeys: 1 + o.random.Int32N(4)}
-			pages, err := listPages(o, request, &request.PageToken, service.Scan)
+			pages, err := listPages(o.pickService, request, &request.PageToken, service.Scan)
 			if err != nil {
 				return err
 			}
@@ -97,7 +72,7 @@ func (o *bucketOwner) scanBucket() error {
 // consumeChanges requires exactly the unacknowledged changes, and acknowledges the oldest ones of each key.
 func (o *bucketOwner) consumeChanges() error {
 	request := &zephyrv1.ListChangesRequest{Bucket: o.bucket, MaxEntries: 1 + o.random.Int32N(8)}
-	listed, err := listPages(o, request, &request.PageToken, service.ListChanges)
+	listed, err := listPages(o.pickService, request, &request.PageToken, service.ListChanges)
 	if err != nil {
 		return err
 	}
@@ -117,7 +92,7 @@ func (o *bucketOwner) consumeChanges() error {
 			o.changes[change.Key] = o.changes[change.Key][1:]
 		}
 	}
-	_, err = repeatCall(o, acknowledgement, service.AckChanges)
+	_, err = repeatCall(o.pickService, acknowledgement, service.AckChanges)
 	return err
 }
 
@@ -138,7 +113,7 @@ func (o *bucketOwner) collectGarbage() error {
 	if o.random.IntN(8) == 0 {
 		request.MinAge = durationpb.New(readClock() + time.Hour)
 	}
-	listed, err := listPages(o, request, &request.PageToken, service.ListGarbage)
+	listed, err := listPages(o.pickService, request, &request.PageToken, service.ListGarbage)
 	if err != nil {
 		return err
 	}
@@ -159,6 +134,6 @@ func (o *bucketOwner) collectGarbage() error {
 			return o.newViolation(promiseNoLeak, "the garbage lacks %v", unlisted)
 		}
 	}
-	_, err = repeatCall(o, acknowledgement, service.AckGarbage)
+	_, err = repeatCall(o.pickService, acknowledgement, service.AckGarbage)
 	return err
 }

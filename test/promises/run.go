@@ -45,6 +45,8 @@ type runConfig struct {
 	loadUnits   int
 	// preloadCount is the number of objects that are imported before the first fault.
 	preloadCount int
+	// losesCell ends the run with the loss and the restore of a cell.
+	losesCell bool
 }
 
 // runCheck runs a cluster under load and faults, and adds what it finds to runReport.
@@ -74,6 +76,9 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 		e.auditAllKeys()
 		faultInjector.logAction("verify the replicas")
 		err = e.verifyReplicas()
+	}
+	if err == nil && config.losesCell {
+		err = faultInjector.loseAndRestoreCell()
 	}
 	if err != nil {
 		runReport.addFindings(finding{promise: promiseProgress, summary: err.Error(), details: e.describeCluster()})
