@@ -214,3 +214,48 @@ Most outages over 5 s were documented waits for witnesses. These were not explai
 | Two wiped witnesses and a rolled-back store | 13.3 |
 | One lost witness, a wiped store and killed caches | 11.1 |
 | A leader cut off from one follower, one witness and one cache | 8.3 |
+
+## Power losses on real processes
+
+Until `5e5bfa3c`, every crash in this check was a SIGKILL, which leaves the page cache intact. Only the simulation dropped unsynced writes, through the product's own file-system interface. So no test ran the real system calls, direct I/O and threads against a power loss. A model that wrote none of the product added that, and compared the check with the manual again.
+
+| Option | Verdict |
+| --- | --- |
+| A loop device with ext4, shut down without a journal flush | Not built. A direct write reaches the backing file without an fsync, and both the log and the tables use direct I/O. |
+| That, on a backing file that drops unflushed sectors | Not built. ext4 commits all earlier names with any fsync, so a missing fsync of a directory would rarely show. |
+| A wrapper of the file-system interface, with an undo log for the harness | Not built. It puts a fault into the product, misses what uses `os` directly, and cannot test the previous release. |
+| A FUSE file system in the test's process, with a durable state and a list of pending changes per inode | Chosen: `test/lossyfs`. A mount needs a privilege, so it is behind `-lossy-disks`, and the default run has no power loss. |
+
+Two details decide what it finds:
+
+- **An fsync takes up to 3 ms, and has no effect if its process is killed meanwhile.** Otherwise a log write would be unsynced only between two system calls. With the delay, 45 to 80% of the disks dropped something at their power loss.
+- **After a power loss, no store may log that its disk is old or damaged.** A store repairs itself from its peers, so clients see a missing fsync only if a majority loses the same data.
+
+A FUSE file supports no read with `RWF_NOWAIT`, so these runs read tables through the workers. The runs without the flag cover the loop's read queue. A block of 4 KiB is never torn, and the boot ID does not change.
+
+### Promises that nothing checked under faults
+
+| Promise | New check | The build that it catches |
+| --- | --- | --- |
+| Durability after a power loss | Five kinds of power loss | No fsync of the log, of a table, of the manifest or of the log's directory |
+| A finished backup is durable | A restore of what a power loss would leave | No fsync of the repository's directories |
+| `if_checksum`, `if_location`, reasons, and each field of an Update | A bucket with one sequential client and an exact model | `if_checksum` always holds, or an empty one is no condition |
+| Scan filters, usage by class, `ListSpans` | The same | `min_size` is exclusive |
+| Retained bytes, `min_age`, the garbage of attachments, a kept location | The same | Changes withhold no garbage; `min_age` is ignored |
+| Settled outcomes | Puts that are sent as their window ends | A late write reserves no position |
+| The proxy keeps every guarantee | A third of the Go clients and a sixth of the HTTP calls use a proxy, which is paused and restarted | The proxy changes a request ID |
+| A restored range protects its versions | A delete without `versioning` after each restore | A restore does not record which keys have versions |
+| A lost cell is restored, and serves nothing if it returns | `TestLostCellIsRestoredUnderFaults` | A stream lacks a part; neither the controller nor the caches heed a replacement |
+| gRPC, gRPC-Web and HTTP/2 | All HTTP calls had used HTTP/1.1, and now each picks a protocol | None of its own |
+
+All these builds had the expected finding. The last one with two changes was built by hand, and is not among the mutants.
+
+Two first attempts failed. The sequential client also made the late writes, and missed its build in 5 minutes: it was nearly always blocked in another call when a fault began. Independent writers found it after 22 s. And a replaced cell that ignored the answers of other cells still served nothing, because the root tells it too.
+
+Salvage, `recover`, `rebuild`, the restore of one bucket, account limits, clocks and the S3 gateway are still checked only by the tests that [the check's page](../test/promises/README.md#other-tests-of-the-promises) and their packages have.
+
+### Reading the new code
+
+One sequence lost data. If the S3 gateway's directory was replaced by a current copy during an upload, the blob went to the old directory, the copy passed the check, and the PUT was acknowledged. It repeated on real processes, and passed without the replacement. Since `08c50010`, such a write fails.
+
+The split of `Store` was compared function by function, with the receivers removed, and each handler's fields with its constructor. It changed no logic.

@@ -47,9 +47,6 @@ var lostCellMutants = []mutant{
 	{"a stream lacks its first part", []promise{promiseBackup}, mutation.Mutation{
 		Location: "internal/client/backupclient:restoreClosedStream", Original: "parts: parts}", Replacement: "parts: parts[min(1, len(parts)):]}",
 	}},
-	{"a replaced cell does not notice it", []promise{promiseLinearizability}, mutation.Mutation{
-		Location: "internal/control/controller:queryOwnRecord", Original: "routing.IsReplaced(record)", Replacement: "false",
-	}},
 }
 
 var mutants = []mutant{
