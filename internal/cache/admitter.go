@@ -38,6 +38,7 @@ const (
 // admitter decides when a loop starts an operation.
 type admitter struct {
 	loop  event.Loop
+	local *localReader
 	queue *admission.Queue[*operation]
 	// server serves the queue at the end of this iteration, and timer in a later one.
 	server, timer *event.Trigger
@@ -56,8 +57,8 @@ type admitter struct {
 	meanPageBytes int
 }
 
-func newAdmitter(loop event.Loop, config *Config) *admitter {
-	a := &admitter{loop: loop, maxRunningCost: config.MaxInFlightCost, stalled: admission.NewFairBudget(max(config.MaxInFlightCost, defaultMaxInFlightCost))}
+func newAdmitter(loop event.Loop, config *Config, local *localReader) *admitter {
+	a := &admitter{loop: loop, local: local, maxRunningCost: config.MaxInFlightCost, stalled: admission.NewFairBudget(max(config.MaxInFlightCost, defaultMaxInFlightCost))}
 	a.queue = admission.NewQueue(max(config.MaxInFlightCost, defaultMaxInFlightCost), admission.MaxStandingWait, func(o *operation, wait time.Duration) {
 		o.queueWait = max(wait, admission.MaxStandingWait)
 		a.countContender(o, -1)
@@ -108,11 +109,13 @@ func (a *admitter) beginIteration() (now time.Duration) {
 	return now
 }
 
+func (a *admitter) isIterationFull() bool { return a.freeCost <= 0 || a.local.isIterationFull() }
+
 func (a *admitter) tryStart(o *operation, wait time.Duration) admission.Verdict {
 	switch {
 	case o.hopCount >= 2:
 		// Two caches have admitted it already. One of them may be this one, where it would wait for itself.
-	case a.freeCost <= 0 || a.runningCost >= a.maxRunningCost:
+	case a.isIterationFull() || a.runningCost >= a.maxRunningCost:
 		return admission.ResourceFull
 	case o.class == admission.ClassBackground && 2*a.runningCost >= a.maxRunningCost,
 		// Two caches that forward to each other would otherwise both wait.
@@ -167,7 +170,7 @@ func (a *admitter) serveQueue() {
 		return
 	}
 	a.timer.ScheduleAfter(admission.SweepInterval)
-	if a.freeCost <= 0 && !a.isPosted {
+	if a.isIterationFull() && !a.isPosted {
 		a.isPosted = true
 		a.loop.Post(func() {
 			a.isPosted = false

@@ -98,6 +98,12 @@ func (l *localReader) tryStart(r *read, minPosition routing.Position) bool {
 	return true
 }
 
+// isIterationFull reports whether this iteration has produced as many reads as the next one can submit to the disk. Further
+// gets would only lengthen it, which lowers the rate of disk reads, and then wait where they cost more than in the admitter.
+func (l *localReader) isIterationFull() bool {
+	return l.reader != nil && len(l.postponed) >= l.reader.GetIterationCapacity()
+}
+
 // hasReached reports whether the local replica has applied position. Reading it then costs less than any message.
 func (l *localReader) hasReached(target *rangeState, position routing.Position) bool {
 	return l.findReplica(target).GetPosition(target.tag.WitnessEpoch) >= position

@@ -57,7 +57,6 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 	w.load.assumesDenseLoad = config.AssumesDenseLoad
 	w.checker = newChecker(loop, grants, &w.load, config)
 	w.slowLog = slowLog{logger: config.Logger, threshold: settings.SlowRequestTime.Default}
-	w.admitter = newAdmitter(loop, config)
 	w.poller = newPoller(loop)
 	w.router.onStoreWait = w.load.packets.RecordWait
 	w.checker.onWait = func(wait time.Duration) {
@@ -65,6 +64,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 		w.router.witnessWait, w.router.witnessWaitAt = wait, loop.Now()
 	}
 	w.fetcher = newFetcher(w, config)
+	w.admitter = newAdmitter(loop, config, &w.fetcher.local)
 	w.writer = newWriter(loop, w.router, &w.load, config)
 	w.getPool, w.writePool = newPool[get](config), newPool[write](config)
 	w.replies.initialize()

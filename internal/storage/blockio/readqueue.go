@@ -11,9 +11,9 @@ import (
 // ErrWouldBlock means that a ReadQueue has not performed a read. ReadBatch does, or reports the cause.
 var ErrWouldBlock = errors.New("the read cannot be performed without waiting")
 
-// loopQueueDepth is the number of reads that a ReadQueue has in flight. That serves one loop even from a disk with a
+// LoopQueueDepth is the number of reads that a ReadQueue has in flight. That serves one loop even from a disk with a
 // latency of 2 ms, and several queues fit the 256 requests of a small device, which would refuse the excess.
-const loopQueueDepth = 64
+const LoopQueueDepth = 64
 
 // ReadQueue reads blocks for an event loop, so only Close waits. It takes no lock, and belongs to one goroutine at a time.
 type ReadQueue struct {
@@ -21,7 +21,7 @@ type ReadQueue struct {
 	context *aioContext
 	eventFD int
 	// slots has the reads in flight, by their tags.
-	slots    [loopQueueDepth]queuedRead
+	slots    [LoopQueueDepth]queuedRead
 	freeTags []uint64
 	// waiting has the batches with reads that have not been submitted, oldest first.
 	waiting []*QueuedBatch
@@ -57,7 +57,7 @@ func (d *Disk) NewReadQueue() (*ReadQueue, error) {
 		q.context.release()
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	for tag := range uint64(loopQueueDepth) {
+	for tag := range uint64(LoopQueueDepth) {
 		q.freeTags = append(q.freeTags, tag)
 	}
 	return q, nil
@@ -67,7 +67,7 @@ func (d *Disk) NewReadQueue() (*ReadQueue, error) {
 func (q *ReadQueue) GetDescriptor() int { return q.eventFD }
 
 // Start takes a batch with at least one read. The only error of a read is ErrWouldBlock: for a file that is not open,
-// a full queue in the kernel, and any failure. Reads beyond loopQueueDepth wait for earlier ones, because a thread for
+// a full queue in the kernel, and any failure. Reads beyond LoopQueueDepth wait for earlier ones, because a thread for
 // them would add CPU load just when a stall of the disk has left a backlog.
 func (q *ReadQueue) Start(batch *QueuedBatch) {
 	batch.startedCount, batch.endedCount = 0, 0
@@ -150,7 +150,7 @@ func (q *ReadQueue) endRead(batch *QueuedBatch) {
 
 // Close waits for all reads, and calls their functions.
 func (q *ReadQueue) Close() {
-	for len(q.freeTags) < loopQueueDepth {
+	for len(q.freeTags) < LoopQueueDepth {
 		q.dispatch(q.context.takeCompletions(1, unix.Syscall6))
 	}
 	q.context.release()

@@ -6,6 +6,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/storage/blockio"
 )
 
 const (
@@ -46,6 +47,13 @@ func (s *Source) NewReader(loop event.Loop) *Reader {
 
 // FindReplica is Source.FindReplica.
 func (r *Reader) FindReplica(rangeID uint64) *Replica { return r.source.FindReplica(rangeID) }
+
+// GetIterationCapacity returns how many lookups that need the disk the caller may start per iteration without a growing
+// backlog, if the disk keeps up. It is never 0, because a slow disk must not hold up the work that does not need it.
+func (r *Reader) GetIterationCapacity() int {
+	lookups := &r.queue.lookups
+	return max(blockio.LoopQueueDepth/4, 2*blockio.LoopQueueDepth-lookups.runningCost-lookups.GetCost())
+}
 
 // Start performs item as soon as its replica has caught up. It may end the read before it returns.
 func (r *Reader) Start(item *Read) {
