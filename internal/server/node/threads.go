@@ -1,14 +1,12 @@
 package node
 
 import (
-	"context"
 	"os"
 	"runtime"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
-	"github.com/zephyrline/zephyr/internal/base/goheap"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
@@ -47,9 +45,6 @@ func (p *Process) configureThreads() {
 	cpus, err := cpuset.GetAllowed()
 	if pins := listPins(cpus, first, last); err == nil && len(pins) > 0 {
 		err = transport.PinLoops(pins)
-		if first != last {
-			go goheap.RunCollector(context.Background(), max(4, len(cpus)+1))
-		}
 	}
 	if err != nil {
 		last.logger.Warn("cannot pin the event loops, which raises the tail latency", "error", err)
