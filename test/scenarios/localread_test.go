@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/blockio"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -103,6 +107,38 @@ func TestColocatedCacheReturnsToItsDiskAfterEachOfManyStalls(t *testing.T) {
 		}
 		require.Less(t, len(fetches.packets), 15, "after stall %d", stallIndex)
 	}
+}
+
+// countingEngine counts the lookups that reach the disk.
+type countingEngine struct {
+	storage.Engine
+	recordLookups func(count int)
+}
+
+func (e countingEngine) Get(lookups []storage.Lookup, buffer []byte) ([]byte, error) {
+	e.recordLookups(len(lookups))
+	return e.Engine.Get(lookups, buffer)
+}
+
+// The disk takes one queue of reads per iteration, however long that is.
+func TestColocatedCacheStartsABacklogOfMissesInShortIterations(t *testing.T) {
+	const getCount = 2000
+	var largestJobCount int
+	s, host := newColocatedScenario(t, simulation.Options{Store: store.Config{WorkerCount: 1, OpenEngine: func(options storage.Options) (storage.Engine, error) {
+		engine, err := simulation.OpenUncachedEngine(options)
+		return countingEngine{engine, func(count int) { largestJobCount = max(largestJobCount, count) }}, err
+	}}})
+	host.Process.SetWorkDelay(simloop.Interval{})
+	reader := &tenant{peer: rpc.NewPeer(s.process, s.readerCache.Address), newRequest: func(index int) *wire.Message {
+		return &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: simulation.Bucket, Key: fmt.Sprint(leftKey, index)}}}
+	}}
+	for range getCount {
+		reader.sendRequest(func() {})
+	}
+	s.waitUntil("all gets end", func() bool { return reader.successCount+reader.failureCount == getCount })
+	require.Zero(t, reader.failureCount, "%v", reader.lastFailure)
+	require.Positive(t, largestJobCount)
+	require.LessOrEqual(t, largestJobCount, 3*blockio.LoopQueueDepth)
 }
 
 func TestLocalReadOfRemovedReplicaIsRepeatedElsewhere(t *testing.T) {

@@ -26,6 +26,7 @@ type cacheConn struct {
 	peer   *rpc.Peer
 	sender *admission.Sender[*Operation]
 
+	slowness slownessMeter
 	// health has the latency of gets.
 	health                    rpc.HealthTracker
 	writeLatency, listLatency rpc.LatencyEstimator

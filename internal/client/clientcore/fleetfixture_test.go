@@ -22,8 +22,8 @@ import (
 const (
 	cachesPerCell = 3
 	// Each client sends each cell 20 operations per second, as on 984 machines.
-	operationGap = 50 * time.Millisecond
-	keysPerCell  = 10_000
+	fleetOperationGap = 50 * time.Millisecond
+	keysPerCell       = 10_000
 	// A modelCache sheds a request that has waited for longer than shedDelay.
 	shedDelay = 100 * time.Millisecond
 	// maxNetworkRoundTrip is that of a new simloop.World.
@@ -41,7 +41,11 @@ type fleetFixture struct {
 	clients []*Client
 	// isShed, if set, selects the keys that every cache sheds.
 	isShed func(keyIndex int) bool
-	counts fleetCounts
+	// operationGap is the mean time between a client's operations in one cell.
+	operationGap time.Duration
+	// missCost is added to the requestCost of a key that another cache normally serves.
+	missCost int
+	counts   fleetCounts
 }
 
 type fleetCounts struct {
@@ -77,7 +81,11 @@ type modelCache struct {
 
 // newFleetFixture starts the load, which keeps each cache busy for the given fraction of the time.
 func newFleetFixture(t *testing.T, cellCount, clientCount int, utilization float64) *fleetFixture {
-	f := &fleetFixture{world: simloop.NewWorld(1), routing: &wire.RoutingUpdate{IsComplete: true}}
+	return newFleetFixtureWithGap(t, cellCount, clientCount, utilization, fleetOperationGap)
+}
+
+func newFleetFixtureWithGap(t *testing.T, cellCount, clientCount int, utilization float64, operationGap time.Duration) *fleetFixture {
+	f := &fleetFixture{world: simloop.NewWorld(1), routing: &wire.RoutingUpdate{IsComplete: true}, operationGap: operationGap}
 	serviceTime := time.Duration(utilization * float64(operationGap*cachesPerCell) / float64(clientCount))
 	for cellIndex := range cellCount {
 		f.addCell(cellIndex, serviceTime)
@@ -131,7 +139,7 @@ func (f *fleetFixture) sendLoad(client *Client) {
 		client.router.pickCache(&o.cacheOrder).peer.Address() != listed[routing.PickCache(o.keyHash, listed, 0)] {
 		f.counts.movedOperations++
 	}
-	gap := random.ExpFloat64() * float64(operationGap) / float64(len(f.cells))
+	gap := random.ExpFloat64() * float64(f.operationGap) / float64(len(f.cells))
 	client.loop.After(time.Duration(gap), func() { f.sendLoad(client) })
 }
 
@@ -196,6 +204,7 @@ func (c *modelCache) handleRequest(request *wire.Message, sendReply func(*wire.M
 	cellIndex, _ := strconv.Atoi(bucket)
 	keyIndex, _ := strconv.Atoi(key)
 	addresses, keyHash := c.fleet.routing.Cells[cellIndex].CacheAddresses, keys.Hash(keys.Encode(bucket, key))
+	cost := requestCost
 	if counts := &c.fleet.counts; request.HopCount == 0 {
 		counts.attempts++
 		if cellIndex != c.cell {
@@ -203,6 +212,7 @@ func (c *modelCache) handleRequest(request *wire.Message, sendReply func(*wire.M
 			c.foreignAttemptCount++
 		} else if len(addresses) > 0 && addresses[routing.PickCache(keyHash, addresses, 0)] != c.process.Address() {
 			counts.movedAttempts++
+			cost += c.fleet.missCost
 		}
 	}
 	queueDelay := max(0, c.busyUntil-c.process.Now())
@@ -214,7 +224,7 @@ func (c *modelCache) handleRequest(request *wire.Message, sendReply func(*wire.M
 		c.enqueueWork(refusalCost, func() { sendReply(rpc.WrapError(&wire.Error{Code: exhausted, RetryAfterMilliseconds: 20})) })
 		return
 	}
-	c.enqueueWork(requestCost, func() {
+	c.enqueueWork(cost, func() {
 		for rank := 0; cellIndex != c.cell && rank < len(addresses); rank++ {
 			if peer := c.peers.Get(addresses[routing.PickCache(keyHash, addresses, rank)]); peer.CheckResponsiveness() {
 				peer.Call(&wire.Message{Body: request.Body, HopCount: 1}, rpc.GetTimeout(request), sendReply)

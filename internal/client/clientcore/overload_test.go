@@ -69,6 +69,24 @@ func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
 	}
 }
 
+func TestBusyCellRecoversFromAStallOfOneCache(t *testing.T) {
+	for _, stall := range []time.Duration{40 * time.Millisecond, 100 * time.Millisecond} {
+		t.Run(stall.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newFleetFixtureWithGap(t, 1, 12, 0.85, 2*time.Millisecond)
+			f.missCost = 25
+			f.world.RunFor(time.Second)
+			stalled := f.cells[0][0].process
+			stalled.Pause()
+			f.world.RunFor(stall)
+			stalled.Resume()
+			require.Zero(t, f.measureCounts(2*time.Second).failures)
+			counts := f.measureCounts(time.Second)
+			require.Zero(t, counts.overdueAttempts+counts.movedAttempts+counts.failures, "%+v", counts)
+		})
+	}
+}
+
 // maxLatency is a literal, because overdueAttempts and the other tests follow hedgePolicy.MinDelay.
 func TestNoGetIsHedgedWithinTheLatencyTarget(t *testing.T) {
 	const getCount, maxLatency = 300, 24 * time.Millisecond
