@@ -2,6 +2,8 @@ package scenarios
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -109,36 +111,39 @@ func TestColocatedCacheReturnsToItsDiskAfterEachOfManyStalls(t *testing.T) {
 	}
 }
 
-// countingEngine counts the lookups that reach the disk.
-type countingEngine struct {
+// missRecordingEngine has no key in memory, and reports the lookups that try it.
+type missRecordingEngine struct {
 	storage.Engine
-	recordLookups func(count int)
+	recordMisses func(count int)
 }
 
-func (e countingEngine) Get(lookups []storage.Lookup, buffer []byte) ([]byte, error) {
-	e.recordLookups(len(lookups))
-	return e.Engine.Get(lookups, buffer)
+func (e missRecordingEngine) TryGet(lookups []storage.Lookup, buffer []byte) []byte {
+	e.recordMisses(len(lookups))
+	return buffer
 }
 
 // The disk takes one queue of reads per iteration, however long that is.
 func TestColocatedCacheStartsABacklogOfMissesInShortIterations(t *testing.T) {
 	const getCount = 2000
-	var largestJobCount int
-	s, host := newColocatedScenario(t, simulation.Options{Store: store.Config{WorkerCount: 1, OpenEngine: func(options storage.Options) (storage.Engine, error) {
-		engine, err := simulation.OpenUncachedEngine(options)
-		return countingEngine{engine, func(count int) { largestJobCount = max(largestJobCount, count) }}, err
+	recordMisses := func(int) {}
+	s, host := newColocatedScenario(t, simulation.Options{Store: store.Config{OpenEngine: func(options storage.Options) (storage.Engine, error) {
+		engine, err := simulation.OpenEngine(options)
+		return missRecordingEngine{engine, func(count int) { recordMisses(count) }}, err
 	}}})
-	host.Process.SetWorkDelay(simloop.Interval{})
+	missCounts := map[time.Duration]int{}
+	recordMisses = func(count int) { missCounts[s.Now()] += count }
 	reader := &tenant{peer: rpc.NewPeer(s.process, s.readerCache.Address), newRequest: func(index int) *wire.Message {
 		return &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: simulation.Bucket, Key: fmt.Sprint(leftKey, index)}}}
 	}}
+	host.Process.Pause()
 	for range getCount {
 		reader.sendRequest(func() {})
 	}
+	s.RunFor(20 * time.Millisecond)
+	host.Process.Resume()
 	s.waitUntil("all gets end", func() bool { return reader.successCount+reader.failureCount == getCount })
 	require.Zero(t, reader.failureCount, "%v", reader.lastFailure)
-	require.Positive(t, largestJobCount)
-	require.LessOrEqual(t, largestJobCount, 3*blockio.LoopQueueDepth)
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(missCounts))), 3*blockio.LoopQueueDepth)
 }
 
 func TestLocalReadOfRemovedReplicaIsRepeatedElsewhere(t *testing.T) {
