@@ -83,4 +83,4 @@ The other changes were not timed one by one, and no run compares all of them wit
 For about 3 s after a new prefix, the flood is served at 10,000 to 27,000 per second, which is under half of what its cell can do. The likely causes are that the paused parts hold the clients' credit, and that the cell's caches take and shed the whole flood.
 Detection takes 0.7 s, the children's elections and the plan 0.7 to 1.3 s, and the moves 0.9 to 1.6 s. A flood that splits into too few parts gets a second wave, whose moves take 6 s.
 
-A saturated store still takes its slow syncs for a slow disk, because it times them on its loop. It then hands off its leaderships, which abandons its moves. A paused move is exempt from that.
+A saturated store still took its slow syncs for a slow disk, because it times them on its loop. It then handed off its leaderships, which abandoned its moves. The next pass corrected that.
