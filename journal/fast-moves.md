@@ -84,3 +84,27 @@ For about 3 s after a new prefix, the flood is served at 10,000 to 27,000 per se
 Detection takes 0.7 s, the children's elections and the plan 0.7 to 1.3 s, and the moves 0.9 to 1.6 s. A flood that splits into too few parts gets a second wave, whose moves take 6 s.
 
 A saturated store still took its slow syncs for a slow disk, because it times them on its loop. It then handed off its leaderships, which abandoned its moves. The next pass corrected that.
+
+## A third pass
+
+A build logged each plan with the flags and rates of its ranges. The runs are of `hot-prefix-cells.json`, one per figure, on an EPYC of family 26 whose other CPUs were saturated.
+
+| Cause | Change | Served |
+| --- | --- | --- |
+| | None | 70% |
+| In two of three floods, a saturated leader took the waits for its CPU for a slow disk, and its hand-off abandoned the moves. Those floods spread after 8 and 12 s. | Eight times the mean lag of the store's ticks does not count as a sync's time. No later run had such a hand-off. | 79% |
+| The planner transferred the new parts at once, to even out the leaders. Each was then busy for over a second, so its export began 1 to 1.6 s after the split. | A part keeps its leader for 2 s. Exports then began after 0.2 to 0.3 s. | 82% of 44 s; 79% and 68% with two clusters side by side |
+| In those last two runs, the planner exported parts for their space instead, before their load was known. The exports for load began after 3 and 4 s. | A part does not move for space in those 2 s either. | 67% and 81% |
+
+Each change removed its cause from the logs, but the shares of one build differ by more than those of two builds. So **no gain in the served share is proven.**
+
+Timing the sync on its worker was rejected, because the simulation runs a worker's job in no time and would then see no slow disk. Without the pause of a moving part's writes, a cluster beside the one with 82% served 77%.
+
+### What stands in the way
+
+For 2 to 3 s after each new prefix, the flood is served at 6,000 to 35,000 per second, where its cell could serve 49,000. That alone loses 10 to 15%. A profile of that cell's CPU gave half of it to the caches' loops, which take and refuse
+the excess, and 7% to the TLS handshakes of the moves. So the move of an empty part takes 1 to 2 s.
+
+The parts report only the load that they serve, and the other cells still report the previous prefix. So two parts often go to one cell, and one of them then splits or moves again, in up to 9 s.
+
+In the run with 67%, one prefix split only after 7 s. A leader ignores saturation for its first 5 s, so a transfer just before the flood's first report would explain that, but no log confirmed it.
