@@ -48,8 +48,21 @@ Two early results were artifacts. Alternating the kinds of puts on one cluster c
 
 They pass two more checks of a nil pointer. `BenchmarkEngine` took 2.73, 2.61 and 2.84 µs per write before the feature, and 2.89, 2.78 and 2.64 after it, in alternating runs. The main workload was not compared.
 
-## Open
+## Many ranges
 
-- With 100,000 puts/s in 4,000 ranges, the cluster served only 86,000, and the lag p99 was 14 s. Listings are background work, so an overloaded cluster probably starves them. That was not profiled.
-- A consumer visits 128 spans per two round trips, so its lag grows with the number of ranges that have changes. A page that scans several ranges at once would remove that.
-- A closed loop of labelled 8 KiB puts over JSON got `unavailable` in both of its runs. The cause is unknown. The write throttle charges such a put for one object and not three, so the engine may have stalled. It did not recur in one later run of 3 s with 256 callers on 14 CPUs, which made 10,030 puts/s. A throttle that charges three objects made 9,919 in one run, and was left out.
+With 4,000 ranges, the guess was that foreground work starves the listings. Timing the consumer's calls showed two limits instead. A cache charges a listing for the entries that it asks for, so each loop ran only four, although they found about 20 changes each. And 128 spans at once, with 25 to 45 ms for the listing and the acknowledgement of each, need over a second for a pass. Each row is one run of 70,000 changes/s on 11 CPUs of a busy host.
+
+| Consumer | Listings per second | Time of a listing | Lag p99 |
+| --- | --- | --- | --- |
+| 128 spans, pages of 1,000 | 2,500 | 23 ms | 1.75 s |
+| A first page of 64 | 3,700 | 8 ms | 1.23 s |
+| That, and 512 spans | 7,000 | 20 ms | 0.68 s, and 1.08 s in a later run |
+
+With few ranges, alternating runs showed no difference within their noise, which was large. With random keys the p99 was 2.0, 0.5 and 0.3 s before and 0.8, 0.5 and 8 s after, and with ascending keys 1.8 and 1.4 s before and 1.9 and 2.0 s after. The cause of the 8 s is unknown. The generator and the consumer had only three CPUs there. With four, the small first page alone had 0.25 s.
+
+## What stands in the way
+
+- At 100,000 puts/s in 4,000 ranges, nearly every put is a log entry of its own. A change then costs 89 µs against 45, and the puts themselves fall behind on 11 CPUs.
+- A pass costs each range a listing and a log entry, so the lag still grows with the number of ranges that have changes.
+- A labelled put of 8 KiB stores about 20 KB, against 4 KB for a conditional one. In a profile, its 546 µs against 281 had no hot spot of its own: 68 µs more for the first touch of new pages, 39 for copies, and the rest in merges and wake-ups. Only a change that refers to its objects would store less, and then every unlabelled put would have to read first.
+- A closed loop of labelled 8 KiB puts over JSON once got `unavailable` in both of its runs. The cause is unknown. The write throttle charges such a put for one object and not three, so the engine may have stalled. It did not recur in three later runs, with 256 and 1,024 callers and up to 15,000 puts/s. A throttle that charges three objects made no difference in one run, and was left out.

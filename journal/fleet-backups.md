@@ -30,9 +30,17 @@ Any other failure in a store takes that path too, so the command reports its own
 read everything took 1.5 and 3.2 s in the first two. The ranges were created one after another, each with a migration. A parallel scatter brought 4 million keys per cell to 1.7, 2.8 and 4.8 s.
 Marking the ranges in parallel too, each of which waits for its cell to publish the restore's version, gave 1.4, 2.2 and 3.2 s. Those are medians, and the versions did not alternate.
 
+Each stream still had a migration of its own. A cell now gets as many adjacent streams as it loads at a time, with one migration and then local splits. In three alternating runs with four cells on a busy host, that took 3.0, 3.3 and 3.0 s against 4.1, 4.1 and 3.8.
+
+## Salvage
+
+`salvage` ran as one segment. With the URL of a fleet's backups, it held all their parts and wrote them into a flat manifest, which every later command then had to load. It now follows the segments of the previous backup, and keeps eight of them in memory while it collects the unproven writes.
+
 ## What stands in the way
 
 - The command makes a call per part, also for an unchanged one, and the list of segments still grows by one entry per 16 ranges.
-- `salvage` holds the whole manifest of its URL, and `restore --bucket` the parts of its bucket.
+- `salvage` and `backup --allow-partial` verify every file of the previous backup from one process, so that their result can be restored. At the full size that is the limit, and not their memory.
+- `restore --bucket` holds the parts of its bucket.
+- A restore has a fixed time for the rounds of splits and migrations, which grows with the logarithm of the cells. Only more data than 4 million keys per cell would show whether its loading is linear.
 - A repeated restore verifies and reads every file again, although it loads only what is missing. It reads the state of the ranges one at a time.
 - Each segment lists its ranges by asking every cell.

@@ -17,6 +17,8 @@ Closed ranges do not merge, because the opening of one stream would otherwise op
 **A wrong guess** was that a stranded range in a controller's table has a replica. A source cell can keep the joint descriptor of a finished migration after its stores have
 deleted their copies. `restore` then asked for a `recover`, which found no survivor. That showed in 4 of 6 runs on real processes that lost a cell just after an import. The stores had removed their replicas between two reports, so the controller never saw the last descriptor. `TestReplacementAsksForNoRecoveryOfAMigratedRangeWithoutAReplica` reproduces that.
 
+The command first refused a backup that lacks keys of the cell after 14 s, when it had already replaced the cell for good. If no other cell is silent, it now takes the keys without a listed range for those of the lost cell, and refuses after 2 s without a change.
+
 ## A cell that returns
 
 **It cannot be fenced for certain.** Take a cluster of two cells, and a client that reaches only cell 2:

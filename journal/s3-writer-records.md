@@ -23,6 +23,17 @@ Only the last was built.
 
 A PUT now learns only after its body that its bucket was deleted and created again. It then links the blob into a new intent.
 
+## Cost
+
+A PUT again waits for the fsync of a marker and for a third commit. These are requests per second in two alternating runs on 14 CPUs of a busy host.
+
+| Request | Released gateway | With the timer | With writer records |
+| --- | --- | --- | --- |
+| PUT of 1 KiB | 74, 79 | 95, 151 | 112, 93 |
+| The same, 32 clients | 1,050, 1,078 | 1,525, 2,053 | 1,547, 1,408 |
+
+The requests of one gateway share a commit, so they all wait for the bucket read that it carries. A bucket whose record is slow to read delays the uploads of others. That was not measured.
+
 ## Tests
 
 `TestOneOfEqualCopiesStaysCurrentAndHasEveryObject` interrupts a PUT on each of two equal copies before each of its calls. The released gateway's tests of copies are back with their assertions: none waits or advances the generation by itself any more.
@@ -30,3 +41,5 @@ A PUT now learns only after its body that its bucket was deleted and created aga
 Two tests of crashes had become weaker with the three calls. `TestCrashAtEveryCallOfBucketDeletionLeaksNoPart` accepted a success after a crash at any call, and now does only at the two that remove the parts. `TestCrashedWriteIntoDeletedBucketLeaksNoBlob` had been deleted, although no other test covered a part.
 
 An independent model-run test found one more case on real processes. A directory that was replaced by a current copy during an upload passed every check, and lacked that upload's blob. The released gateway had the same gap. A write now also finds its own blob after it has replaced the writer record.
+
+ceph/s3-tests, run as [before](s3-versions-and-attachments.md#compatibility) with the region configured, passed 389 tests twice, failed 403 and skipped 94. It left no blob. The 328 failing tests without parameters fail with the gateway from before this change too. The other 75 were not repeated with it.

@@ -70,3 +70,16 @@ object, order it by revision, and require that it keeps the Put's fields. They a
 The main workload ran at 20,000 operations per second with 100,000 keys, on two server CPUs of a busy machine, alternately. The server CPU per operation was
 71.4, 68.6 and 69.1 µs before the change, and 66.0, 67.5 and 70.8 µs after it. That noise hides a difference of 2%. In a profile of such a run, the functions that evaluate
 conditions, validate the new fields and decode revisions had under 0.2% of the samples together. [A later comparison](version-history.md#cost), together with Batch and version history, found 0.8%.
+
+## The cost of all new calls for the main job
+
+The main job has become much faster since the new calls were added, so no earlier build can show their cost, and removing them would be a rewrite. A profile was attributed by the history of each line instead.
+
+`perf record -g` sampled the six server CPUs for 22 s of `main.json` with 5 million keys, at 220,000 arrivals per second and 21.6 µs per operation. Each frame of the 208,000 samples was mapped to its source line. A line counts as new if its file was created, or if `git blame -w -M -C` finds it last changed, by one of the 18 commits that added or changed Update, Batch, version history, the change queue, Scan, attachments and the table of keyspaces.
+
+| Samples | Share |
+| --- | --- |
+| The innermost frame of the project is on a new line | 0.69% |
+| Only an outer frame is | 0.84% |
+
+The second row is mostly older work that a rewritten line now calls, such as the lookups of conditional writes. So the cost is between 0.7% and 1.5%. The method misses larger structures' effect on the CPU caches, and a line in an older file that a later commit has changed again. [The one direct comparison](version-history.md#cost), of half of the features, found 0.8%.
