@@ -84,7 +84,7 @@ Config.Proxy to --listen, and use the caches directly while the proxy is down.
 The proxy holds no state. It opens its ports once an endpoint has answered.` + signalHelp
 	flags := command.Flags()
 	flags.StringSliceVar(&config.Proxy.Endpoints, "endpoints", nil, "HTTP `HOST:PORT,...` of some caches (required)")
-	flags.Var((*positiveCount)(&config.Proxy.ThreadCount), "threads", "number of event loops, which divide the callers and the cells (default: one per 4 usable CPUs, up to 4)")
+	flags.Var((*positiveCount)(&config.Proxy.ThreadCount), "threads", "number of event loops, which divide the callers and the cells (default: one per 2 usable CPUs, up to 4)")
 	flags.Lookup("cluster-id").Usage = "use only the cluster with this `ID` (default: that of most --endpoints)"
 	flags.Lookup("certs-dir").Usage = "use mutual TLS with ca.crt, proxy.crt and proxy.key in `DIR`"
 	flags.Lookup("memory").Usage = "limit on the memory of the process (default: 1GiB, or half of the machine's or cgroup's)"

@@ -122,7 +122,7 @@ Once confirmed, the recovery finishes even if the command is interrupted.`,
 			return err
 		}
 		fmt.Fprintln(command.ErrOrStderr(), escapeMessage(plan.Description))
-		if !*isConfirmed && !readConfirmation(command, arguments[0]) {
+		if !*isConfirmed && !readConfirmation(command, dataLossWarning, arguments[0]) {
 			return errors.New("not confirmed; nothing changed")
 		}
 		request.Confirm, request.PlanId = true, plan.PlanId
@@ -155,8 +155,11 @@ func findCell(ctx context.Context, endpoint *endpointFlags, rangeID uint64) (uin
 	return response.Ranges[index].Cell, nil
 }
 
-func readConfirmation(command *cobra.Command, rangeID string) bool {
-	fmt.Fprintf(command.ErrOrStderr(), "This can lose acknowledged writes and cannot be undone. Type %s to continue: ", rangeID)
+const dataLossWarning = "This can lose acknowledged writes and cannot be undone."
+
+// readConfirmation prints warning, and reports whether the next line of the input is expectedAnswer.
+func readConfirmation(command *cobra.Command, warning, expectedAnswer string) bool {
+	fmt.Fprintf(command.ErrOrStderr(), "%s Type %s to continue: ", warning, expectedAnswer)
 	lines := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // An error leaves the line incomplete.
@@ -164,7 +167,7 @@ func readConfirmation(command *cobra.Command, rangeID string) bool {
 	}()
 	select {
 	case line := <-lines:
-		return strings.TrimSpace(line) == rangeID
+		return strings.TrimSpace(line) == expectedAnswer
 	case <-command.Context().Done():
 		return false
 	}

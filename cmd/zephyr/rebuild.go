@@ -40,7 +40,7 @@ plan, and then asks for the cell's number as confirmation. You may repeat it.`,
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Addresses, "join", nil, "native `HOST:PORT,...` of stores (required)")
 	flags.Uint32Var(&options.Cell, "cell", 1, "number of the cell")
-	flags.BoolVar(&options.HasRoot, "root", false, "the root range was in this cell, although no surviving store knows that")
+	flags.BoolVar(&options.HasRoot, "root", false, "rebuild a lost root range in this cell, also if it was in another one or no store knows where it was")
 	certificateDirectory := flags.String("certs-dir", "", "use TLS with the admin certificate in `DIR`")
 	isConfirmed := flags.Bool("accept-data-loss", false, "do not ask for confirmation")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -69,7 +69,8 @@ func runRebuild(command *cobra.Command, session *bootstrap.Session, options rebu
 	}
 	fmt.Fprintln(command.ErrOrStderr(), escapeMessage(plan.String()))
 	if !isConfirmed {
-		if !readConfirmation(command, strconv.Itoa(int(options.Cell))) {
+		// The plan names the stores whose writes are lost, if there are any.
+		if !readConfirmation(command, "This cannot be undone.", strconv.Itoa(int(options.Cell))) {
 			return errors.New("not confirmed; nothing changed")
 		}
 		confirmed := plan.String()

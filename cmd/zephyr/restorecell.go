@@ -49,7 +49,7 @@ func (m *restoreMode) confirmStoppedCell(command *cobra.Command) error {
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "All machines of cell %d must be off, and stay off until their disks are erased. A cell that boots or resumes\n"+
 		"without reaching another one serves outdated objects, and acknowledges writes that are lost.\n", m.lostCell)
-	if !readConfirmation(command, strconv.Itoa(m.lostCell)) {
+	if !readConfirmation(command, dataLossWarning, strconv.Itoa(m.lostCell)) {
 		return errors.New("not confirmed; nothing changed. A script confirms with --confirm-stopped")
 	}
 	return nil

@@ -124,7 +124,7 @@ func TestReplacedCellThatHasBootedAloneStopsServingOnceItReachesAnyCell(t *testi
 				}
 			})
 			if hadRoot {
-				l.rebuildCell(rebuild.Options{HasRoot: true})
+				require.Contains(t, l.rebuildCell(rebuild.Options{HasRoot: true}), "the old root range must be stopped. That range holds no objects")
 			}
 			l.orderReplacement()
 			l.finishReplacement()

@@ -2,10 +2,12 @@ package adminclient
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -33,4 +35,18 @@ func TestBrokenConnectionIsRetriedAndCancellationIsNot(t *testing.T) {
 		})
 		require.Equal(t, isRetried, err == nil, "cause %v, result %v", cause, err)
 	}
+}
+
+func TestLateAttemptDoesNotHideTheCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stepTimeout = 4 * time.Second
+		err := CallWithRetries(t.Context(), time.Minute, func(ctx context.Context) error {
+			if deadline, _ := ctx.Deadline(); time.Until(deadline) <= stepTimeout {
+				return connect.NewError(connect.CodeUnavailable, errors.New("the first step had no time"))
+			}
+			time.Sleep(stepTimeout)
+			return connect.NewError(connect.CodeUnavailable, errors.New("the second step is blocked"))
+		})
+		require.ErrorContains(t, err, "the second step is blocked")
+	})
 }

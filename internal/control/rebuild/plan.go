@@ -35,7 +35,7 @@ type Options struct {
 	Cell uint32
 	// Addresses are native addresses of stores: at least one that has survived, and the empty ones that may become voters.
 	Addresses []string
-	// HasRoot is the operator's word that the root range was in the cell. It is needed only if no answering store knows that.
+	// HasRoot puts a lost root range in the cell. It is not needed if an answering store knows that the range was there.
 	HasRoot bool
 }
 
@@ -207,6 +207,9 @@ func (p *Plan) String() string {
 		ranges = append(ranges, "the root range")
 	}
 	sentences = append(sentences, fmt.Sprintf("This rebuilds %s under epoch %d, on %s.", strings.Join(ranges, " and "), p.fence.Epoch, strings.Join(listAddresses(p.voters), ", ")))
+	if !p.fence.IncludesCell {
+		sentences = append(sentences, "The stores that had the majority of the old root range must be stopped. That range holds no objects, so no write is lost.")
+	}
 	var stores []string
 	for _, store := range p.lostStores {
 		stores = append(stores, fmt.Sprintf("%s (ID %d)", store.Address, store.Id))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -401,5 +402,24 @@ func TestWitnessIsNotDrainedWithoutAController(t *testing.T) {
 		})
 		nodes := getStatuses(t, service)[0].Nodes
 		require.Equal(t, "draining", nodes[slices.IndexFunc(nodes, func(n *zephyrv1.NodeStatus) bool { return n.Name == witness.Name })].State)
+	})
+}
+
+func TestReplacementWithoutTheRootRangeNamesTheRebuild(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) {
+			killNodes(cluster, "store-2a", "store-2b", "store-2c")
+			cluster.Filter = func(packet *simloop.Packet) bool {
+				control := packet.Message.GetControl()
+				return control.GetReplaceCell() == nil || control.Cell != 0
+			}
+		})
+		_, err := service.Remove(t.Context(), connect.NewRequest(&zephyrv1.RemoveRequest{Cell: 2}))
+		require.NoError(t, err)
+		require.EventuallyWithT(t, func(collect *assert.CollectT) { // The leases of cell 2 run out first.
+			_, err = service.ReplaceCell(t.Context(), connect.NewRequest(&zephyrv1.ReplaceCellRequest{Cell: 2}))
+			assert.ErrorContains(collect, err, `if it was in cell 2, first run "zephyr rebuild --root --cell 1"`)
+		}, time.Minute, time.Second)
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	})
 }
