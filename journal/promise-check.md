@@ -228,7 +228,7 @@ Until `5e5bfa3c`, every crash in this check was a SIGKILL, which leaves the page
 
 Two details decide what it finds:
 
-- **An fsync takes up to 3 ms, and has no effect if its process is killed meanwhile.** Otherwise a log write would be unsynced only between two system calls. With the delay, 45 to 80% of the disks dropped something at their power loss.
+- **An fsync takes up to 3 ms, and has no effect if its process is killed meanwhile.** Otherwise a log write would be unsynced only between two system calls. With the delay, 45 to 85% of the disks dropped something at their power loss.
 - **After a power loss, no store may log that its disk is old or damaged.** A store repairs itself from its peers, so clients see a missing fsync only if a majority loses the same data.
 
 A FUSE file supports no read with `RWF_NOWAIT`, so these runs read tables through the workers. The runs without the flag cover the loop's read queue. A block of 4 KiB is never torn, and the boot ID does not change.
@@ -245,7 +245,7 @@ A FUSE file supports no read with `RWF_NOWAIT`, so these runs read tables throug
 | Settled outcomes | Puts that are sent as their window ends | A late write reserves no position |
 | The proxy keeps every guarantee | A third of the Go clients and a sixth of the HTTP calls use a proxy, which is paused and restarted | The proxy changes a request ID |
 | A restored range protects its versions | A delete without `versioning` after each restore | A restore does not record which keys have versions |
-| A lost cell is restored, and serves nothing if it returns | `TestLostCellIsRestoredUnderFaults` | A stream lacks a part; neither the controller nor the caches heed a replacement |
+| A lost cell is restored, and serves nothing if it returns | `TestLostCellIsRestoredAmongCrashes` | A stream lacks a part; neither the controller nor the caches heed a replacement |
 | gRPC, gRPC-Web and HTTP/2 | All HTTP calls had used HTTP/1.1, and now each picks a protocol | None of its own |
 
 All these builds had the expected finding. The last one with two changes was built by hand, and is not among the mutants.

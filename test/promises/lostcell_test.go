@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLostCellIsRestoredUnderFaults(t *testing.T) {
+func TestLostCellIsRestoredAmongCrashes(t *testing.T) {
 	if *durationFlag == 0 {
 		t.Skip("needs -duration, because it takes minutes")
 	}
