@@ -58,7 +58,7 @@ With 4,000 ranges, the guess was that foreground work starves the listings. Timi
 | A first page of 64 | 3,700 | 8 ms | 1.23 s |
 | That, and 512 spans | 7,000 | 20 ms | 0.68 s, and 1.08 s in a later run |
 
-With few ranges, alternating runs showed no difference within their noise, which was large. With random keys the p99 was 2.0, 0.5 and 0.3 s before and 0.8, 0.5 and 8 s after, and with ascending keys 1.8 and 1.4 s before and 1.9 and 2.0 s after. The cause of the 8 s is unknown. The generator and the consumer had only three CPUs there. With four, the small first page alone had 0.25 s.
+With few ranges, the change makes no difference. Two alternating runs at 100,000/s had a p99 of 0.47 and 0.22 s before it and 0.29 and 0.20 s after it, and with ascending keys 0.18 and 0.15 s against 0.16 and 0.22 s. Earlier runs had left the generator and the consumer only three CPUs instead of five. Both versions were erratic there, with 0.3 to 2.0 s before and 0.5 to 8 s after. The table above had those three CPUs too.
 
 ## What stands in the way
 
