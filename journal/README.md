@@ -88,7 +88,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 ## Clients and interfaces
 
 - [The cost of the public Go client, and its collapse under large calls](go-client.md)
-- [Batching within one client](client-batching.md)
+- [Batching within one client](client-batching.md) (its adaptive delay is superseded by the packet budget)
 - [Datagrams on the client edge](datagrams.md)
 - [One client for a machine: the proxy](proxy.md)
 - [One client on several loops](client-loops.md)
@@ -100,12 +100,12 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [The garbage queue, and the gateway without a sweep](garbage-queue.md)
 - [S3 gateway: freeing bytes without locks](s3-gateway.md) (its sweep is superseded)
 - [S3 gateway: completing an upload without a transaction](s3-multipart-claim.md) (superseded)
-- [S3 gateway: versions, locks and uploads under one key](s3-versions-and-attachments.md)
+- [S3 gateway: versions, locks and uploads under one key](s3-versions-and-attachments.md) (its generation timer is superseded)
 - [S3 gateway: telling copies of the directory apart without a cluster-wide key](s3-writer-records.md)
 
 ## Placement and fleets
 
-- [Placement policy](placement.md)
+- [Placement policy](placement.md) (its potential is superseded)
 - [Balancing against capacity](capacity.md)
 - [Scattering in all cells at once](scatter.md)
 - [Moving a small range quickly](fast-moves.md)
@@ -130,7 +130,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 ## Operations
 
 - [Import](import.md)
-- [Backup, restore and salvage](backup.md)
+- [Backup, restore and salvage](backup.md) (its salvage is superseded)
 - [Backups that cost what has changed](incremental-backups.md)
 - [Backups and restores of a fleet](fleet-backups.md)
 - [The keys of a lost cell](lost-cells.md)
@@ -152,6 +152,8 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 
 ## Past runs
 
+[fleet-results/](fleet-results) has the result files of the runs on many machines.
+
 - [The baseline](baseline.md)
 - [The first release on one machine](first-release-performance.md)
 - [Failure behaviour of the first release](first-release-failures.md)
@@ -164,7 +166,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 
 ## Bugs
 
-Each bug has one entry: who found it, how it showed, its cause, the fix and the test. [The known issues](../docs/known-issues.md) list the open ones.
+Each bug has one entry: who found it, how it showed, its cause, the fix and the test. [The known issues](../docs/known-issues.md) list the open ones. [An exact salvage](exact-salvage.md) supersedes the fixes of the entries `bugs/salvage-*.md`.
 
 - [Leads about the controllers that showed no bug](control-leads-without-a-bug.md)
 - [What the correctness fixes cost](cost-of-fixes.md)

@@ -100,7 +100,7 @@ first touch of the heap, which earlier figures include. `benchmarks/callers` now
 | fasthttp for HTTP/1.1 | Not measured. It would take over whole connections, and by default reads a body before a budget can refuse it. |
 | A handler that declines everything unusual (`net/unary`) | Chosen. HTTP/2 falls back for each stream, and HTTP/1.1 hands the connection to `net/http` for good. The price is about 900 lines, which repeat Connect's rules for plain unary calls. A test compares both paths, and two fuzz tests compare the parsers with the libraries'. |
 
-Server µs per small Get with 1,024 callers, on 12 CPUs of an otherwise idle 32-CPU guest. The first row alternated with the others, in two sessions.
+Server µs per small Get with 1,024 callers, on 12 CPUs of an otherwise idle 32-CPU guest. The first row alternated with the others, in two series of runs.
 
 | Build | gRPC, 32 connections | gRPC, 1,024 connections | JSON over HTTP/1.1 |
 | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # S3 gateway: completing an upload without a transaction
 
+*[Attachments](s3-versions-and-attachments.md) supersede this protocol.*
+
 ## Problem
 
 `CompleteMultipartUpload` wrote the object and then deleted the upload's record, with no condition on that record. It and a concurrent `AbortMultipartUpload` both succeeded in 97 of 100 races. A completion changes two keys, and a gateway can crash between them.
