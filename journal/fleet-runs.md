@@ -241,3 +241,9 @@ Four cells of three machines took 480,000 arrivals per second from 160 clients b
 ## Run 15: the full size with colocated caches
 
 **Question.** Do 50 cells of three machines in the default layout serve 6 million operations per second on the same 600 cores, with under 0.01% errors and a get p99 of at most 150 ms? They halve the load of a store and need no fetch between machines, which [removes the refusals of slow stores on loopback](slow-hosts.md#memory-for-gets). But each proxy has 150 caches, which only the model has tried with [a front end's own packet budget](packet-budget.md#the-budget-of-a-front-end). Do the generators' weights end their errors? Do errors end within 2 s of each fault at 60% of the rate, and do ranges stay where they are? What rate do direct clients get without errors, and how fast do 50 real cells scatter ranges? No smaller cluster has both 100 senders per cache and 150 caches per sender.
+
+[The time budget](fleet-time-budget.md#third-run) has the results, and [another entry](scatter.md#on-machines) those of the scatter. The run took 260 core-hours.
+
+The default layout took 32 µs per operation, now that a loop with distant peers polls only when it is nearly saturated. In run 9, with as many senders and the same load per machine, it took 44 with polling, 31 with two unpinned loops and 27 with one. Those were other hosts.
+
+**The option not run:** 25 cells with separate caches again. The budget allowed one cluster, and a second import would have taken the time of the faults.

@@ -1,6 +1,81 @@
 # Where the time goes at the full size
 
-`main` with 2 billion keys, 2 million accounts and 2,000 clients behind 106 proxies. The servers are 25 cells of six machines with four cores: three with a store, and three with a cache and a witness. The generators have eight cores each. All are nested virtual machines on shared hosts, whose packets pass through a tunnel of one thread on their own cores. [`benchmarks/fleet`](../benchmarks/README.md#several-machines) measured everything but the CPU from outside. Each figure is from one run, and no run had a violation.
+`main` with 2 billion keys, 2 million accounts and 2,000 clients behind 106 proxies. The servers are 150 machines with four cores. In the first two runs they formed 25 cells of six: three with a store, and three with a cache and a witness. The generators have eight cores each. All are nested virtual machines on shared hosts, whose packets pass through a tunnel of one thread on their own cores. [`benchmarks/fleet`](../benchmarks/README.md#several-machines) measured everything but the CPU from outside. Each figure is from one run, and no run had a violation.
+
+## Third run
+
+The same number of machines formed 50 cells of three in the default layout: each has a store with its cache, and a witness. The build is f540e068. **The limit on errors is met, and that on latency is missed:** 6 million arrivals per second for 60 s had 0.0051% errors and a get p99 of 231 ms, against 0.01% and 150 ms. The class `logs` alone had 0.017%.
+
+The hosts took 8% of the servers' time, against 17% in the second run, and up to 64%. So the two runs do not tell how much of the gain is the layout's, the build's or the hosts'. The generators had weights from the steal of a first run of 15 s: six had a tenth of the mean rate, 15 more had less than the mean, and the most was under 1.2 times the mean. Only that first run was checked against an untouched preload. The caches had room for 990 million entries.
+
+| | Result | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| Goodput | [6.11 million per second](fleet-results/256x4-third-main.json), and 6.7 million in the highest run | 60 million | 600 cores at the estimated floor of 10 µs per operation |
+| | | 14.5 million | The 552 cores that the hosts left, at that floor plus the tunnel's 28 µs |
+| | | 9.2 million | Those cores at the 60 µs that Zephyr and the tunnel took, spread evenly. Both figures fall as the load rises. |
+| Get p50 | 38 ms | 14 ms | Two round trips of the echo in the same run |
+| Get p99 | 231 ms | 61 ms | The p99 of one such round trip |
+
+| Phase | Half of the machines | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Start, s | 3.1 | 3.1 | 3.6 | Slower machines: steal of 47 to 50%, against 3%. |
+| Import, s | 46 | 52 | 81 | Slower machines: steal of 37 and 45%, against 4%. |
+| Connect, s | 6.9 | 8.3 | 9.5 | 11% of their time in the kernel against 7%, probably for the generator's first touch of its heap. |
+| Run: a generator's get p99, ms | 97 | 238 | 1,098 | Slower machines: steal of 32 to 36%, against 7%. |
+| Run: a cache's get p99, ms | 30 | 61 | 175 | Slower machines: steal of 35 to 64%, against 6%. They got 12 to 56% of the mean load. |
+| Run: a cache's put p99, ms | 61 | 119 | 638 | More work: the last three are one cell's, which had hot accounts and a machine with 38% steal. |
+| Run: a store's fsync p99, ms | 10 | 19 | 94 | Slower machines: steal of 35 to 64%. |
+| Read-back of 58.3 million keys, s | 7.1 | 7.7 | 12.3 | Slower machines: steal of 27 to 52%, against 3%. |
+
+| Share of the time, up to 90% | Computing | System calls | Tunnel and network stack | Waiting for the disk | Steal | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Import: server | 25% | 20% | 17% | 0% | 4% | 34% |
+| Run: server | 19% | 14% | 30% | 1% | 6% | 30% |
+| Run: generator and proxy | 32% | 16% | 18% | 0% | 7% | 27% |
+| Read-back: generator | 15% | 6% | 15% | 0% | 3% | 60% |
+
+Measured from outside over the last half minute of the run, the median of all 256 machines was 91% busy, and the five busiest, all servers, 98 to 99%. That includes the host's own work for a machine. The servers' processes took 32 µs per operation, a generator 35 and a proxy 29. A server sent 15,800 packets per second and received 13,500, and a generator 10,600 and 13,300.
+
+| Mean ms behind the proxy | Waiting to be sent | Failed attempts | Network and held replies | In the cache, for hits | In the cache, for stores |
+| --- | --- | --- | --- | --- | --- |
+| Typical get | 7 | 0 | 14 | 4 | 5 |
+| Slowest 1% of gets | 43 | 5 | 119 | 8 | 12 |
+| Typical write | 7 | 0 | 13 | | 20 |
+| Slowest 1% of writes | 53 | 16 | 102 | | 90 |
+| Typical page | 9 | 0 | 14 | | 16 |
+| Slowest 1% of pages | 44 | 6 | 107 | | 58 |
+
+These leave out failed calls, and the wait between a client and its proxy. The network's column includes the queues of the proxy's own machine.
+
+### The other runs of that cluster
+
+They are in the order in which they ran, with the run of 60 s after the first. The weights were set again after that run.
+
+| Arrivals/s | Clients | Seconds | Goodput | Errors | Get p50 / p99, ms | Echo p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| [6,000,000, cold caches and no weights](fleet-results/256x4-third-cold.json) | Proxies | 8 | 6,103,000 | 0.20%, nearly all of one generator with 60% steal | 44 / 672 | 8 / 106 |
+| [4,800,000](fleet-results/256x4-third-r48.json) | Proxies | 15 | 4,887,000 | 0 | 33 / 114 | 7 / 41 |
+| [3,600,000, with faults](fleet-results/256x4-third-faults.json) | Proxies | 42 | 3,667,000 | 0 | 30 / 123 | 6 / 38 |
+| [3,800,000, with a hot prefix](fleet-results/256x4-third-hot.json) | Proxies | 17 | 3,719,000 | 66% of that account's, and none of the others' | 31 / 139 | 7 / 40 |
+| [3,600,000](fleet-results/256x4-third-r36.json) | Proxies | 15 | 3,664,000 | 0 | 29 / 95 | 6 / 35 |
+| [1,500,000](fleet-results/256x4-third-direct15.json) | Direct | 10 | 1,528,000 | 0 | 21 / 121 | 8 / 56 |
+| [About 6,600,000](fleet-results/256x4-third-push8.json) | 87 proxies | 10 | 6,705,000 | 0.0043% | 45 / 213 | 6 / 105 |
+| [3,000,000](fleet-results/256x4-third-direct3.json) | Direct | 10 | 3,056,000 | 0 | 74 / 348 | 28 / 145 |
+
+The last but one was meant to offer 8 million. Its script gave the generators 9 s to connect, and 19 were too late. So the capacity was not reached. No run met `loaded-fleet`, whose get p99 is 50 ms.
+
+**The faults cost no error.** A process with a store and its cache was killed for 5 s, another was restarted, and a zone was cut off for 12 s. The worst second had a get p99 of 246 ms and a write p99 of 786, and the slowest call took 1.5 s. 24.8 million keys were read back. Controllers suspected only the nodes that were killed or cut off, and declared none dead.
+
+Controllers moved 78 ranges for load in six minutes, against 250 in the second run. Six moved in the run of 60 s, nine in the run with faults, and none while the zone was cut off. At 60% of the rate none should have been needed.
+
+### What stands in the way now
+
+It is still the tail, and it has moved to the front ends. The median generator had a get p99 of 97 ms, and the median cache 30.
+
+1. **Front ends on busy hosts.** The three slowest lost 32 to 36% and had a p99 of 463 to 1,098 ms. One of them had two thirds of all errors, in three seconds at the end. A weight from one earlier run does not follow a host that changes within a minute, as a load balancer would. A generator, its proxy and its tunnel take 88 µs per call, of which the proxy has 29. At 4.8 million the p99 was 114 ms.
+2. **The tunnel.** It takes 1.2 cores of a server and 1.4 of a generator at every rate from 3.6 million on, because both packet budgets fill it. So a typical get waits 21 ms for packets where the echo takes 7, and the p50 is 29 ms at 3.6 million and 38 at 6. Fewer peers per sender would need a relay, which [has lost before](fleet-routing.md#direct-routing-against-an-ingress-cache).
+3. **A busy cell with a slow machine.** The other third of the errors were writes of the class `logs`, within 3 s. Its cell served 129,000 calls per second with 19,000 writes, nearly all on two machines, and was moving four ranges away. Whether the copies caused the refusals or only came too late is unknown.
+4. **The hot prefix is worse in this layout.** It got 67,000 of 200,000 ascending keys per second, where a cell of six machines had served 93%. Such keys stay in one cell, and three machines now carry the packets of its caches and of its log. Their tunnels took 1.4 to 1.6 cores, and their send intervals were 52 to 128 ms. The range moved once, to a cell that was no larger.
 
 ## Second run
 

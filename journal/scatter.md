@@ -28,3 +28,13 @@ level as the directory grows, so the protocol has no serial step, and the 1,024 
 The full size was not run. With 200 cells the simulation took about 45 ms per range for the first 1,500, and 100 ms for the first 15,000. A third of a profile with eight cells was the simulated
 file system, which copies a file at each sync. A fifth was the engine's merge scheduling after each installed snapshot, which real stores pay too.
 Every cell still commits every span of the directory. What that costs real machines at 370,000 spans is unmeasured.
+
+## On machines
+
+`zephyr scatter` got 92,500 boundaries at the end of [a run on 50 cells](fleet-runs.md#run-15-the-full-size-with-colocated-caches), which had no other load by then. It was stopped after 30 s. `zephyr ranges` counted the new ranges, of which up to 800 may still have been on their way to their cells.
+
+| Seconds | 4 | 9 | 14 | 20 | 27 | 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Ranges | 1,048 | 7,052 | 13,225 | 19,579 | 27,138 | 32,509 |
+
+That is 1,080 per second, and 1,200 after the first doublings, without a decline up to 650 ranges per cell. Its 800 calls took 0.65 s each. Measured from outside, over a half minute that includes most of that time, the busiest machine used 39% of its CPU.

@@ -5,7 +5,7 @@ set -euo pipefail
 
 : "${HOST:?}" "${SERVERS:?}" "${GENERATORS:?}" "${DATA_DIRECTORY:?}" "${RESULT_DIRECTORY:?}" "${CERTS_DIRECTORY:?}"
 : "${ZEPHYR:=bin/zephyr}" "${FLEET:=bin/fleet}" "${WORKLOAD:=workloads/main.json}" "${LISTEN_HOST:=0.0.0.0}"
-: "${LAYOUT:=store store store cache+witness cache+witness cache+witness}" "${KEY_SCALE:=0.25}" "${LEAD_SECONDS:=15}"
+: "${LAYOUT:=colocated+witness colocated+witness colocated+witness}" "${KEY_SCALE:=0.25}" "${LEAD_SECONDS:=15}"
 : "${STORE_FLAGS:=}" "${CACHE_FLAGS:=}" "${WITNESS_FLAGS:=}" "${COLOCATED_FLAGS:=}" "${FAULTS:=}" "${WAIT_SECONDS:=180}"
 read -ra servers <<<"$SERVERS"
 read -ra generators <<<"$GENERATORS"
