@@ -45,6 +45,24 @@ A longer wait in the 1.7 or 5 s after a connection's first success cut the failu
 
 A second trigger appeared on the way. A Go client counts as ready at its proxy's first reply. If the proxies have no routing map yet, their endpoints forward all calls, and one cell that served as every proxy's endpoint refused 6,000 of 90,000. Waiting for the proxy's `/readyz` avoids that.
 
+## Two floods of dials
+
+The test has a sixteenth of the size. With an eighth, all of 8 seeds lost 7,700 to 9,500 calls between the 19th and the 28th second. Once the first handshakes had ended, the send interval dipped below 100 ms, no cache was crowded, and all clients dialed at once. A cache now stays crowded until its interval is 50 ms, and the 8 seeds lose no call. Keeping that state until an interval of 0 moved keys between equally overloaded caches, 40 ms left 500 busy clients unconnected for too long, and 75 ms failed one seed of two.
+
+A flood has the same effect, and **is not fixed**. These runs have a sixteenth of the size, and raise the load from second 12 on to 160,000 calls per second, four times what the connected cell serves. Each row has two seeds.
+
+| Change | Served in seconds 4 to 16 |
+| --- | --- |
+| A call that waits too long for credit no longer ends the crowded state, and the excess pays for no dial | 1 to 27% |
+| That, and `unavailable` does not end it | 1 to 57% |
+| That of the first row, and a silence of under 1.5 s does not end it | 2 to 22% on one seed, over 160% on the other |
+| That of the first row, and silence ends it only with the connection, after 2 s or more | 117 to 203% |
+| That, but only for a client that is out of credit | Under 10% |
+
+**What stands in the way.** The onset silences a cache for all its clients, and a client cannot tell that from a pause. The fourth row serves the flood, over one connection per client, and did not slow the recovery from a zone's loss in this shape. But a call to a paused crowded cache then waits for 2 s, where `TestHeldAttemptsEndWhenTheCacheStopsOrTheClientCloses` requires less than 1 s. So none of these was kept.
+
+With nearly all connections, after 100 s, even that variant stalls for 8 s, and without it the goodput was under 80% for all 20 s. One packet in flight on each of 5,000 connections is 0.6 s of a cache's CPU, a get passes that queue up to three times, and only replies carry a longer send interval.
+
 ## What the slow start had hidden
 
 `TestShapesAreServedWithoutErrorsOrExtraLoad` raises the load of 5,000 front ends tenfold in one step. It had passed because the slow cold start left each connection with a credit of 47. With the initial 128, it failed on all of 8 seeds.

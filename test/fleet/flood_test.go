@@ -82,3 +82,26 @@ func TestFloodThroughProxiesIsServedAtTheCapacity(t *testing.T) {
 	assert.Zero(t, f.runPeriod("from 2 s after the flood", 3*time.Second).failureCount)
 	assert.Empty(t, f.quietFailures)
 }
+
+// At this scale the send interval dips below 100 ms once the first handshakes have ended.
+func TestColdStartMakesItsFurtherHandshakesGradually(t *testing.T) {
+	const divisor = 8
+	f := newScaledCell(t, 5000, divisor)
+	f.rate = 15_000 / divisor
+	f.startClients(oneCoreMachine)
+	assert.Zero(t, f.runPeriod("the cold start", 23*time.Second).failureCount)
+}
+
+// The least credit of all connections together is seconds of the caches' work. The clients then dial further caches, which makes that stall last.
+func TestKnownBugSuddenFloodOf5000ClientsStallsCachesOfOneCore(t *testing.T) {
+	const divisor = 16
+	// The cell serves capacity in a lasting flood once each client has all its connections.
+	const capacity = 40_000 / divisor
+	f := newScaledCell(t, 5000, divisor)
+	f.rate = 15_000 / divisor
+	f.startClients(oneCoreMachine)
+	assert.Zero(t, f.runPeriod("the cold start", 12*time.Second).failureCount)
+	f.floodRate = 4*capacity - f.rate
+	f.runPeriod("the onset", 2*time.Second)
+	assert.Less(t, f.runPeriod("the stall", 2*time.Second).successCount, 2*capacity/2)
+}

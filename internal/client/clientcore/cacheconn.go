@@ -40,6 +40,8 @@ type cacheConn struct {
 
 	// handshakeTime is that of a connection that the watcher has shared, until its first success.
 	handshakeTime time.Duration
+	// wasCrowded lasts until the send interval is half of crowdedDelay. Otherwise a dip would make all clients dial at once.
+	wasCrowded bool
 	// hasFailedCall is set once a call may have needed another cache.
 	hasFailedCall bool
 
@@ -102,7 +104,7 @@ func (c *cacheConn) getHedgeDelay(kind method.Kind) time.Duration {
 
 // recordLatency records the success of an attempt of o.
 func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
-	c.handshakeTime = 0
+	c.handshakeTime, c.wasCrowded = 0, c.hasCrowdedInterval()
 	if now := c.loop.Now(); o.method.Kind == method.KindLookup {
 		c.health.RecordReply(sentAt, now)
 	} else {
@@ -119,7 +121,12 @@ func (c *cacheConn) checkPendingProbe() bool {
 // isCrowded reports whether c should get the calls of the cell's caches that have no connection. Other clients may still
 // wait for their first handshake, and the further ones of all clients would take more CPU than the caches have left.
 func (c *cacheConn) isCrowded() bool {
-	return !c.hasFailedCall && max(c.sender.GetSendInterval(), c.handshakeTime) > crowdedDelay && c.peer.IsConnected() && c.peer.CheckResponsiveness()
+	return !c.hasFailedCall && (c.hasCrowdedInterval() || c.handshakeTime > crowdedDelay) && c.peer.IsConnected() && c.peer.CheckResponsiveness()
+}
+
+func (c *cacheConn) hasCrowdedInterval() bool {
+	interval := c.sender.GetSendInterval()
+	return interval > crowdedDelay || c.wasCrowded && interval > crowdedDelay/2
 }
 
 func (c *cacheConn) hasSlowHandshake() bool {
