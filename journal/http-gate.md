@@ -87,6 +87,10 @@ The gate's test used a model of a backend, in which 90% of the refusals happen o
 
 ## What stands in the way
 
-Gets miss 90% because of r. Of a refusal's 1.2 µs, HPACK takes about 0.3, the framer and TLS 0.25, and the stream's record 0.25. A decoder that skips the fields of a refused call might halve that, which gives about 85%.
+Gets miss 90%. A refusal now has a flat profile, and refusals take about 12% of a flood's CPU, which would allow 88%. Two clusters side by side were served 81%, and beside five other floods on a quiet host 58 and 59%, with seconds between 13,000 and 45,000. An answer's cost there follows the load of its neighbours: its top entries in the profile are first accesses to the stream, the stack and the channel of one among thousands of calls.
+
+Those calls also delay the cache's loop. In floods of puts, the slow-request log shows 370 to 510 ms in it, and a quiet account's reads reach the limit of 1 s. The gate's credit does not see that wait. Counting the time from a reply to the end of its handler as one halved the loop's share, in one run each. But it limited the quiet account's flow too, and 6 of its calls were refused instead of none, so it was not kept. The gate would have to charge that wait only to the flows that have most of the running calls.
+
+The paced reads were measured alone, as a candidate for removal. Side by side, gets through `grpc-frames` were served 81% with them and 73% without. Puts through `net/http` had no quiet failure with them, and 34 without, when that caller stalled. Listings did not differ. They stay, and so the count of tuned values has not fallen.
 
 Without a goroutine for each call, an answer would cost about a third, by estimate. That serves far more calls, but raises r to 0.2. It is the better next step for the product, and the worse one for this ratio.
