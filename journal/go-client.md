@@ -117,7 +117,7 @@ window to window, because a fixed number of callers would lose throughput. That 
 
 | µs per call, four clients, at | 10,000/s | 20,000/s | 50,000/s |
 | --- | --- | --- | --- |
-| No polling, three alternating runs | 51, 45 | 26, 29, 27 | 15.9, 16.9, 17.0 |
+| No polling | 51, 45 | 26, 29, 27 | 15.9, 16.9, 17.0 |
 | Every 0.25 ms, always | | 16.6 | 12.6 |
 | Every 0.5 ms, always | | 21.8 | 12.6 |
 | **Every 0.25 ms, for independent calls** | 41, 38 | 21.7, 18.9 | 15.3, 13.4 |
