@@ -22,7 +22,7 @@ A call with many boundaries would save those round trips, but a failure in its m
 | The same, after | 58 |
 | 8,000 ranges on 200 simulated cells, with 1,024 calls | All within 5.5 s of simulated time, and 3,400 in the best second |
 
-`TestScatterProceedsInAllCellsAtOnce` repeats the command's algorithm in the simulation, which charges nothing for CPU. [Its rates](../docs/performance.md#scattering) stay
+`TestScatterProceedsInAllCellsAtOnce` repeats the command's algorithm in the simulation, which charges nothing for CPU. With `-scatter-cells 200 -scatter-ranges 24000` it placed 3,700 to 4,100 ranges per simulated second, up to the 15,476 at which it was stopped. Eight cells placed 600 per second, up to 1,850 ranges each. Its rates stay
 level as the directory grows, so the protocol has no serial step, and the 1,024 calls are the limit.
 
 The full size was not run. With 200 cells the simulation took about 45 ms per range for the first 1,500, and 100 ms for the first 15,000. A third of a profile with eight cells was the simulated
