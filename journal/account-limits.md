@@ -55,6 +55,12 @@ So all meet the target without any further limit, and a rate for background page
 
 Backups and imports became background work in the store's write queue after these runs. That matters only while writes wait, which these runs did not measure. Strict priority would let one account's flood stop a backup, so a step waits for at most 250 ms. The records of an import now take tokens of the merges.
 
+### A third measurement
+
+The same shape ran again with the caches in the stores' processes. [The performance page](../docs/performance.md#background-work) has the result. The import had 3 million keys and took 3 s, and the backup 5.5 million and 14 to 17 s. For 6 s each, one Go client ran 64 callers of background pages of 1,000 (3,660 and 2,650 per second), and then 2,048 callers of background puts (78,000 and 57,000 per second).
+
+At 260,000 operations per second, three of the four now miss the target. The program of the second measurement was not kept, so a regression cannot be told from a heavier load. The import is twice as fast as it was. The likely cause is that background work yields only in queues, and these are empty while the CPUs are merely busy. That was not profiled.
+
 ## Slow requests
 
 Timestamps at each stage would cost every get some stores and a larger operation. The poller already visits exactly the operations that are slow, so it samples their stage. The price is a resolution of 24 ms.

@@ -174,7 +174,7 @@ workers, a codec that passes bytes, and no budgets. All variants called the same
 **Both stay.** A front end usually has one key per request and nothing to batch it with, and `net/http` would need 3 times the CPU for gRPC, and 1.8 times for JSON. In a batch the server does not matter.
 
 grpc-go is as fast as `h2server`, within 10%. But it takes whole connections, and only gRPC. JSON and Connect over HTTP/2, which curl and Go's client choose under TLS, would fall back to `net/http`, as would
-any connection of a load balancer that carries both. It also has no way to charge a stream's buffers to the node's memory budget.
+any connection of a load balancer that carries both. It also has no way to charge a stream's buffers to the node's memory budget, or to [refuse a call before it has a goroutine](http-gate.md).
 
 ## Not done
 
