@@ -175,7 +175,8 @@ func (s *replacementSet) findObjection(lostCell uint32) (failure *wire.Message) 
 		c.revoker.runAfterLeases(func() { s.haveLeasesEnded[lostCell] = true })
 	}
 	if !s.haveLeasesEnded[lostCell] || !c.rootClient.isDirectoryCurrent || len(c.rootClient.unconfirmedSpans) > 0 {
-		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cell %d waits for the leases of cell %d to run out, and for the root range", c.term.Cell, lostCell)
+		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, `cell %d waits for the leases of cell %d to run out, and for the root range; `+
+			`if that range was in cell %[2]d, first run "zephyr rebuild --root --cell %[1]d"`, c.term.Cell, lostCell)
 	}
 	isOutsideLostCell := func(member *wire.Replica) bool { return routing.GetIssuingCell(member.Store.Id) != lostCell }
 	isLostSpan := func(span *wire.Span) bool { return span.Cell == lostCell }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -59,6 +60,9 @@ type controlCall struct {
 	// done is nil once it has been called.
 	done   func(reply *wire.Message)
 	search search
+	// refusal is the last UNAVAILABLE that a store has answered. It names the cause, which the redirects and
+	// connection errors of the further search would hide.
+	refusal *wire.Error
 }
 
 func (c *controlCall) finish(reply *wire.Message) {
@@ -80,7 +84,7 @@ func (c *controlCall) retry(failure *wire.Error) {
 		switch {
 		case c.done == nil:
 		case c.caller.isClosed || loop.Now() >= c.deadline:
-			c.finish(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "controller of cell %d: %s", c.control.Cell, failure.Message))
+			c.finish(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "controller of cell %d: %s", c.control.Cell, cmp.Or(c.refusal, failure).Message))
 		case address == "":
 			c.retry(failure)
 		default:
@@ -138,6 +142,9 @@ func (a *controlAttempt) handleReply(reply *wire.Message) {
 		}
 		if caller.lastAddresses[cell] == a.address {
 			delete(caller.lastAddresses, cell)
+		}
+		if reply.CallId != 0 && failure.Code == wire.Code_CODE_UNAVAILABLE {
+			a.call.refusal = failure.CloneVT()
 		}
 		a.hasFailed = true
 		a.call.retry(failure)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -411,15 +410,15 @@ func TestReplacementWithoutTheRootRangeNamesTheRebuild(t *testing.T) {
 			killNodes(cluster, "store-2a", "store-2b", "store-2c")
 			cluster.Filter = func(packet *simloop.Packet) bool {
 				control := packet.Message.GetControl()
-				return control.GetReplaceCell() == nil || control.Cell != 0
+				return control == nil || control.Cell != 0
 			}
 		})
 		_, err := service.Remove(t.Context(), connect.NewRequest(&zephyrv1.RemoveRequest{Cell: 2}))
 		require.NoError(t, err)
-		require.EventuallyWithT(t, func(collect *assert.CollectT) { // The leases of cell 2 run out first.
+		for range 5 { // The attempts end at different stores, and outlast the leases of cell 2.
 			_, err = service.ReplaceCell(t.Context(), connect.NewRequest(&zephyrv1.ReplaceCellRequest{Cell: 2}))
-			assert.ErrorContains(collect, err, `if it was in cell 2, first run "zephyr rebuild --root --cell 1"`)
-		}, time.Minute, time.Second)
-		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+			require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+			require.ErrorContains(t, err, `if that range was in cell 2, first run "zephyr rebuild --root --cell 1"`)
+		}
 	})
 }

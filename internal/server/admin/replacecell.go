@@ -61,10 +61,7 @@ func (s *service) ReplaceCell(
 	case lost.Replacement == nil && len(listRunningStores(s.getCellStatus(ctx, order.Cell).Nodes)) > 0:
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("a store of cell %d is running again, so nothing was changed", order.Cell))
 	}
-	if _, err := s.callController(ctx, &wire.Control{Body: &wire.Control_ReplaceCell{ReplaceCell: order}}, electionTimeout); connect.CodeOf(err) == connect.CodeUnavailable {
-		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf(
-			`the root range is unavailable; if it was in cell %d, first run "zephyr rebuild --root --cell %d": %s`, order.Cell, order.TargetCell, getMessage(err)))
-	} else if err != nil {
+	if _, err := s.callController(ctx, &wire.Control{Body: &wire.Control_ReplaceCell{ReplaceCell: order}}, electionTimeout); err != nil {
 		return nil, err
 	}
 	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf(
