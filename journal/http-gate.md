@@ -58,7 +58,7 @@ Gets through `grpc-frames` on 8 connections, for 6 s.
 | The newest stream stays out of the map, and one clock reading serves a buffer | Reading fell from 1.5 to 1.2 µs per call. The goodput was within the noise. | |
 | A flow whose replies are unread waits apart | Before it, 2 quiet calls in a flood of listings met the connection's memory limit. | |
 
-The paced reads, the shared writes of refusals and the own header decoder were in the first step, and were not measured alone.
+The paced reads, the shared writes of refusals and the direct use of `hpack.Decoder` were in the first step, and were not measured alone.
 
 **Wrong guess:** that thousands of running calls made each one slower, by cache misses. A tenth of the memory for them changed nothing.
 
@@ -73,7 +73,9 @@ The paced reads, the shared writes of refusals and the own header decoder were i
 | The stream's record, the gate and the response, unchanged | 0.39 | 0.40 |
 | All | 1.08, or 0.90 µs | 0.64 |
 
-Two clusters side by side on a busy host were then served 59 and 75% of their capacity in a flood of 25 s: 22,800 and 26,600 gets per second. The price is 130 more lines of protocol code. A fuzz test compares the decoder with the library's.
+Two clusters side by side on a busy host were then served 59 and 75% of their capacity in a flood of 25 s: 22,800 and 26,600 gets per second. Commit 5f1c4090 has both parts.
+
+**Reverted: the own header decoder.** It was 120 lines of protocol code that reads every caller's input, and it saved 0.21 of the 1.08, or about 0.2 µs per refusal. With three refusals for an answer of 15 to 20 µs, that is 3 to 4% of a flood's CPU, by calculation. Its goodput was never measured alone: the comparison above is one run of both parts, and later floods with both were served from 58 to 81%. An independent model-run review against RFC 7541 found no wrong decoding, but no measurement shows a gain that a user would notice. So `hpack.Decoder` decodes the blocks again, and plain frames are still parsed in the read buffer. The floods below and on the performance page ran with the own decoder, and were not repeated.
 
 **Not built:** refusing a call from the bytes of a HEADERS and a DATA frame that are adjacent in the buffer, without a stream's record. `grpc-frames` sends them so, but libraries interleave the frames of concurrent calls, so it would mostly serve the benchmark.
 

@@ -45,7 +45,7 @@ func (r *frameReader) readFrame() (http2.Frame, error) {
 	frame, err := r.framer.ReadFrame()
 	switch frame := frame.(type) {
 	case *http2.HeadersFrame:
-		return r.headers.readBlock(r.framer, frame)
+		return r.headers.readBlock(r.framer, frame.FrameHeader, frame.HeaderBlockFragment())
 	case *http2.DataFrame:
 		r.data = dataFrame{frame.FrameHeader, frame.Data()}
 		return &r.data, nil
@@ -71,7 +71,7 @@ func (r *frameReader) takeBufferedFrame() (http2.Frame, error) {
 	}
 	_, _ = r.input.Discard(frameBytes) // They are buffered.
 	if isBlock {
-		return r.headers.decodeBlock(header, buffered[frameHeaderBytes:frameBytes])
+		return r.headers.readBlock(r.framer, header, buffered[frameHeaderBytes:frameBytes])
 	}
 	r.data.FrameHeader, r.data.data = header, buffered[frameHeaderBytes:frameBytes]
 	return &r.data, nil

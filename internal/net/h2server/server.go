@@ -2,8 +2,8 @@
 //
 // net/http passes every frame through a connection's goroutine and waits for the result, which is half
 // the cost of a small call. Here the goroutines of a connection share one mutex and one output buffer.
-// golang.org/x/net/http2 encodes all frames and headers, and parses all frames but the plain ones of a call. This package
-// has the state of streams, flow control, timeouts and a header decoder. journal/http-interfaces.md has the measurements.
+// golang.org/x/net/http2 encodes and decodes all headers, encodes all frames, and parses all but the plain ones of a call.
+// This package has the state of streams, flow control and timeouts. journal/http-interfaces.md has the measurements.
 //
 // It has no server push, priorities, CONNECT or informational responses other than 100. It discards the
 // trailers of a request, and a handler sets its own with http.TrailerPrefix.
