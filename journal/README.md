@@ -341,6 +341,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` chose a damaged survivor, and deleted the intact one](bugs/recover-uses-damaged-survivor.md)
 - [Two merges undid each other for ever](bugs/merges-cut-and-copy-for-ever.md)
 - [The penalty of a cache's own store never decayed](bugs/local-store-penalty-never-decayed.md)
+- [Timed polling capped an import at 100 MB/s](bugs/polling-capped-bulk-transfers.md)
 - [Recovered ranges never merged](bugs/recovered-ranges-never-merge.md)
 - [`import --recreate-deleted` undid the deletes that followed its start](bugs/recreation-undoes-later-deletes.md)
 - [Refused snapshots delayed all others](bugs/refused-snapshots.md)

@@ -217,8 +217,81 @@ With the first four, a store collected every 10 s. The rest is flat, and no sour
 
 A scan also reads the first pages of all runs with one submission now. That was not timed apart: disk reads were 3.3% of the shared CPUs before, and 2.6% after, in profiles of different runs.
 
+## Two causes of backlogs that kept themselves
+With the third change, a pause of one node still left a backlog. A profile of that state had a cache's loop 21% polling and 17% in write barriers, and only 5% reading the disk.
+
+### Long iterations starved the disk
+A loop has 64 reads in flight, and refills them once per iteration. In a backlog an iteration started over 1,024 requests, of which about half missed. So the misses piled up where each holds 2.3 KB and is polled,
+which made the iterations longer still. The live heap reached 115 MB of a goal of 135, and a collection of 130 ms ran every 0.27 s.
+
+An iteration now ends once its misses fill two such queues, and the rest waits in the admitter, at 900 bytes and no CPU. It may always start 16 misses, so a slow disk does not hold up the hits.
+**Not built:** stopping all gets while the disk has a backlog. The fair queue would then give an account of hits no more turns than the disk has reads.
+
+One run of each build, on the family 25 at 120,000 arrivals/s, with a pause of 2 s:
+
+| Build | Errors after the node's return, for | Get p99 below 10 ms again after | Live heap, MB | Disk reads per operation |
+| --- | --- | --- | --- | --- |
+| Before | 7 s | 13 s | 74 to 86 | 0.68 |
+| After | 2 s | 2 s | 51 to 66 | 0.59 |
+
+### Clients avoided the caches in turn
+With 4 to 6% steal, backlogs of 4 to 6 s still recurred. Their hit rate was 23% instead of 35%, which is what two caches of three give, and one profile had one cache's CPU 23% idle beside two saturated ones.
+A client [avoided a cache that was slower than its peers](slow-hosts.md) at once, and forgot that only by a few probes per second. The other two then had 1.5 times the load and more misses, so one of them was avoided next.
+
+A model of one cell reproduced it, with 16 busy clients and 25% more work for a moved key. The table has the attempts that waited for 25 ms or more in the 5 s after one cache's stall, of about 40,000.
+
+| At 85% load, after a stall of | 20 ms | 40 ms | 100 ms | 500 ms |
+| --- | --- | --- | --- | --- |
+| Avoided at once | 28,218 | 29,997 | 32,534 | 36,380 |
+| That, with a first penalty of 12 ms instead of 100 after a hedge | 27,586 | 119 | 31,067 | 35,275 |
+| **Avoided after 1 s** | 0 | 693 | 1,258 | 17,644 |
+| That, with the shorter penalty | 0 | 119 | 928 | 21,962 |
+| Never avoided | 0 | 693 | 1,258 | 16,130 |
+
+The kept rule adds up the time for which a cache was slow, less that for which it was not. Its threshold is a trade-off with hosts that stay slow. The fleet's tests that were sensitive to it passed with 0.5, 0.7 and 1 s.
+With 1.5 s the test of a busy host after a zone's loss failed, and with 2 s also that of the cold start. Avoiding at once a cache with a send interval above 0, 8 or 25 ms brought the collapse back, and above 100 ms it failed two of those tests.
+
+On real processes of the family 26, at 140,000 arrivals/s with four pauses of 0.05 to 1 s, gets failed in 15 of 26 seconds before and in 4 with a threshold of 2 s. The median hit rate rose from 25% to 34%. That is one run each, on a shared disk.
+
+## A gentler collection: not kept
+A timeline of samples showed a cache's loop stopped for 4 to 12 ms near the start of most cycles, with its CPU idle. The likely cause is in the runtime's source: after a mark worker has scanned the loop's stack, the loop waits in that worker's
+run queue, and no processor steals, because all idle ones are marking. Commit 26a7a872 starts the cycles itself with four processors, and has a timerfd interrupt the idle worker every 250 µs so that it steals.
+
+| A small program with a polling loop: the sum of stalls over 1 ms in the median cycle, ms | Polling loop | Periodic loop | Jobs of a worker |
+| --- | --- | --- | --- |
+| 10 processors | 10 | 19 | 9 |
+| With the timerfd | 9 | 21 | 5 |
+| 4 processors | 1 | 7 | 117 |
+| Both | 2 | 9 | 10 |
+
+In a cluster, five cycles of each kind at 140,000 arrivals/s did not differ beyond their scatter, and a longer comparison had 3.6% steal and showed nothing. The runtime also often started its cycle before the commit's trigger. So it was reverted, neither proven nor refuted.
+
+## Merge debt
+The reported debt is the excess over the allowance, which is an eighth to a third of the base. The merges' duty cycle rises with it, and is 100% when the excess equals the allowance. So a load that the merges can follow at all settles at some excess below that.
+The 360 MB of three stores at 600,000 arrivals/s are about 15% of their allowances.
+
+| Run | One store's excess |
+| --- | --- |
+| 36 million keys, 128 MiB, 18,000 overwrites/s for 420 s | It rose for 180 s to 152 MB, and then stayed between 88 and 130. |
+| The main job on 2.5 million keys at 250,000 arrivals/s for 170 s, which nearly doubled the files | 0 in 14 of 16 samples. The others had 60 and 48 MB, and the first was gone 10 s later. |
+
+No commit was delayed in either. The main job at its full size has not run for longer than 300 s.
+
+## Figures of earlier builds
+`enqueue_previous` makes every replica read the old value. With 3.3 GB of data in 1,000 MiB (`--key-scale 0.5`), three runs without and with that workload field gave:
+
+| Workload | Disk reads per op | Server CPU, µs per op | Write p99, ms |
+| --- | --- | --- | --- |
+| Main, 30,000 arrivals/s | 0.48–0.51 → 0.56–0.58 | 107–113 → 113–118 | 10–21 → 12–19 |
+| Only uniform `put_overwrite`, 10,000/s | 0.01–0.20 → 2.81–2.88 | 192–240 → 262–282 | 10–15 → 16–42 |
+
+Three stores on separate 8-core machines, with `--memory 512MiB`, held 80 million keys each in 117 bytes of disk per key. Under 30,000 arrivals/s, a killed store was ready again in 0.4 to 0.7 s, and a wiped one was rebuilt at 115 MB/s. A store's resident memory peaked at 440 MiB, during a flood of 200,000 puts/s.
+
 ## What stands in the way
-- **The run of 300 s has not been repeated on a quiet machine since the third change.** One of 150 s on the family 26, whose disk and CPUs other work saturated, had a get p99 of 389 ms and 0.2% errors, but kept its rate.
-- At 20,000 per core the collections decide the p99, as the table of requests shows. Marking took 17 to 27 ms for about 100,000 objects, which nobody has explained.
-- In an overload a loop spends 14% of its time polling the gets that wait for the disk. Each of them holds about 2.3 KB, of which the clients' budget counts 900 bytes.
-- 25,000 per core would need a fifth less work on the cache loops, whose largest part is one packet for each reply.
+[Three runs of 300 s](../docs/performance.md#data-beyond-memory) kept 20,000 per core, and none met the limits.
+
+- **The calm run missed by 1 ms.** Its median second had a get p99 of 4.4 ms, and 92 seconds exceeded 5 ms. Three stores that each collect every 10 s would explain that count, but that run did not log its cycles. The reverted commit is the next thing to time on a quiet host.
+- **The other two had backlogs of up to 3 s with 0.3% steal.** Nothing recorded the latency of the shared host's disk, which is the first suspect.
+- In a backlog, new flows go first in the admitter, so the busiest accounts take most of the delay. A small backlog therefore shows as a p99 of hundreds of milliseconds.
+- In the model at 88% load, a pause of 2 s took 44 s to work off, against about 16 s if no cache is ever avoided. At 84% it took 12 s.
+- At 25,000 per core the loops are saturated: the median second had 11 ms. Sending takes 27% of a loop, and submitting disk reads 16%.

@@ -50,7 +50,7 @@ The memtables and the deduplication index leave the cache about 0.25 MB, a 4,000
 fill most of the cache. The cause was that the cache got only what the memtables and the deduplication index left, down to a sixteenth of the engine's memory.
 
 Now a store does not borrow the last 5 MiB of the cache, which is about that sixteenth in a store of 256 MiB. Smaller stores do not promise to stay within `--memory`, and
-these grew from 71 to 76 MB. Here the cache kept 2.1 MB, a 500th of the data. The original test would have an 800th, and was not repeated at its full size.
+these grew from 71 to 76 MB. Here the cache kept 2.1 MB, a 500th of the data. The original test has an 800th. At its full size, on busy CPUs where 4% of the calls failed, a get took 2.2 to 2.5 reads in three samples of 20 s, after subtracting 11 reads per merged MB.
 
 ## One large read instead of two small ones
 Larger pages have a smaller index, so a get could take one read even at 1,100 times the memory. The format allows them. `BenchmarkGet` of package `table` compared them with a cache of that share, twice each on a shared EPYC, without a delta:
