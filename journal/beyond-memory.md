@@ -251,7 +251,7 @@ A model of one cell reproduced it, with 16 busy clients and 25% more work for a 
 The kept rule adds up the time for which a cache was slow, less that for which it was not. Its threshold is a trade-off with hosts that stay slow. The fleet's tests that were sensitive to it passed with 0.5, 0.7 and 1 s.
 With 1.5 s the test of a busy host after a zone's loss failed, and with 2 s also that of the cold start. Avoiding at once a cache with a send interval above 0, 8 or 25 ms brought the collapse back, and above 100 ms it failed two of those tests.
 
-On real processes of the family 26, at 140,000 arrivals/s with four pauses of 0.05 to 1 s, gets failed in 15 of 26 seconds before and in 4 with a threshold of 2 s. The median hit rate rose from 25% to 34%. That is one run each, on a shared disk.
+On real processes of the family 26, at 140,000 arrivals/s with four pauses of 0.05 to 1 s, calls failed in 14 of 26 seconds before and in 4 with a threshold of 2 s. The median hit rate rose from 25% to 34%. That is one run each, on a shared disk.
 
 ## A gentler collection: not kept
 A timeline of samples showed a cache's loop stopped for 4 to 12 ms near the start of most cycles, with its CPU idle. The likely cause is in the runtime's source: after a mark worker has scanned the loop's stack, the loop waits in that worker's
