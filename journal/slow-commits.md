@@ -19,5 +19,10 @@ Not built: a sample as the base whenever the range is at its minimum. With hundr
 
 **A wrong guess:** that stopping real stores for two thirds of the time, in slices of 50 or 120 ms, would reproduce it on loopback. Some commits stay punctual then, so no queue counts as standing, and the old rule shed nothing.
 
+## The first seconds of a leadership
+A change to placement, which only shifted the schedule, made the test at 80 ms fail. It then turned out to fail in 5 of 32 seeds. The steady rate was an exponential mean that started at 0, so after 1.5 s a range admitted only 310 ms of its rate, and a commit took up to 320. Once blocked, the allowance faded. Every new leader had that weakness, also after a failover to a slow host.
+
+The mean now covers only the time that has been observed. The unchanged test passes in all 32 seeds.
+
 ## Cost
 In the first second of a flood, a range that was already busy can hold 400 ms of its earlier rate instead of 50 ms of its capacity.

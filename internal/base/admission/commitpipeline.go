@@ -19,7 +19,9 @@ const (
 type CommitPipeline struct {
 	pipeline Pipeline
 	// steadyCost is the steady rate times toleratedLatency, as of completedAt.
-	steadyCost             float64
+	steadyCost float64
+	// observedTime is the time that steadyCost is a mean of. It is less than steadyRateLifetime in a new leadership.
+	observedTime           time.Duration
 	completedAt, blockedAt time.Duration
 	// peakCost and peakLatency are those of the fullest passage since the queue has been standing. Otherwise peakCost is 0.
 	peakCost    int32
@@ -39,9 +41,11 @@ func (p *CommitPipeline) CheckFullness(usedCost int, now time.Duration) bool {
 // RecordLatency is like that of Pipeline.
 func (p *CommitPipeline) RecordLatency(passage Passage, usedCost int, latency, now time.Duration) {
 	// A stall ages the rate by only standingInterval, so that its backlog gets the whole allowance.
-	p.steadyCost *= 1 - float64(min(now-p.completedAt, standingInterval))/float64(steadyRateLifetime)
+	elapsed := min(now-p.completedAt, standingInterval)
+	p.observedTime = min(max(p.observedTime+elapsed, standingInterval), steadyRateLifetime)
+	p.steadyCost *= 1 - float64(elapsed)/float64(p.observedTime)
 	if p.completedAt = now; now-p.blockedAt >= standingInterval {
-		p.steadyCost += float64(passage.Cost) * float64(toleratedLatency) / float64(steadyRateLifetime)
+		p.steadyCost += float64(passage.Cost) * float64(toleratedLatency) / float64(p.observedTime)
 	}
 	switch {
 	case !p.pipeline.window.lateness.isStanding:

@@ -48,3 +48,15 @@ func TestFloodAfterASteadyRateEndsWithAShortQueue(t *testing.T) {
 	f.runRounds(500, getQueueLatency)
 	assert.Less(t, getQueueLatency(f.runRounds(20_000, getQueueLatency)), 100*time.Millisecond)
 }
+
+func TestNewPipelineAdmitsTheToleratedLatencyOfItsRate(t *testing.T) {
+	const costPerMillisecond = 10
+	var pipeline admission.CommitPipeline
+	now := time.Second
+	for range 1000 {
+		now += time.Millisecond
+		pipeline.RecordLatency(admission.Passage{Cost: costPerMillisecond, UsedCost: costPerMillisecond}, 0, time.Millisecond, now)
+	}
+	assert.False(t, pipeline.CheckFullness(350*costPerMillisecond, now))
+	assert.True(t, pipeline.CheckFullness(400*costPerMillisecond, now))
+}
