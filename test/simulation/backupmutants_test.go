@@ -19,7 +19,7 @@ var backupMutants = []mutant{
 	{"export-of-frozen-range", scenariosPackage, replace("store/exporter", "d.FrozenFor != nil || ", "")},
 	{"export-of-stopped-replica", exporterPackage, replace("store/exporter", "if source.IsStopped() {", "if false {")},
 	{"export-before-apply", scenariosPackage, replace("store", "r.GetApplied().Index() >= round.CommitIndex", "true")},
-	{"export-beyond-range", simulationPackage, replace("backup", "storage.GetMinKey(e.Request.EndBound, EncodeBound(state.Range.EndKey))", "e.Request.EndBound")},
+	{"export-beyond-range", scenariosPackage, replace("backup", "storage.GetMinKey(e.Request.EndBound, EncodeBound(state.Range.EndKey))", "e.Request.EndBound")},
 	{"export-ignores-position", simulationPackage, replace("backup", " && previous.GetPosition() == part.Position", "")},
 	{"delta-keeps-removed-records", backupPackage, replace("backup", ", removedIndexes: c.removedIndexes}", "}")},
 	{"part-ignores-bounds", backupPackage, replace("backup", " && span.Contains(key)", "")},

@@ -8,8 +8,9 @@ var changeMutants = []mutant{
 	{"change-of-delete-takes-no-number", simulationPackage, replace("store/writeop", "change.Revision = e.takeVersion()", "change.Revision = e.LastVersion")},
 	{"change-of-missing-key", simulationPackage, replace("store/writeop", " || object == nil && len(previous) == 0", "")},
 	{"change-label-is-not-forwarded", "internal/store/writeop", replace("store/writeop", "d.EnqueuePrevious, ChangeLabel: string(arguments.GetChangeLabel()),", "d.EnqueuePrevious,")},
-	{"changes-are-not-in-snapshots", simulationPackage, replace("store/apply", "remainingSpans: GetSpans(state.Range)",
-		"remainingSpans: GetSpans(state.Range)[:max(1, len(GetSpans(state.Range))-1)]")},
+	{"changes-are-not-in-snapshots", scenariosPackage, replace("store/apply", "remainingSpans: GetSpans(state.Range)",
+		"remainingSpans: func() (kept []storage.Span) {\nfor _, s := range GetSpans(state.Range) {\n"+
+			"if string(s.Start) < keys.Changes.Start || string(s.Start) >= keys.Changes.End {\nkept = append(kept, s)\n}\n}\nreturn kept\n}()")},
 	{"changes-are-not-backed-up", simulationPackage, replace("base/keys", `End: UserEnd + "r", IsBackedUp: true`, `End: UserEnd + "r"`)},
 	{"change-acknowledgement-takes-one-revision", simulationPackage, replace("store/writeop", "keys.Changes, a.Arguments.AcknowledgedRevisions", "keys.Changes, a.Arguments.AcknowledgedRevisions[:1]")},
 	{"change-acknowledgement-is-not-atomic", scenariosPackage, replace("cache", "count < len(entries) && compareKeys(entries[0], entries[count]) == 0", "count < 0")},

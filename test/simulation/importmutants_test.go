@@ -31,7 +31,7 @@ var importMutants = []mutant{
 	{"import-skips-missing-files", scenariosPackage, replace("store/apply", "return ErrUploadMissing", "return nil")},
 	{"import-staged-on-minority", scenariosPackage, replace("store", "slices.Contains(load.Files.StoreIds, member.Store.Id)", "!slices.Contains(load.Files.StoreIds, 0)")},
 	{"import-files-end-with-boot", scenariosPackage, replace("store/apply:New", "m.loadUploads()", "")},
-	{"import-files-deleted-during-replay", simulationPackage, replace("store/staging", "case d == nil && r.host.IsReplaying():", "")},
+	{"import-files-deleted-during-replay", scenariosPackage, replace("store/staging", "case d == nil && r.host.IsReplaying():", "")},
 	{"import-files-expire", scenariosPackage, replace("store/staging", "case u.hasLastChunk:", "case false:")},
 	{"import-leader-without-files-stays", scenariosPackage, replace("store:awaitSnapshot", "r.execute(r.leader.TransferTo(successor))", "")},
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // mutantFailuresPath has the test and the seed that last caught each mutant. It only orders the search.
 const mutantFailuresPath = "testdata/mutantfailures.txt"
+
+// randomTestPrefix starts the name of every test that runs random seeds.
+const randomTestPrefix = "TestRandomFaults"
 
 var (
 	runsMutants     = flag.Bool("mutants", false, "run TestMutantsFail, which rebuilds the tests once per mutant")
@@ -52,7 +56,27 @@ func TestMutantsFail(t *testing.T) {
 	}
 }
 
-// findFailure tries the recorded seed, then the recorded test, and then all tests of m.testPackage.
+// listScopes orders the search: the recorded seed, the recorded test, and all tests of m.testPackage.
+// The simulation's scripts take seconds, so they precede every search of random seeds.
+func (m mutant) listScopes(recorded mutation.Failure) (scopes []mutation.Failure) {
+	if recorded.Seed != 0 {
+		scopes = append(scopes, recorded)
+	}
+	isRandom := strings.HasPrefix(recorded.Test, randomTestPrefix)
+	if recorded.Test != "" && !isRandom {
+		scopes = append(scopes, mutation.Failure{Test: recorded.Test})
+	}
+	if m.testPackage != simulationPackage {
+		return append(scopes, mutation.Failure{Test: ".*"})
+	}
+	scopes = append(scopes, mutation.Failure{Test: "TestScript.*"})
+	if isRandom {
+		scopes = append(scopes, mutation.Failure{Test: recorded.Test})
+	}
+	return append(scopes, mutation.Failure{Test: randomTestPrefix + ".*"})
+}
+
+// findFailure returns the first failure in the scopes of m.
 func (m mutant) findFailure(t *testing.T, recorded mutation.Failure) (failure mutation.Failure, _ error) {
 	binary, err := mutation.BuildTests(t.Context(), t.TempDir(), m.testPackage, m.mutations...)
 	if err != nil {
@@ -60,10 +84,7 @@ func (m mutant) findFailure(t *testing.T, recorded mutation.Failure) (failure mu
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), *searchTimeout)
 	defer cancel()
-	for index, scope := range []mutation.Failure{recorded, {Test: recorded.Test}, {}} {
-		if index == 0 && scope.Seed == 0 || index == 1 && scope.Test == "" {
-			continue
-		}
+	for _, scope := range m.listScopes(recorded) {
 		if failure, err = binary.FindFailure(ctx, m.getTestArguments(scope)...); err != nil || failure.Test != "" {
 			break
 		}
@@ -87,14 +108,9 @@ func (m mutant) checkPassesUnmutated(t *testing.T, failure mutation.Failure) err
 	return err
 }
 
-// getTestArguments selects the test and the seed of scope, or all where it names none.
+// getTestArguments selects the tests that match scope.Test, and scope.Seed, or all seeds if that is 0.
 func (m mutant) getTestArguments(scope mutation.Failure) []string {
-	pattern, first, count := ".", *firstSeed, *seedCount
-	if scope.Test != "" {
-		pattern = "^" + scope.Test + "$"
-	} else if m.testPackage == simulationPackage {
-		pattern = "TestScript|TestRandomFaults"
-	}
+	pattern, first, count := "^"+scope.Test+"$", *firstSeed, *seedCount
 	if m.testPackage != simulationPackage {
 		return []string{"-test.run=" + pattern}
 	}

@@ -70,11 +70,11 @@ var recoveryMutants = []mutant{
 	{"checkpoint-drops-unclaimed-log", scenariosPackage, replace("store", "w.replicas.listUnclaimedLogs()", "w.replicas.listUnclaimedLogs()[:0]")},
 	{"unclaimed-log-gets-no-snapshot", scenariosPackage, replace("store/recovery", "attempt.replica.SendSnapshot(s.storeID)", "")},
 
-	{"replay-discards-intact-disk", simulationPackage, slices.Concat(
+	{"replay-discards-intact-disk", scenariosPackage, slices.Concat(
 		replace("store", " && !m.replicas.isReplaying()", ""),
 		replace("store", " || !isSameReplica && i.replicas.isReplaying()", ""),
 		replace("store", "s.finisher.tick()", "if s.applier.isDeadlocked() {\ns.retire(\"a merge lacks its frozen replica\")\n}\ns.finisher.tick()"))},
-	{"outdated-descriptor-retires-only-copies", simulationPackage, slices.Concat(
+	{"outdated-descriptor-retires-only-copies", cellControllerPackage, slices.Concat(
 		replace("base/routing", "|| !isWhole {", "|| !isWhole && false {"),
 		replace("control/controller", "isConfirmed() bool {", "isConfirmed() bool {\nif v.isComplete() {\nreturn true\n}"),
 		replace("store", "return !r.NeedsSnapshot()", "return false"),
