@@ -215,3 +215,26 @@ Several rules had gained a second guard: the root announces itself to cells, a t
 Each of the ten now has a deterministic test. For four of them it is a unit test, so the random runs are not shown to cover those rules.
 
 One process with `GOMAXPROCS=1` for each 100 seeds takes about 0.3 s per seed. A process that runs more seeds grows to gigabytes.
+
+## Mutants that the search did not reach
+
+Eleven mutants were not caught within some hundred seeds, and three needed 56 to 242. The first guess was that the
+tests had lost their power. That held for one script and for one class of random run.
+
+| Cause | Mutants | Change |
+| --- | --- | --- |
+| Tests run in file order, so the script came after the seeds of `outages_test.go`. | 5 | The search runs all scripts before any seeds. |
+| A deterministic test existed in another package. | 7 | The mutant names that package. |
+| `changes-are-not-in-snapshots` dropped the last keyspace, which had become the attachments. | 1 | It drops the changes by name, and a scenario catches it. |
+| A second guard hid `plan-runs-before-the-commit` from its script: a deposed controller no longer finishes a probe. | 1 | A new scenario uses a drain order, which has no second guard. A new mutant removes both guards for the script. |
+
+**Acknowledgements before a sync.** A scenario catches `acknowledgement-before-sync`, but the random runs hardly did. A restarted
+store asks the other voters for evidence, so one synced copy saves the write. All three stores must lose power between the reply and
+their first sync, and a sync takes at most 0.5 ms. `TestRandomFaultsDuringSlowSyncs` aims at that interval:
+
+| Power loss of all stores | Seeds that catch the mutant |
+| --- | --- |
+| At a random time, with jobs of up to 200 ms | 1 of 12 |
+| Just after a reply to a write, with jobs of up to 50 ms (chosen) | 9 of 20 |
+
+Without the mutant, its seeds 1 to 100 pass. It is a separate test, because another fault in the injector would change every recorded seed.

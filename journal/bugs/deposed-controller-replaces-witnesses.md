@@ -11,6 +11,8 @@ acted on revocations that never happened. The same held for every other change, 
 So the fix is not in the revocation. The scheduler now carries out a plan only after everything that the plan saw is
 committed. A plan that follows a change of the membership waits for one commit.
 
-`TestScriptDeposedControllerReplacesNoWitness` shows it, with the mutant `plan-runs-before-the-commit`.
+`TestScriptDeposedControllerReplacesNoWitness` shows it, with the mutant `deposed-controller-replaces-witnesses`, which also
+removes a second guard: a probe waits for the system range's majority. `plan-runs-before-the-commit` removes only the
+scheduler's wait, and fails `TestControllerReplacesNoWitnessBeforeItsDrainIsCommitted`.
 
 **Cost.** Only that wait. It was not timed.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -73,6 +75,24 @@ func TestDeposedControllerSuspectsAndRevokesNoNode(t *testing.T) {
 			require.Empty(t, selectLines(log, "kind=revoke"))
 		})
 	}
+}
+
+// A deposed controller keeps the order in memory, and its successor never learns of it.
+func TestControllerReplacesNoWitnessBeforeItsDrainIsCommitted(t *testing.T) {
+	s := newScenario(t, simulation.Options{WitnessCount: 4})
+	s.controller.stop()
+	witness, systemID := s.FindNode(s.getRoute(leftKey).Range.Witnesses[0].Id), s.getSystemRoute().Range.RangeId
+	appends := s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == systemID && len(m.Entries) > 0 })
+	replacements := s.observeMessages(func(p *simloop.Packet) bool {
+		return len(p.Message.GetStoreRequest().GetReconfigure().GetWitnesses()) > 0
+	})
+	s.Operator.SetDraining(witness, true, func(*wire.Message) {})
+	s.waitUntil("the controller proposes the drain order", appends.hasMatched)
+	s.RunFor(300 * time.Millisecond) // several intervals between plans
+	require.False(t, replacements.hasMatched())
+
+	appends.release()
+	s.waitUntil("the controller replaces the witness", replacements.hasMatched)
 }
 
 func TestOneSlowSyncMovesNoLeadership(t *testing.T) {

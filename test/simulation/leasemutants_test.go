@@ -31,7 +31,10 @@ var leaseMutants = []mutant{
 	{"second-witness-is-revoked-on-time", simulationPackage, replace("control/controller", "v.members.registry.findBlocker(n); blocker != nil", "v.members.registry.findBlocker(n); false")},
 	{"registration-is-removed-on-time", simulationPackage, replace("control/controller", "!g.members.cell.revoker.mayQuorumAnswer(cache)", "true")},
 	{"controller-waits-only-for-its-own-leases", simulationPackage, replace("control/controller", "max(own, earlier)", "own")},
-	{"plan-runs-before-the-commit", simulationPackage, replace("control/controller", "c.storage.runAfterCommits(executePlan)", "executePlan()")},
+	{"plan-runs-before-the-commit", scenariosPackage, replace("control/controller", "c.storage.runAfterCommits(executePlan)", "executePlan()")},
+	{"deposed-controller-replaces-witnesses", simulationPackage, slices.Concat(
+		replace("control/controller", "c.storage.runAfterCommits(executePlan)", "executePlan()"),
+		replace("control/controller", "case !isLeaderConfirmed:", "case !isLeaderConfirmed && false:"))},
 	{"unfenced-witness-acknowledges", simulationPackage, replace("control/controller", "unfenced.Ids = append(unfenced.Ids, id)", "")},
 	{"fenced-witness-is-awaited", scenariosPackage, replace("witness", "counted := e.acknowledged | e.fenced", "counted := e.acknowledged")},
 	{"revoked-witnesses-prove", scenariosPackage, replace("store/recovery", " && (proofCount > 0 || len(d.Witnesses) == 0)", "")},

@@ -107,6 +107,35 @@ func TestRandomFaultsDuringReplays(t *testing.T) {
 	})
 }
 
+// All stores lose power just after a client's write is answered, while their syncs are slow. An acknowledgement that
+// precedes its sync loses a write only if no store has synced it, which a power loss at a random time rarely finds.
+func TestRandomFaultsDuringSlowSyncs(t *testing.T) {
+	runOutageSeeds(t, Options{}, func(c *Cluster, _ *workload, _ *changer) error {
+		stores := c.GetNodes(1, RoleStore)
+		for range 3 {
+			c.StartAll()
+			c.RunFor(time.Second)
+			for _, store := range stores {
+				store.Process.SetWorkDelay(simloop.Interval{Max: 50 * time.Millisecond})
+			}
+			c.RunFor(c.Draw(simloop.Interval{Max: 300 * time.Millisecond}))
+			isAnswered := false
+			c.Filter = func(packet *simloop.Packet) bool {
+				isAnswered = isAnswered || packet.Message.GetWriteReply() != nil
+				return true
+			}
+			if !c.RunUntil(func() bool { return isAnswered }, time.Minute) {
+				return errors.New("no write was answered within a minute")
+			}
+			c.Filter = nil
+			for _, store := range stores {
+				store.CutPower()
+			}
+		}
+		return nil
+	})
+}
+
 // One store forgets a write, while the second lags, the third stays away and witnesses restart.
 func TestRandomFaultsWithAHiddenRollback(t *testing.T) {
 	runOutageSeeds(t, Options{}, func(c *Cluster, clients *workload, _ *changer) error {
