@@ -108,3 +108,4 @@ the excess, and 7% to the TLS handshakes of the moves. So the move of an empty p
 The parts report only the load that they serve, and the other cells still report the previous prefix. So two parts often go to one cell, and one of them then splits or moves again, in up to 9 s.
 
 In the run with 67%, one prefix split only after 7 s. A leader ignores saturation for its first 5 s, so a transfer just before the flood's first report would explain that, but no log confirmed it.
+None of ten floods in a further run, with a new prefix every 12 s, split late. That run served 57% at a load average of 325. In its worst flood the parts had reached other cells after 4 s, and the flood still got only 18,000 to 36,000 per second for 6 s more. The cause is not known.

@@ -121,6 +121,14 @@ Beside a flood, a slow write of another tenant waited 3.7 ms for its round, 9.0 
 With 500 ranges, the run with such variants fell into a backlog of 4 s. So the third row applies only in a flood: on a store that applies 160,000 writes per second, and on a crowded loop whose requests are mostly
 writes. That loop also reads its clients every 0.75 ms instead of 1.5, which lowered the others' median get from 1.5 to 1.1 ms between two runs.
 
+The first runs with these changes recorded stage times, and had the change to placement below. They gave the others' p99 in the median second before the flood and during it, and in the worst second:
+
+| Keys and cluster | Steal | Writes of the flood that succeeded | Get p99, ms | Write p99, ms |
+| --- | --- | --- | --- | --- |
+| Random | 0.6% | All | 1.7, 3.0, 15 | 5.8, 11, 25 |
+| Ascending | 2.7% | All | 1.7, 3.6, 6.5 | 5.4, 11, 15 |
+| Random, six stores | 1.4% | 99.5% | 1.9, 5.3, 79 | 5.6, 22, 240 |
+
 **Wrong guess: that the other tenants need short rounds of their own.** Short rounds for all cost the flood no measurable CPU.
 
 ### Six stores
@@ -159,6 +167,8 @@ So this pass changed nothing for many ranges. [The performance page](../docs/per
 
 ## What stands in the way
 
+- **The full size.** All tuning used 5 million keys. With 20 million, three runs began near or within the limits and left them after 4 to 9 s. With `--caches 2`, the seconds' get p99 rose from 4 ms to between 8 and 42. With 500 ranges and no caching,
+  the write p99 rose from 17 to about 45. Six stores fell into a backlog. Merges of the larger base are the likely cause, but none of these runs was profiled, and no earlier build ran beside them to rule out a regression.
 - **500 ranges.** At 485,000 arrivals/s, the stores' loops take 4.5 µs per operation instead of 2.9, and the caches' 9.8 instead of 9.1. The profile of the difference is flat: a third each is for applying, for receiving, and for
   the rest. Both halves of the CPUs are then 70 to 85% busy. Most seconds of a run had a get p99 of 4.2 to 4.8 ms and a write p99 of 15 to 21, and its one collection raised them to 33 and 111.
 - **4,000 ranges.** A labelled put and its acknowledgement are two entries. At 70,000 per second on an EPYC of family 26, a change took 30 µs of the stores' loops, 33 of workers, half of it to apply, and 5 of the witnesses.
