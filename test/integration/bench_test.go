@@ -42,7 +42,7 @@ func TestBenchRunsRepeatedlyAgainstOneCluster(t *testing.T) {
 	runBench(t, append(arguments, "--seed", "2")...)
 	runBench(t, append(arguments, "--seed", "2", "--skip-preload")...)
 	// An import skips existing keys, so the overwrites of the earlier runs remain.
-	runBench(t, append(arguments, "--seed", "2", "--import", "--warmup", "0s", "--duration", "1s")...)
+	runBench(t, append(arguments, "--seed", "2", "--import", "--warmup", "0s", "--duration", "3s")...)
 }
 
 func TestBenchChecksEveryInterface(t *testing.T) {

@@ -3,7 +3,6 @@ package scenarios
 import (
 	"context"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -124,11 +123,9 @@ func (l *lostCell) finishReplacement() uint64 {
 	l.pollUntil("the range exists", func() bool { return l.callReplaceCell(1).GetControlResponse().GetReplaceCell().GetIsComplete() })
 	l.RunFor(settleDelay)
 	for _, request := range []*wire.Message{newGetOfRightKey(), method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})} {
-		l.pollUntil("the error names the restore", func() bool { // The cache retries a write, so the script's own timeout can come first.
-			failure := l.waitForReply(l.startCall(l.writerCache, request, callTimeout)).GetError()
-			require.NotNil(l.t, failure)
-			return strings.Contains(failure.Message, "zephyr restore")
-		})
+		// The cache retries a write until its deadline, so the reply can arrive just after that.
+		call := l.startCallWithGracePeriod(l.writerCache, request, callTimeout, time.Second)
+		require.Contains(l.t, l.waitForReply(call).GetError().GetMessage(), "zephyr restore")
 	}
 	opener := l.NewImporter(throughLog)
 	opener.Start(func(ctx context.Context) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -197,6 +198,9 @@ func TestStoreReplacesHoldersThatWereRetiredWhileItWasDown(t *testing.T) {
 	leader, stale, _ := s.getReplicas(leftKey)
 	drained := slices.DeleteFunc(stale.ListPositionHolders(), func(holder *node) bool { return s.isMember(leftKey, holder) })[:3]
 	stale.CutPower()
+	// If stale ran the controller, the next one refuses operations until it suspects stale.
+	getStatus := &wire.Control{Cell: 1, Body: &wire.Control_GetStatus{GetStatus: &zephyrv1.GetStatusRequest{}}}
+	s.pollUntil("the controller accepts operations", func() bool { return s.callController(getStatus).GetError() == nil })
 	for _, store := range drained {
 		require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(store, true, done) }).GetError())
 		s.RunFor(5 * time.Second)
@@ -205,6 +209,7 @@ func TestStoreReplacesHoldersThatWereRetiredWhileItWasDown(t *testing.T) {
 	stale.Start()
 	s.RunFor(member.DefaultDeadTimeout)
 	s.waitUntil("every store has five holders", s.haveAllStoresHolders)
+	s.RunFor(20 * time.Millisecond) // stale reports its new holders before the previous ones, such as leader, have synced the change.
 	leader.CutPower()
 	s.requireWriteWithin(leftKey, maxOverlapOutage)
 }

@@ -96,21 +96,24 @@ func (l *lostCell) isServingOldObject() bool {
 	return reply.GetError() == nil && keys.GetVersion(reply.GetGetReply().GetValue()) == l.lostObject.Version
 }
 
-// requireNoOldObject outlasts the leases, and the restart of the stores that exit.
-func (l *lostCell) requireNoOldObject() {
+// requireErrorOrVersion outlasts the leases, and the restart of the stores that exit. The cache may forward to the new range.
+func (l *lostCell) requireErrorOrVersion(expectedVersion uint64) {
+	l.IsReplacedCellUninformed = false
 	for deadline := l.Now() + 30*time.Second; l.Now() < deadline; l.RunFor(250 * time.Millisecond) {
-		require.False(l.t, l.isServingOldObject(), "at %v", l.Now())
+		if reply := l.waitForReply(l.startCall(l.cache, newGetOfRightKey(), time.Second)); reply.GetError() == nil {
+			require.Equal(l.t, expectedVersion, keys.GetVersion(reply.GetGetReply().GetValue()), "at %v", l.Now())
+		}
 	}
 }
 
 func TestReplacedCellThatHasBootedAloneStopsServingOnceItReachesTheRoot(t *testing.T) {
 	l := newLostCell(t, nil)
 	l.orderReplacement()
-	l.finishReplacement()
+	version := l.finishReplacement()
 	reports, _ := l.bootInIsolation()
 	reports.stop()
 	l.RunFor(4 * time.Second)
-	l.requireNoOldObject()
+	l.requireErrorOrVersion(version)
 }
 
 func TestReplacedCellThatHasBootedAloneStopsServingOnceItReachesAnyCell(t *testing.T) {
@@ -127,7 +130,7 @@ func TestReplacedCellThatHasBootedAloneStopsServingOnceItReachesAnyCell(t *testi
 				require.Contains(t, l.rebuildCell(rebuild.Options{HasRoot: true}), "the old root range must be stopped. That range holds no objects")
 			}
 			l.orderReplacement()
-			l.finishReplacement()
+			version := l.finishReplacement()
 			// After the migrations, the stores' logs name those of cell 1. A cell that was founded with the root range knows none.
 			l.holdFromLostStores(func(control *wire.Control) bool { return control == nil })
 			_, queries := l.bootInIsolation()
@@ -135,7 +138,7 @@ func TestReplacedCellThatHasBootedAloneStopsServingOnceItReachesAnyCell(t *testi
 			require.True(t, l.isServingOldObject())
 			queries.stop()
 			l.RunFor(3 * time.Second)
-			l.requireNoOldObject()
+			l.requireErrorOrVersion(version)
 		})
 	}
 }

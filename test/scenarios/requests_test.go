@@ -21,11 +21,16 @@ const callTimeout = 10 * time.Second
 type pendingCall struct{ reply *wire.Message }
 
 func (s *scenario) startCall(target *node, request *wire.Message, timeout time.Duration) *pendingCall {
+	return s.startCallWithGracePeriod(target, request, timeout, 0)
+}
+
+// startCallWithGracePeriod waits for the reply until gracePeriod after the timeout that target is told.
+func (s *scenario) startCallWithGracePeriod(target *node, request *wire.Message, timeout, gracePeriod time.Duration) *pendingCall {
 	call := &pendingCall{}
 	if s.peers[target.Process] == nil {
 		s.peers[target.Process] = rpc.NewPeer(s.process, target.Address)
 	}
-	s.peers[target.Process].Call(request, timeout, func(reply *wire.Message) { call.reply = reply.CloneVT() })
+	s.peers[target.Process].CallWithGracePeriod(request, 0, timeout, gracePeriod, func(reply *wire.Message) { call.reply = reply.CloneVT() })
 	return call
 }
 

@@ -257,29 +257,50 @@ func TestWriteFailsIfItsBlobIsNotInTheCopyThatHasReplacedTheDirectory(t *testing
 	require.Equal(t, "body", f.readObject("key"))
 }
 
+// claimWithoutTimeout is ClaimDirectory, but its first poll for an answer to its fence blocks until there is one.
+// The result therefore does not depend on how soon the running gateway gets a CPU.
+func (f *fixture) claimWithoutTimeout() error {
+	zephyr, getGeneration := f.dialZephyr(), client.GetRequest{Bucket: settingsNamespace, Key: "generation"}
+	initial, err := zephyr.Get(f.t.Context(), getGeneration)
+	require.NoError(f.t, err)
+	var hasFenced bool
+	return f.openCatalog(interceptedMetadata{beforeCall: func(request any) error {
+		_, isFence := request.(client.UpdateRequest)
+		hasFenced = hasFenced || isFence
+		if get, _ := request.(client.GetRequest); hasFenced && get.Key == getGeneration.Key {
+			require.Eventually(f.t, func() bool {
+				current, err := zephyr.Get(f.t.Context(), getGeneration)
+				return err == nil && current.Version != initial.Version
+			}, time.Minute, 10*time.Millisecond, "the running gateway answers the fence")
+		}
+		return nil
+	}}).ClaimDirectory(f.t.Context())
+}
+
 // No gateway writes, so the copies stay equal.
 func TestOnlyOneOfEqualCopiesGetsAGateway(t *testing.T) {
 	f, binary := newFixture(t), buildGateway(t)
-	spawnOnCopy := func(directory string) *gatewayProcess {
-		return spawnProcess(t, binary, "--endpoint", f.endpoint, "--dir", directory)
-	}
-	readFirstLine := func(process *gatewayProcess) string { return process.readAfter("") }
 	running := f.startProcess(binary)
-	refused := spawnOnCopy(f.copyDirectory().directory)
-	require.Contains(t, readFirstLine(refused), "outdated copy")
-	require.Error(t, refused.Wait())
+	require.ErrorIs(t, f.copyDirectory().claimWithoutTimeout(), catalog.ErrStaleDirectory)
 	for _, process := range []*gatewayProcess{f.startProcess(binary), running} {
 		require.NoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()))
 	}
 
-	first, second := f.copyDirectory(), f.copyDirectory()
-	var output string
-	for _, process := range []*gatewayProcess{spawnOnCopy(first.directory), spawnOnCopy(second.directory)} {
-		output += readFirstLine(process)
-		defer func() { _, _ = process.Process.Kill(), process.Wait() }() // One has exited, and the other is killed.
+	var processes []*gatewayProcess
+	for _, copied := range []*fixture{f.copyDirectory(), f.copyDirectory()} {
+		processes = append(processes, spawnProcess(t, binary, "--endpoint", f.endpoint, "--dir", copied.directory))
 	}
-	require.Equal(t, 1, strings.Count(output, "ready: "), output)
-	require.Contains(t, output, "outdated copy")
+	var readyCount int
+	for _, process := range processes {
+		if line := process.readAfter(""); strings.Contains(line, "ready: ") {
+			readyCount++
+			defer func() { _, _ = process.Process.Kill(), process.Wait() }()
+		} else {
+			require.Contains(t, line, "outdated copy")
+			require.Error(t, process.Wait())
+		}
+	}
+	require.Equal(t, 1, readyCount)
 }
 
 // A store at its disk reserve refuses puts, and only the collector's acknowledgements free its space.
