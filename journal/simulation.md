@@ -238,3 +238,6 @@ their first sync, and a sync takes at most 0.5 ms. `TestRandomFaultsDuringSlowSy
 | Just after a reply to a write, with jobs of up to 50 ms (chosen) | 9 of 20 |
 
 Without the mutant, its seeds 1 to 100 pass. It is a separate test, because another fault in the injector would change every recorded seed.
+
+**Local reads from the disk.** `local-read-skips-barrier` passed the scenarios of colocated caches, because those with a lagging replica
+read from memory, which has its own path. `TestColocatedCacheServesNoOldValueFromItsDisk` catches it.

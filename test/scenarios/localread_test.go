@@ -82,6 +82,18 @@ func TestColocatedCacheFetchesWhatItsReplicaLacks(t *testing.T) {
 	s.requireListed(leftKey, rightKey)
 }
 
+// A read from the disk takes another path to the barrier than a read from memory.
+func TestColocatedCacheServesNoOldValueFromItsDisk(t *testing.T) {
+	s, host := newColocatedScenario(t, simulation.Options{Store: store.Config{OpenEngine: simulation.OpenUncachedEngine}})
+	appends, fetches := s.holdAppends(leftKey, host), s.observeFetches()
+	s.getValue(leftKey)
+	require.Empty(t, fetches.packets)
+
+	latest := s.putValue(leftKey)
+	require.True(t, appends.hasMatched())
+	require.Equal(t, latest, s.getValue(leftKey))
+}
+
 func TestColocatedCacheHedgesAroundItsStalledDisk(t *testing.T) {
 	s, host := newColocatedScenario(t, simulation.Options{Store: store.Config{OpenEngine: simulation.OpenUncachedEngine}})
 	host.Process.SetWorkStalled(true)
