@@ -16,6 +16,8 @@ The first version exempted a backlog of any size. The end of a flood was then se
 
 **Tests.** `TestBurstIsServedWholeBySlowResource` and `TestBurstOnSlowStoresIsServedWhole`.
 
+The test on real processes failed once more, under the race detector at a load average near 300. The cache's own loop took 1,032 ms to start the first get, which then got `unavailable`. No server can rule that out, so the test asserted the machine's speed. It now repeats the whole batch after a retryable error, with the same request IDs. It still requires one response in which every key of the healthy range succeeds beside the failures of the other. The two tests above keep the rule about shedding, in simulated time.
+
 ## Descriptors of evicted handshakes
 
 `TestClientsCannotExhaustNodes` failed once under load too: a store with 375 slots for handshakes had 660 descriptors. An evicted connection left its slot at once, but kept its descriptor until its goroutine ran, and the acceptor could outpace those goroutines without bound. It now waits while the evicted connections exceed a quarter of the slots. `TestAcceptWaitsUntilEvictedConnectionsAreClosed` covers that.
