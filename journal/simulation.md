@@ -241,3 +241,7 @@ Without the mutant, its seeds 1 to 100 pass. It is a separate test, because anot
 
 **Local reads from the disk.** `local-read-skips-barrier` passed the scenarios of colocated caches, because those with a lagging replica
 read from memory, which has its own path. `TestColocatedCacheServesNoOldValueFromItsDisk` catches it.
+
+**Lost queue records.** `salvage-hides-lost-garbage` survived the salvage check's default 48 seeds, and seeds 59 and 61 catch it. The scenario
+for damaged changes only required that the part is not current, which holds for every salvage of one disk. It and the scenario for
+damaged garbage now require `LacksGarbage`.

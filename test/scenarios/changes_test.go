@@ -170,6 +170,7 @@ func TestDamagedChangesAreRebuiltOrReportedByASalvage(t *testing.T) {
 	salvaged := s.salvageStores(damaged)
 	require.Equal(t, map[string]int{"objects": 2}, countRecords(salvaged.Files))
 	require.False(t, salvaged.IsCurrent(leftKey))
+	require.True(t, salvaged.Manifest.Parts[0].LacksGarbage)
 
 	damaged.Start()
 	s.RunFor(settleDelay)

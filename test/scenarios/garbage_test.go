@@ -29,7 +29,9 @@ func TestDamagedGarbageRebuildsItsRange(t *testing.T) {
 	s.putValue(rightKey) // The next checkpoint flushes the garbage record.
 	s.RunFor(settleDelay)
 	damaged.CutPower()
+	require.False(t, s.salvageStores(damaged).Manifest.Parts[0].LacksGarbage)
 	s.damageKey(damaged, keys.AppendGarbageKey(nil, encodeKey(leftKey), version), simulation.LoseFile)
+	require.True(t, s.salvageStores(damaged).Manifest.Parts[0].LacksGarbage)
 
 	offers := s.observeSnapshotOffers(damaged)
 	damaged.Start()

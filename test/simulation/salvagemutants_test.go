@@ -22,7 +22,7 @@ var salvageMutants = []mutant{
 	{"salvage-calls-a-lagging-state-current", scenariosPackage, replace("store/salvage", "selected.state.AppliedPosition < uint64(last)", "false")},
 	{"salvage-calls-a-frozen-range-current", scenariosPackage, replace("store/salvage", "if d.FrozenFor != nil && (", "if false && (")},
 	{"salvage-exports-a-replica-without-keys", scenariosPackage, replace("store/salvage", "if c.state.LacksKeys {", "if false {")},
-	{"salvage-hides-lost-garbage", salvagePackage, replace("store/salvage", "c.lostQueueSpans = append(c.lostQueueSpans, apply.GetOwnerSpan(span))", "_ = span")},
+	{"salvage-hides-lost-garbage", scenariosPackage, replace("store/salvage", "c.lostQueueSpans = append(c.lostQueueSpans, apply.GetOwnerSpan(span))", "_ = span")},
 	{"salvage-drops-the-tail", salvagePackage, replace("store/salvage", "return uint64(entry.Position) <= part.Position", "return true")},
 	{"salvage-drops-the-log-of-a-later-range", scenariosPackage, replace("store/salvage", " && generation <= otherGeneration", " && generation+otherGeneration > 0")},
 	{"salvage-repeats-the-log-of-an-earlier-range", salvagePackage, replace("store/salvage", "epoch >= witnessEpoch && ", "epoch >= witnessEpoch && false && ")},
