@@ -4,13 +4,16 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	lateBucket            = "late"
 	meanLateWriteInterval = 100 * time.Millisecond
+	// maxLateWriterCount keeps the load from growing when a slow machine answers late.
+	maxLateWriterCount = 6
 	// lateWriteTimeout outlasts most faults, so the response tells whether the write has applied after all.
 	lateWriteTimeout = 10 * time.Second
 )
@@ -18,14 +21,18 @@ const (
 // maxLateWriteMargins bound how long before the end of its retry window a late write is sent.
 var maxLateWriteMargins = []time.Duration{5 * time.Millisecond, 25 * time.Millisecond, 250 * time.Millisecond}
 
-// runLateWrites starts late writes until ctx ends. None waits for another, so some meet each fault.
+// runLateWrites starts late writes until ctx ends. They overlap, so some are in flight when a fault begins.
 func (e *environment) runLateWrites(ctx context.Context, random *rand.Rand) {
-	var writers sync.WaitGroup
+	var writers errgroup.Group
+	writers.SetLimit(maxLateWriterCount)
 	for ; ctx.Err() == nil; sleepFor(ctx, pickDuration(random, 2*meanLateWriteInterval)) {
 		writerRandom := forkRandom(random)
-		writers.Go(func() { e.runLateWrite(writerRandom) })
+		writers.TryGo(func() error {
+			e.runLateWrite(writerRandom)
+			return nil
+		})
 	}
-	writers.Wait()
+	_ = writers.Wait() // None returns an error.
 }
 
 // runLateWrite puts a new key just before the write's retry window ends. The read after that end must tell the final outcome.

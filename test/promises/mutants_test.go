@@ -122,7 +122,8 @@ var mutants = []mutant{
 	}},
 	{"snapshots lack changes", []promise{promiseNoLostChange, promiseChangeOrder, promiseBackup}, mutation.Mutation{
 		Location: "internal/store/apply", Original: "remainingSpans: GetSpans(state.Range)",
-		Replacement: "remainingSpans: GetSpans(state.Range)[:max(1, len(GetSpans(state.Range))-1)]",
+		Replacement: "remainingSpans: func() (kept []storage.Span) {\nfor _, s := range GetSpans(state.Range) {\n" +
+			"if string(s.Start) < keys.Changes.Start || string(s.Start) >= keys.Changes.End {\nkept = append(kept, s)\n}\n}\nreturn kept\n}()",
 	}},
 	{"an import keeps cached misses valid", []promise{promiseImport}, mutation.Mutation{
 		Location: "internal/store/replica", Original: "command.GetImport() != nil || ", Replacement: "",
