@@ -245,3 +245,7 @@ read from memory, which has its own path. `TestColocatedCacheServesNoOldValueFro
 **Lost queue records.** `salvage-hides-lost-garbage` survived the salvage check's default 48 seeds, and seeds 59 and 61 catch it. The scenario
 for damaged changes only required that the part is not current, which holds for every salvage of one disk. It and the scenario for
 damaged garbage now require `LacksGarbage`.
+
+**Versioned keys after a boot.** `unversioned-write-passes-after-restart` left the bounds out of the range's record. That had become safe,
+because a record without bounds protects every key. The mutant now removes both rules. The first alone makes every plain Put
+read its key, so it is the mutant `versioned-bounds-end-with-boot`, and `TestPlainPutReadsOnlyInBucketsWithVersions` compares the bounds after a boot.

@@ -1,5 +1,7 @@
 package simulation
 
+import "slices"
+
 func init() { mutants = append(mutants, attachmentMutants...) }
 
 // attachmentMutants remove the rules of attachments, of scans and of writes without versioning.
@@ -24,7 +26,10 @@ var attachmentMutants = []mutant{
 	{"unversioned-write-ignores-head", simulationPackage, replace("store/writeop", "len(e.HistoryHead) > 0 || ", "")},
 	{"unversioned-write-passes-after-split", statePackage, replace("store/apply", "versioned.Restrict(GetSpan(d))", "nil")},
 	{"unversioned-write-passes-after-merge", scenariosPackage, replace("store/apply", "Union(absorbed.VersionedBounds)", "Union(nil)")},
-	{"unversioned-write-passes-after-restart", statePackage, replace("store/apply", "value = appendBytesField(value, versionedBoundField, bound)", "_ = bound")},
+	{"versioned-bounds-end-with-boot", statePackage, replace("store/apply", "value = appendBytesField(value, versionedBoundField, bound)", "_ = bound")},
+	{"unversioned-write-passes-after-restart", statePackage, slices.Concat(
+		replace("store/apply", "value = appendBytesField(value, versionedBoundField, bound)", "_ = bound"),
+		replace("store/apply", "state.VersionedBounds = [][]byte{[]byte(keys.UserStart), []byte(keys.UserEnd)}", "_ = keys.UserStart"))},
 	{"unversioned-write-passes-after-recovery", scenariosPackage, replace("store", "VersionedBounds: r.GetState().VersionedBounds,", "")},
 	{"unversioned-write-passes-after-import-of-files", scenariosPackage, replace("store/apply", "Union(load.Files.VersionedBounds)", "Union(nil)")},
 	{"unversioned-write-passes-after-import-of-records", scenariosPackage, replace("store/apply", "versioned = versioned.AddRecord(key, value)", "")},

@@ -63,7 +63,9 @@ func TestPlainPutReadsOnlyInBucketsWithVersions(t *testing.T) {
 	require.Equal(t, []wire.Reason{wire.Reason_REASON_HAS_VERSIONS}, s.applyAndListReasons(2, newPlainPut("k")))
 	require.Empty(t, s.states[3].VersionedBounds)
 	require.NoError(t, s.Flush())
-	require.Empty(t, s.openAfterCrash(t).states[3].VersionedBounds)
+	restarted := s.openAfterCrash(t)
+	require.Equal(t, s.states[2].VersionedBounds, restarted.states[2].VersionedBounds)
+	require.Empty(t, restarted.states[3].VersionedBounds)
 }
 
 func TestRangeRecordWithoutVersionedBoundsProtectsEveryKey(t *testing.T) {
