@@ -26,3 +26,11 @@ A leader that was paused at 355,000 arrivals/s delayed a get without a write in 
 ## An earlier run with backups
 
 Under 150,000 arrivals/s on 8 cores, a first backup took 13 to 18 s. In three runs, the median second's get p99 was 7.5 to 10.4 ms during backups and 5.8 to 10.9 ms between them. Other jobs overloaded the machine, so the runs do not show whether a backup stays within twice the limits.
+
+## Figures that the performance page had
+
+With `--ranges 5000 --key-scale 0.05` on 4 cores and 31% steal, 450,000 arrivals/s gave the second release a goodput of 157,000 to 191,000 in each of 10 seconds, without an election.
+
+With `workloads/list-extremes.json`, the first page of common prefixes over 1 million keys had a p99 of 7.4 ms, and the first page behind 1 million deleted keys 13 ms.
+
+Whether a backup keeps the main workload within twice the limits was unproven. During a backup of 10 million keys, 222,000 and 333,000 arrivals/s had no error and a get p99 of 12 and 30 ms, but with about 40% steal. With 20 million keys, 300,000 arrivals/s and 25% steal, 0.7% of the requests failed and that p99 was 32 ms.
