@@ -249,3 +249,11 @@ damaged garbage now require `LacksGarbage`.
 **Versioned keys after a boot.** `unversioned-write-passes-after-restart` left the bounds out of the range's record. That had become safe,
 because a record without bounds protects every key. The mutant now removes both rules. The first alone makes every plain Put
 read its key, so it is the mutant `versioned-bounds-end-with-boot`, and `TestPlainPutReadsOnlyInBucketsWithVersions` compares the bounds after a boot.
+
+**The run of all mutants.** On `f9635641`, a run of the 598 mutants other than the first 14 above, with `-seeds 1000`, caught 595. The three
+that survived are `local-read-skips-barrier`, `salvage-hides-lost-garbage` and `unversioned-write-passes-after-restart`. Those 17 and the two new
+mutants were then caught in separate runs on the same product code, which makes 614 of 614. None revealed a bug of the product. Of the 614, 66 are recorded with a random run of the simulation.
+
+**What stands in the way.** Five mutants that `TestScriptThreeStoppedClocksServeNoStaleValue` catches took 136 to 260 s each on a loaded machine, and the four that were
+sampled held 3 to 4 GB. A stack trace of one shows the linearizability check, whose timeout of a minute counts as a failure. So that timeout, and not a proven
+violation, may be what catches them. A script with fewer unanswered writes would be faster and would settle that.
