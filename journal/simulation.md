@@ -254,6 +254,7 @@ read its key, so it is the mutant `versioned-bounds-end-with-boot`, and `TestPla
 that survived are `local-read-skips-barrier`, `salvage-hides-lost-garbage` and `unversioned-write-passes-after-restart`. Those 17 and the two new
 mutants were then caught in separate runs on the same product code, which makes 614 of 614. None revealed a bug of the product. Of the 614, 66 are recorded with a random run of the simulation.
 
-**What stands in the way.** Five mutants that `TestScriptThreeStoppedClocksServeNoStaleValue` catches took 136 to 260 s each on a loaded machine, and the four that were
-sampled held 3 to 4 GB. A stack trace of one shows the linearizability check, whose timeout of a minute counts as a failure. So that timeout, and not a proven
-violation, may be what catches them. A script with fewer unanswered writes would be faster and would settle that.
+**Verdicts by timeout.** Five mutants that `TestScriptThreeStoppedClocksServeNoStaleValue` caught took 136 to 260 s each on a loaded machine. A stack trace
+of one showed the linearizability check, whose timeout counts as a failure, so the timeout may have been what caught them. The script now
+asserts the blocked revocation first, and a script that has failed skips the check. Two mutants fail it without that check, and the others are recorded
+with other tests. Each takes at most 13 s with its build.

@@ -26,7 +26,7 @@ func replace(location, original, replacement string) []mutation.Mutation {
 var mutants = []mutant{
 	{"no-commit-gate", simulationPackage, replace("store/raft", "min(acknowledged, n.commitLimit)", "acknowledged")},
 	{"write-quorum-of-one", simulationPackage, replace("witness", "min(routing.WitnessQuorum,", "min(routing.WitnessQuorum-1,")},
-	{"refusal-acknowledges", simulationPackage, replace("witness", "s.isAcknowledging = reply.Body == nil", "s.isAcknowledging = true")},
+	{"refusal-acknowledges", "internal/witness", replace("witness", "s.isAcknowledging = reply.Body == nil", "s.isAcknowledging = true")},
 	{"new-leader-does-not-announce", simulationPackage, replace("store/replica:startLeadership", "MustDecodeCommand(entry))", "nil)")},
 	{"no-floor-on-epoch-change", simulationPackage, replace("witness", "if announcement.RaisesFloor {", "if false {")},
 	{"eviction-keeps-floor", simulationPackage, replace("witness", "b.floor = max(b.floor, evicted)", "")},

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -33,7 +32,10 @@ func newScript(t *testing.T, options Options) *script {
 	c := NewCluster(1, options)
 	t.Cleanup(func() {
 		c.Close()
-		require.NoError(t, errors.Join(c.History.Check(), c.Err()))
+		require.NoError(t, c.Err())
+		if !t.Failed() { // The check of a wrong history with many unanswered writes can take minutes.
+			require.NoError(t, c.History.Check())
+		}
 	})
 	require.NoError(t, c.Bootstrap())
 	c.RunFor(time.Second)
