@@ -178,6 +178,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A versioned write during a restore lost a version](bugs/versioned-write-during-restore.md)
 - [A restarted cache served a blocked account](bugs/restarted-cache-ignores-limits.md)
 - [Acknowledged changes withheld garbage](bugs/acknowledged-changes-withhold-garbage.md)
+- [The simulation's last pass over the garbage exceeded its timeout](bugs/final-garbage-pass-timeout.md)
 - [A resumed restore of a bucket skipped versions](bugs/resumed-restore-skips-versions.md)
 - [A read behind a lagging replica was reported as shed](bugs/lagging-read-is-shed.md)
 - [Lenient base64 merged different values](bugs/lenient-base64.md)

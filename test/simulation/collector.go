@@ -9,8 +9,14 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
-// One seed in garbageSeedInterval uses the garbage queue.
-const garbageSeedInterval = 3
+const (
+	// One seed in garbageSeedInterval uses the garbage queue.
+	garbageSeedInterval = 3
+	// A final pass continues with largePageEntries after maxSmallPageCount full pages. The injected delays of
+	// datagrams never end, and limit a pass to about 400 pages within recoveryTimeout.
+	maxSmallPageCount = 100
+	largePageEntries  = 1000
+)
 
 // collector pages through the garbage queue and acknowledges some of its entries.
 type collector struct {
@@ -68,7 +74,7 @@ func (c *collector) schedulePass(*wire.Error) {
 }
 
 func (c *collector) startPass(done func(*wire.Error)) {
-	request := &zephyrv1.ListGarbageRequest{Bucket: pick(c.garbage.random, "", Bucket), MaxEntries: pick[int32](c.garbage.random, 3, 20, 1000)}
+	request := &zephyrv1.ListGarbageRequest{Bucket: pick(c.garbage.random, "", Bucket), MaxEntries: pick[int32](c.garbage.random, 3, 20, largePageEntries)}
 	c.listGarbage(request, garbagePass{start: c.newInstant().sequence, values: map[Value]bool{}}, &zephyrv1.Object{}, done)
 }
 
@@ -103,6 +109,9 @@ func (c *collector) listGarbage(request *zephyrv1.ListGarbageRequest, pass garba
 		}
 		c.acknowledgeValues(collected)
 		if request.PageToken = reply.GetListReply().GetNextPageToken(); request.PageToken != "" {
+			if c.isStopped && len(pass.values) >= maxSmallPageCount*int(request.MaxEntries) {
+				request.MaxEntries = largePageEntries
+			}
 			c.listGarbage(request, pass, previous, done)
 			return
 		}
