@@ -20,4 +20,4 @@ A longer timeout or an end to the datagram faults would have made the check less
 
 ## Tests
 
-`TestFinalPassListsLongGarbageQueueDespiteDatagramDelays`.
+`TestFinalPassListsLongGarbageQueueDespiteSlowCalls`.
