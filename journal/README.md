@@ -300,6 +300,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The last copy of a lost write was deleted without an alert](bugs/last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bugs/late-commit.md)
 - [A leader that neither a cache nor the controller reached kept its ranges](bugs/leader-cut-off-from-cache-and-controller.md)
+- [The simulation blamed clocks for a LIST that restarted after every failed page](bugs/list-restarts-fail-clock-check.md)
 - [A gRPC call that waited 10 minutes got `Internal`](bugs/long-grpc-call-gets-internal.md)
 - [A store stayed declared as lost after its return](bugs/loss-declared-during-return.md)
 - [A restarted cell had no route to a range that had left it while the root was down](bugs/migration-known-only-to-the-root.md)

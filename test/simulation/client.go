@@ -118,12 +118,24 @@ func (c *Client) Get(key string, done func(value Value, failure *wire.Error)) {
 // List pages through the bucket. Each page counts as a read of those of allKeys, which is sorted,
 // that it returns or skips.
 func (c *Client) List(allKeys []string, pageSize int32, done func(failure *wire.Error)) {
-	c.listPage(allKeys, &zephyrv1.ListRequest{Bucket: Bucket, MaxKeys: pageSize}, c.newInstant(), done)
+	c.listPages(c.newListCursor(allKeys, pageSize), done)
 }
 
-// listPage dates its reads from start, because an earlier page may have skipped a missing key.
-func (c *Client) listPage(remainingKeys []string, request *zephyrv1.ListRequest, start instant, done func(*wire.Error)) {
-	pageStart := c.newInstant()
+// listCursor is the state of a LIST before its next page.
+type listCursor struct {
+	request       *zephyrv1.ListRequest
+	remainingKeys []string
+	// start dates the reads of missing keys, because an earlier page may have skipped them.
+	start instant
+}
+
+func (c *Client) newListCursor(allKeys []string, pageSize int32) *listCursor {
+	return &listCursor{&zephyrv1.ListRequest{Bucket: Bucket, MaxKeys: pageSize}, allKeys, c.newInstant()}
+}
+
+// listPages advances cursor to the end of the bucket, or to the first page that fails.
+func (c *Client) listPages(cursor *listCursor, done func(*wire.Error)) {
+	request, pageStart := cursor.request, c.newInstant()
 	c.call(&wire.Message{Body: &wire.Message_List{List: request}}, func(reply *wire.Message) {
 		if failure := reply.GetError(); failure != nil {
 			done(failure)
@@ -134,25 +146,25 @@ func (c *Client) listPage(remainingKeys []string, request *zephyrv1.ListRequest,
 			c.cluster.Failf("a LIST page for max_keys %d has %d objects and decoding error %v", request.MaxKeys, len(page.Objects), err)
 		}
 		skipKeys := func(count int) {
-			for _, key := range remainingKeys[:count] {
-				c.recordRead("list", key, Absent, start)
+			for _, key := range cursor.remainingKeys[:count] {
+				c.recordRead("list", key, Absent, cursor.start)
 			}
 		}
 		for _, object := range page.Objects {
-			index := slices.Index(remainingKeys, object.Key)
+			index := slices.Index(cursor.remainingKeys, object.Key)
 			if index < 0 {
-				c.cluster.Failf("LIST returned %q, and expected one of %q", object.Key, remainingKeys)
+				c.cluster.Failf("LIST returned %q, and expected one of %q", object.Key, cursor.remainingKeys)
 				return
 			}
 			skipKeys(index)
 			c.recordRead("list", object.Key, c.recordObject(object), pageStart)
-			remainingKeys, start = remainingKeys[index+1:], pageStart
+			cursor.remainingKeys, cursor.start = cursor.remainingKeys[index+1:], pageStart
 		}
 		if request.PageToken = reply.GetListReply().GetNextPageToken(); request.PageToken != "" {
-			c.listPage(remainingKeys, request, start, done)
+			c.listPages(cursor, done)
 			return
 		}
-		skipKeys(len(remainingKeys))
+		skipKeys(len(cursor.remainingKeys))
 		done(nil)
 	})
 }
@@ -305,9 +317,11 @@ func (c *Client) GetAndWait(key string) error {
 	})
 }
 
-// ListAndWait lists the bucket until a LIST reaches its end. See [Client.List] for allKeys.
+// ListAndWait lists the whole bucket, and retries a failed page with its page token. Datagram loss lasts
+// for the whole run, so all pages may seldom succeed in sequence. See [Client.List] for allKeys.
 func (c *Client) ListAndWait(allKeys []string) error {
-	return c.waitForSuccess("a LIST", func(done func(*wire.Error)) { c.List(allKeys, keys.MaxListKeys, done) })
+	cursor := c.newListCursor(allKeys, keys.MaxListKeys)
+	return c.waitForSuccess("a LIST", func(done func(*wire.Error)) { c.listPages(cursor, done) })
 }
 
 func (c *Client) waitForSuccess(description string, attempt func(done func(*wire.Error))) error {
