@@ -193,25 +193,52 @@ func TestDeadHoldersAreDroppedAfterTheRepair(t *testing.T) {
 	s.requireWriteWithin(leftKey, maxOverlapOutage)
 }
 
-func TestStoreReplacesHoldersThatWereRetiredWhileItWasDown(t *testing.T) {
-	s := newScenario(t, simulation.Options{StoreCount: 9})
-	leader, stale, _ := s.getReplicas(leftKey)
+// retireThreeHolders cuts the power of stale, a voter of leftKey, and retires three of its holders that are not voters.
+func (s *scenario) retireThreeHolders(stale *node) {
 	drained := slices.DeleteFunc(stale.ListPositionHolders(), func(holder *node) bool { return s.isMember(leftKey, holder) })[:3]
 	stale.CutPower()
 	// If stale ran the controller, the next one refuses operations until it suspects stale.
 	getStatus := &wire.Control{Cell: 1, Body: &wire.Control_GetStatus{GetStatus: &zephyrv1.GetStatusRequest{}}}
 	s.pollUntil("the controller accepts operations", func() bool { return s.callController(getStatus).GetError() == nil })
 	for _, store := range drained {
-		require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(store, true, done) }).GetError())
+		require.Nil(s.t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(store, true, done) }).GetError())
 		s.RunFor(5 * time.Second)
 		store.Destroy()
 	}
+}
+
+func TestStoreReplacesHoldersThatWereRetiredWhileItWasDown(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 9})
+	leader, stale, _ := s.getReplicas(leftKey)
+	s.retireThreeHolders(stale)
 	stale.Start()
 	s.RunFor(member.DefaultDeadTimeout)
 	s.waitUntil("every store has five holders", s.haveAllStoresHolders)
 	s.RunFor(20 * time.Millisecond) // stale reports its new holders before the previous ones, such as leader, have synced the change.
 	leader.CutPower()
 	s.requireWriteWithin(leftKey, maxOverlapOutage)
+}
+
+// This is the interval that the test above waits out.
+func TestKnownBugRangeWaitsForAPreviousHolderDuringAChangeOfHolders(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 9})
+	leader, stale, other := s.getReplicas(leftKey)
+	previousHolders, lost := stale.ListPositionHolders(), leader
+	if !slices.Contains(previousHolders, lost) {
+		lost = other
+	}
+	require.Contains(t, previousHolders, lost)
+	s.retireThreeHolders(stale)
+	stale.Start()
+	s.RunFor(member.DefaultDeadTimeout / 2)
+	s.waitUntil("the store has new holders", func() bool {
+		holders := stale.ListPositionHolders()
+		return len(holders) == routing.PositionHolderCount && !slices.Equal(holders, previousHolders)
+	})
+	lost.CutPower()
+	s.requireNoWrite(leftKey, 20*time.Second)
+	lost.Start()
+	s.putValue(leftKey)
 }
 
 func TestAbsencesReturnWhenTheCellShrinksToFiveMachines(t *testing.T) {
