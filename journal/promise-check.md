@@ -290,3 +290,5 @@ These shorter runs had lossy disks too, on earlier commits and on overloaded CPU
 | Two runs at low priority under a load average of 500, one with the race detector | Stopped by hand | Calls timed out for over 90 s. The stores' threads had waited for a CPU over 50 times as long as they had run. |
 
 In one of those two, the missing last listing of the garbage also caused a finding of "no leak", because the model then takes the latest entries for absent. The default run timed out in the same way in two runs under the race detector on two CPUs that other work saturated. The late writers have had a limit since. With less other work, it passed there three times in 85 to 123 s, and the check from before these changes once in 102 s.
+
+Of the check's 31 mutants, 30 had their finding after these changes. "An uncertain write is reported as shed" survived its 5 minutes, on two CPUs, in which only 16 of 68,746 responses were `resource_exhausted`. It was not tried with the earlier check on today's product, so it is unknown which of the two has made shedding that rare. The check therefore says little about "no effect" under overload. `TestRepeatedWriteIsNeverReportedAsShed` and `TestWriteWithLostReplyAppliesOnceAndIsNeverRefused` are the tests of that promise.
