@@ -163,6 +163,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Faults on separate machines](faults-on-machines.md)
 - [Runs after the change of storage engine](new-engine-runs.md)
 - [The last runs of the second release](second-release-runs.md)
+- [The main job and its failures, before the last changes](score-runs.md)
 
 ## Bugs
 

@@ -104,10 +104,54 @@ The three stores ended the preload together after 22.5 s, reached their rate aft
 **Two changes were not timed alone:** the headroom, and a packet budget that waits 0.5 s before it slows busy clients down. With a forced collection every 1.5 s on the family 26, 17% of the gets
 took over 5 ms with the old budget, and 7.6% without any. Halving the interval after short waits gave 24%, and made it oscillate in the fleet's model.
 
-## What stands in the way
+### What stood in the way then
 - **The cache's loops** are 75% busy at 600,000 arrivals/s. At 710,000 the median second's get p99 was 5.0 ms. Their profile is flat, apart from packets and the engine's lookups.
 - **A collection** marks about 30 MB of pointers, in 47 to 145 ms on the store's two CPUs, and leaves a backlog for 0.3 s. A store allocates about 20 MB/s, and far more in an overload.
 - **The median second's p99 still rises,** from 3.8 to 4.5 ms over 300 s. Merges begin in that time, but that cause is unproven.
 - **A witness waits for its CPU** in 70% of the slowest checks. One fixed CPU each for it and for the store's loop gave a check p99 of 0.9 ms instead of 1.2, but in separate runs at different rates.
 - **The generator** causes a fifth to a third of the slowest gets. Verifying a new page of 1,000 objects stops its loop for 0.6 ms on the family 26. A worker could do that, but would lengthen the interval in which the checker accepts either state.
 - **Steal.** With 6% the get p99 at 570,000 was 23 ms, and with 13% the cluster shed requests at 600,000.
+
+## The third table
+This is the final code, with [checks at all three witnesses](three-witness-checks.md) and [a faster recovery from stalls](stall-recovery.md). The traced run had 600,000 arrivals/s for 30 s on the family 25, with 3.0% steal,
+and **missed the limits** at a get p99 of 7.2 ms. It used **14.4 µs** per operation without polling, which is 1.9 times the limit of 7.5. The second table had 13.7 on another host, and the third witness explains about 0.25 of the difference.
+
+| µs per operation | Computing | Sending and receiving | Disk | Waking and sleeping | Sum | Waiting for input |
+| --- | --- | --- | --- | --- | --- | --- |
+| Six cache loops | 5.65 | 2.45 | 0 | 0.25 | 8.3 | 1.5, polling |
+| Three store loops | 1.75 | 0.35 | 0 | 0.15 | 2.25 | |
+| Workers | 1.75 | 0.3 | 0.2 | 0.25 | 2.45 | |
+| Three witnesses | 0.7 | 0.45 | 0 | 0.15 | 1.35 | |
+| The six CPUs of the last three rows | | | | | 6.05 | 3.8, idle |
+
+| Stage, typical / slowest 1%, µs | Get, hit | Get, miss | Write | LIST |
+| --- | --- | --- | --- | --- |
+| The generator is late | 97 / 1,844 | 96 / 1,950 | 93 / 1,441 | 97 / 1,459 |
+| The client holds and sends it | 1,030 / 1,778 | 1,030 / 1,778 | 935 / 1,699 | 302 / 804 |
+| In the socket | 359 / 667 | 356 / 633 | 384 / 583 | 423 / 947 |
+| Behind the earlier requests | 164 / 948 | 165 / 951 | 161 / 730 | 163 / 923 |
+| Until the check or the write leaves | 169 / 1,535 | 169 / 1,465 | 2,661 / 3,750 | 181 / 1,039 |
+| The witnesses' check | 419 / 2,164 | 425 / 2,246 | | 442 / 2,069 |
+| The store | 0 / 1 | 2 / 143 | 4,642 / 19,421 | 2,518 / 12,664 |
+| Until the reply leaves | 64 / 2,009 | 63 / 2,039 | 1,037 / 3,426 | 430 / 3,543 |
+| Return | 181 / 1,327 | 180 / 1,599 | 180 / 1,624 | 164 / 1,824 |
+| **p50 / p99, ms** | **2.5 / 7.0** | **2.5 / 7.2** | **10.1 / 23** | **4.7 / 14** |
+
+The three stores ended the preload together after 11.1 s, reached their rate after 5.6, 5.6 and 6.1 s, and all last replied at 30.0 s. Their replies differed by 1%.
+1.8% of the gets took over 5 ms. About 40% of those were in one backlog of 0.4 s with no known cause, and about 15% at the generator's one collection.
+
+### Tried without a gain
+- **Profile-guided optimization.** One machine of a cluster ran that build and two did not, and then the reverse. The ratio of user to kernel time of a cache's loop was 1.97 with it and 1.94 without. The loops wait for memory. A cold build took 4 CPU minutes.
+- **Other delays.** In one traced run at 660,000 arrivals/s, the median turn's get p99 was 6.5 ms as built, 12 with two witnesses, 6.0 with clients that wait 1.8 ms, 8.5 with an intake of 1 ms, and 5.6 with one fixed CPU each for the witness and the store's loop.
+  Backlogs of several seconds spanned the turns, so that ranks nothing. The last variant has now been the best twice, and is the next to try.
+
+## What stands in the way
+- **The cache's loops are 80% busy** at 600,000 arrivals/s on the family 25, while the other six CPUs are 62% busy. Sending replies takes 2.0 of the loops' 8.3 µs, engine lookups 1.4, and the rest has a flat profile.
+  At their 8.3 µs, six loops end at 720,000 per second, before batches grow. The goal of 60,000 per core needs about a fifth less in the loop, or a seventh loop.
+- **Single bad seconds decide a run.** The median second met the get limit throughout all three runs of 300 s. The seconds with a get p99 over 8 ms were at least 25 with seed 1, 13 with seed 2 and 15 with seed 3.
+- **Eight of them in each run are 35 to 43 s apart,** which is the period of the generator's collections: seed 3 had them at 17, 54, 91, 128, 165, 203, 243 and 282 s. The traced run's collection took 302 ms and made sends 6 ms late. The generator allocates 133 MB/s, of which the text of keys is over a quarter.
+  This was found after the code was final. It is the first thing to fix, and it would change the measurement and not the servers.
+- **The other bad seconds** come in groups of up to three, several times per run. A store's collection is the guess, and is unproven. A backlog [costs more per request](stall-recovery.md#what-stands-in-the-way) than steady load.
+- **The median second's p99 rises** from 3.8 to about 4.6 ms. Most of that precedes the first merge debt at 180 s, so the earlier guess of merges does not explain it.
+- **The first run on a new machine** collapsed for seconds at 0.4% steal, with the generator 83 ms late at its p99. The next three did not.
+- **Steal.** Two of the four machines that these runs were given lost 16 to 51% of their CPU time, and no rate near the target holds then.
