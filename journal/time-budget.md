@@ -153,5 +153,5 @@ The three stores ended the preload together after 11.1 s, reached their rate aft
   This was found after the code was final. It is the first thing to fix, and it would change the measurement and not the servers.
 - **The other bad seconds** come in groups of up to three, several times per run. A store's collection is the guess, and is unproven. A backlog [costs more per request](stall-recovery.md#what-stands-in-the-way) than steady load.
 - **The median second's p99 rises** from 3.8 to about 4.6 ms. Most of that precedes the first merge debt at 180 s, so the earlier guess of merges does not explain it.
-- **The first run on a new machine** collapsed for seconds at 0.4% steal, with the generator 83 ms late at its p99. The next three did not.
-- **Steal.** Two of the four machines that these runs were given lost 16 to 51% of their CPU time, and no rate near the target holds then.
+- **The first run on a new machine** collapsed for seconds at 0.4% steal, with the generator 83 ms late at its p99. The next three did not. On another new machine, a first run at 540,000 arrivals/s refused 1.1% of its requests at 0.7% steal. The guess is memory that the host has yet to back.
+- **Steal.** Two of the first four machines that these runs were given lost 16 to 51% of their CPU time, and no rate near the target holds then.
