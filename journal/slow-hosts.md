@@ -66,6 +66,8 @@ One cell of real processes with colocated caches had two CPUs per machine, 4 mil
 
 All those errors were refusals for memory. A page reserves 512 KiB, and waits for it without an error. So when slow commits held 200 pages at their barriers, they took the cache's whole budget for clients, and the gets of every account were refused. A large reservation now leaves up to a fifth of the budget.
 
+The first version of that rule scaled with every request's size, so an HTTP request of 20 KiB needed 2.6 MB free. An earlier bug's script showed the cost: behind a slow link to the stores, 500 callers filled the budget, and a quiet tenant's puts were refused in 12 to 51% of its calls instead of at most 2%. The rule now starts at 128 KiB, and four runs had no such refusal.
+
 ## Proxies
 A proxy's two loops were saturated at 60,000 calls per second once its host took 60%, and its goodput then fell to a quarter. Calls waited in its sockets for their whole timeout, which the proxy cannot see, so it served calls whose callers had given up. A client now refuses new calls while the replies show such a backlog, and a proxy has a loop for every two CPUs. On loopback, with 60,000 arrivals per second and a proxy that was stopped for 17 of every 20 ms, both together raised the goodput from 21,000 to 43,000 in single runs.
 

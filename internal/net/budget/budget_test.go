@@ -70,6 +70,16 @@ func TestLargeHoldersAreRefusedFirst(t *testing.T) {
 	})
 }
 
+func TestSmallRequestNeedsNoHeadroomForPages(t *testing.T) {
+	const capacityBytes, freeBytes, httpRequestBytes = 32 << 20, 512 << 10, 20 << 10
+	b := New(Config{CapacityBytes: capacityBytes})
+	heavy, light := b.NewPeerLease(), b.NewPeerLease()
+	heavy.Reserve(capacityBytes - freeBytes)
+	require.True(t, light.TryReserve(httpRequestBytes))
+	light.Release(httpRequestBytes)
+	heavy.Release(capacityBytes - freeBytes)
+}
+
 func TestBacklogOfPagesLeavesMemoryForGets(t *testing.T) {
 	const capacityBytes, getBytes, getCount = 128 << 20, 1 << 10, 12_000
 	for _, connectionCount := range []int{4, 100} {

@@ -13,8 +13,10 @@ const (
 	// times its own size. As the budget fills, the largest holders and the largest requests are
 	// therefore refused first, and one connection gets at most a third.
 	heldFactor, requestFactor = 2, 4
-	// A request needs up to headroomFactor times its size instead, but only 1/headroomDivisor of the capacity beyond
-	// smallBudgetBytes. Pages wait for their memory, so a backlog of them would take all of it, and gets would be refused.
+	// A request of at least largeRequestBytes needs headroomFactor times its size instead, but only 1/headroomDivisor
+	// of the capacity beyond smallBudgetBytes. Pages wait for their memory, so a backlog of them would take all of it, and gets
+	// would be refused. Smaller requests are exempt, because each HTTP request starts with the same reservation.
+	largeRequestBytes                                 = 128 << 10
 	headroomFactor, headroomDivisor, smallBudgetBytes = 128, 5, 16 << 20
 )
 
@@ -42,7 +44,10 @@ func (l *Lease) TryReserve(byteCount int) bool {
 		return true
 	}
 	isAlreadyReserved := int(l.requestBytes.Load())+byteCount < requestUnitBytes
-	headroomBytes := max(requestFactor*byteCount, min(headroomFactor*byteCount, (l.budget.config.CapacityBytes-smallBudgetBytes)/headroomDivisor))
+	headroomBytes := requestFactor * byteCount
+	if byteCount >= largeRequestBytes {
+		headroomBytes = max(headroomBytes, min(headroomFactor*byteCount, (l.budget.config.CapacityBytes-smallBudgetBytes)/headroomDivisor))
+	}
 	if !isAlreadyReserved && heldFactor*l.getHeldBytes()+headroomBytes > l.budget.getFreeBytes() {
 		l.budget.refusalCount.Add(1)
 		return false
