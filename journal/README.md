@@ -143,6 +143,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 
 - [The simulation](simulation.md)
 - [An independent check of the promises](promise-check.md)
+- [The last checks of the fourth release](final-checks.md)
 - [Design review](design-review.md)
 - [The local cluster and its tests](local-cluster.md)
 - [Checking every answer while the benchmark runs](benchmark-checker.md)
