@@ -29,9 +29,16 @@ A script has no verdict if it cannot set its fault up. Eight of the twelve have 
 - One needs to see a migration's last step with six voters, and did not. It fails on `4aa021f`, so its bug, a `recover` that ignores replicas in another cell, is not shown to be gone by this script.
 
 ## Seeds
-The seeds are fresh, from 9,000,001 on, and each ran in one kind of random run. None of the failures gave a wrong answer.
+Of the fresh seeds 9,000,001 to 9,100,000, 99,997 passed. 76,000 ran in `TestRandomFaults`, and the others in nine other kinds of random run. None of the three failures gave a wrong answer. The first two pass after fixes to the simulation, and the third still fails.
 
 | Seed | Failure | Cause |
 | --- | --- | --- |
 | 9010603 | The last pass over the garbage timed out. | [The simulation's collector](bugs/final-garbage-pass-timeout.md) |
 | 9029200 | A write succeeded 73 s after the clocks were corrected. | [The simulation's client](bugs/list-restarts-fail-clock-check.md) |
+| 9083257 | A LIST had no answer for two minutes after the faults had ended. | [A wait for a destroyed witness](../docs/known-issues.md#a-restarted-cell-waits-for-a-destroyed-witness-after-the-others-were-wiped) |
+
+In the third, one of four witnesses was destroyed at 0.6 s, and the other three were wiped at 2.3 s. The three voters each started again by 2.42 s. All three then waited for the destroyed witness, to rule out a rollback of all stores. The simulation's operator removes a node only where `explainWitnessWait` finds the wait necessary, and it did not. Whether the product or that rule is wrong has not been established. At `383c2d7f`, this replays it:
+
+```sh
+go test ./test/simulation -run 'TestRandomFaults$' -seeds 1 -first-seed 9083257 -log
+```
