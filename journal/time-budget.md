@@ -148,10 +148,12 @@ The three stores ended the preload together after 11.1 s, reached their rate aft
 ## What stands in the way
 - **The cache's loops are 80% busy** at 600,000 arrivals/s on the family 25, while the other six CPUs are 62% busy. Sending replies takes 2.0 of the loops' 8.3 µs, engine lookups 1.4, and the rest has a flat profile.
   At their 8.3 µs, six loops end at 720,000 per second, before batches grow. The goal of 60,000 per core needs about a fifth less in the loop, or a seventh loop.
-- **Single bad seconds decide a run.** The median second met the get limit throughout all three runs of 300 s. The seconds with a get p99 over 8 ms were at least 25 with seed 1, 13 with seed 2 and 15 with seed 3.
+- **Single bad seconds decide a run.** The median second met the get limit throughout all three runs of 300 s at 600,000. The seconds with a get p99 over 8 ms were at least 25 with seed 1, 13 with seed 2 and 15 with seed 3.
 - **Eight of them in each run are 35 to 43 s apart,** which is the period of the generator's collections: seed 3 had them at 17, 54, 91, 128, 165, 203, 243 and 282 s. The traced run's collection took 302 ms and made sends 6 ms late. The generator allocates 133 MB/s, of which the text of keys is over a quarter.
   This was found after the code was final. It is the first thing to fix, and it would change the measurement and not the servers.
 - **The other bad seconds** come in groups of up to three, several times per run. A store's collection is the guess, and is unproven. A backlog [costs more per request](stall-recovery.md#what-stands-in-the-way) than steady load.
+- **A lower rate does not remove them.** At 540,000 arrivals/s, the two runs on a quiet host had 11 and 12 such seconds, and one missed the p99.9 of writes and LISTs, at 180 and 119 ms. Each had its worst second 11 to 14 s into the measurement.
+  So the stalls themselves are the limit, more than the load. Touching 56 GB beforehand did not spare the first run on that machine 30 bad seconds, at 3.1% steal.
 - **The median second's p99 rises** from 3.8 to about 4.6 ms. Most of that precedes the first merge debt at 180 s, so the earlier guess of merges does not explain it.
 - **The first run on a new machine** collapsed for seconds at 0.4% steal, with the generator 83 ms late at its p99. The next three did not. On another new machine, a first run at 540,000 arrivals/s refused 1.1% of its requests at 0.7% steal. The guess is memory that the host has yet to back.
 - **Steal.** Two of the first four machines that these runs were given lost 16 to 51% of their CPU time, and no rate near the target holds then.
