@@ -51,11 +51,11 @@ func TestStoreWithoutControllerPersistsTheVersionBeforeItsEntries(t *testing.T) 
 	s.Operator.FinalizeUpgrade(func(reply *wire.Message) { require.Nil(t, reply.GetError()) })
 	s.waitUntil("a message of the follower in the new version", func() bool { return versionAtAcknowledgement != 0 })
 	require.True(t, responses.hasMatched())
-	require.Equal(t, clusterversion.V5, versionAtAcknowledgement)
+	require.Equal(t, clusterversion.Latest, versionAtAcknowledgement)
 
 	follower.CutPower()
 	follower.Start()
-	require.Equal(t, clusterversion.V5, follower.Process.GetIdentity().ClusterVersion)
+	require.Equal(t, clusterversion.Latest, follower.Process.GetIdentity().ClusterVersion)
 }
 
 func TestFixturesKeepEveryKeyThroughFinalization(t *testing.T) {

@@ -26,11 +26,13 @@ const (
 	V4 Version = 4
 	// V5 is the first version that reports itself.
 	V5 Version = 5
+	// V6 changes the effect of some writes to keys with a version history, and adds conditions and records.
+	V6 Version = 6
 
-	// Oldest is the lowest version of a cluster that this binary can be part of.
+	// Oldest is the lowest version of a cluster that this binary can be part of. It is also the version of a peer that names none.
 	Oldest = V4
 	// Latest is the version of this binary, and of a new cluster.
-	Latest = V5
+	Latest = V6
 )
 
 // Decode returns the version in a field of a message. Version 4 sets no such field.
