@@ -64,7 +64,8 @@ func TestFixturesKeepEveryKeyThroughFinalization(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, fixturePath := range paths {
 		t.Run(filepath.Base(fixturePath), func(t *testing.T) {
-			s := newScenarioWithoutBootstrap(t, simulation.Options{InitialVersion: clusterversion.Oldest})
+			version := clusterversion.Version(filepath.Base(fixturePath)[1] - '0')
+			s := newScenarioWithoutBootstrap(t, simulation.Options{InitialVersion: max(version, clusterversion.Oldest)})
 			expected := s.restoreFixture(fixturePath)
 			s.RunFor(fixtureAge)
 			s.StartAll()
@@ -78,6 +79,7 @@ func TestFixturesKeepEveryKeyThroughFinalization(t *testing.T) {
 			require.NoError(t, s.WaitUntilConsistent())
 			require.NoError(t, s.CheckUpgrade())
 			require.EqualExportedValues(t, expected, s.listObjects())
+			s.requireFixtureRecords(fixturePath)
 		})
 	}
 }

@@ -72,6 +72,7 @@ func TestFixturesOpenWithEveryKey(t *testing.T) {
 				actual.Key, actual.Revision = object.Key, cmp.Or(actual.Revision, actual.Version) // A stored value lacks both.
 				require.EqualExportedValues(t, object, actual)
 			}
+			s.requireFixtureRecords(fixturePath)
 
 			// Deduplication records and version counters are part of the format too.
 			original, _ := s.getObject(s.readerCache, retried.Key)
@@ -124,14 +125,14 @@ func TestWriteFixture(t *testing.T) {
 	if *fixtureName == "" {
 		t.Skip("needs -write-fixture")
 	}
-	s := newScenarioWithoutBootstrap(t, simulation.Options{Store: store.Config{CheckpointBytes: 32 << 10}})
+	s := newScenarioWithoutBootstrap(t, simulation.Options{Store: store.Config{CheckpointBytes: 40 << 10}})
 	retried := s.newRetriedPut()
 	require.NoError(t, s.Bootstrap())
 	objects := map[string]*zephyrv1.Object{}
 	putObject := func(put *zephyrv1.PutRequest) {
 		reply := s.putObject(put)
 		objects[put.Key] = &zephyrv1.Object{
-			Key: put.Key, Version: reply.Version, ModifiedAt: timestamppb.New(time.Unix(0, reply.ModifiedUnixNanoseconds)),
+			Key: put.Key, Version: reply.Version, Revision: reply.Version, ModifiedAt: timestamppb.New(time.Unix(0, reply.ModifiedUnixNanoseconds)),
 			Size: put.Size, Checksum: put.Checksum, Location: put.Location, UserMetadata: put.UserMetadata,
 		}
 	}
@@ -155,11 +156,13 @@ func TestWriteFixture(t *testing.T) {
 	s.splitRange(splitKey)
 	s.commitMerge(s.freezeRightRange())
 	putObject(retried)
+	s.writeFixtureRecords("flushed")
 	writeKeys(1)
 	s.RunFor(settleDelay)
 	// A split, overwrites and deletes are only in the Raft log.
 	s.splitRange(rightKey)
 	writeKeys(25)
+	s.writeFixtureRecords("logged")
 	require.Less(t, s.Now(), fixtureAge)
 	s.RunFor(fixtureAge - s.Now())
 	leader := s.getLeader(leftKey)
@@ -199,6 +202,9 @@ func (s *scenario) saveFixture(fixturePath string, expected *zephyrv1.ListRespon
 		}
 	}
 	addEntry(fixtureObjectsFile, strings.NewReader(protojson.Format(expected)))
+	for fileName, listing := range s.listFixtureRecords() {
+		addEntry(fileName, strings.NewReader(protojson.Format(listing)))
+	}
 	require.NoError(s.t, archive.Close())
 	require.NoError(s.t, os.WriteFile(fixturePath, buffer.Bytes(), 0o600))
 }
