@@ -2,7 +2,8 @@ TOOLS := $(CURDIR)/bin/tools
 GENERATORS := $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-gen-connect-go protoc-gen-knownfields)
 # Every module that holds code. The tools module has only what builds and tests use.
 MODULES := . $(patsubst %/go.mod,%,$(wildcard benchmarks/*/go.mod examples/*/go.mod))
-PREVIOUS_RELEASE := $(shell sed -n 's/^const PreviousCommit = "\(.*\)"/\1/p' test/release/release.go)
+PREVIOUS_VERSIONS := $(shell sed -n 's/^\tclusterversion.V\([0-9]*\): ".*/\1/p' test/release/release.go)
+get_release_commit = $(shell sed -n 's/^\tclusterversion.V$(1): "\(.*\)",/\1/p' test/release/release.go)
 SEEDS ?= 100000
 # The race detector skips these packages, whose tests are slow and run on one goroutine.
 SEQUENTIAL_PACKAGES := /(control/placement|control/splitpolicy|storage/page|test/fleet|test/simulation|test/scenarios|test/salvage)$$
@@ -30,16 +31,21 @@ lint: $(TOOLS)/golangci-lint
 	$(call run_in_modules,go vet ./...)
 	$(call run_in_modules,$(TOOLS)/golangci-lint run --config $(CURDIR)/.golangci.yml ./...)
 
-# The previous release must decode what this one sends and stores, and the public API must also keep its JSON names.
-breaking: $(TOOLS)/buf
-	git archive --output bin/previous-schemas.tar $(PREVIOUS_RELEASE) buf.yaml proto
-	$(TOOLS)/buf breaking --against bin/previous-schemas.tar
-	$(TOOLS)/buf breaking --against bin/previous-schemas.tar --path proto/zephyr/v1 --config '{"version":"v2","modules":[{"path":"proto"}],"breaking":{"use":["WIRE_JSON"]}}'
+bin/schemas-%.tar: test/release/release.go | $(TOOLS)/buf
+	git archive --output $@ $(call get_release_commit,$*) buf.yaml proto
+
+# Each earlier release must decode what this one sends and stores, and the public API must also keep its JSON names.
+breaking: $(TOOLS)/buf $(PREVIOUS_VERSIONS:%=bin/schemas-%.tar)
+	set -e; for version in $(PREVIOUS_VERSIONS); do \
+		$(TOOLS)/buf breaking --against bin/schemas-$$version.tar; \
+		$(TOOLS)/buf breaking --against bin/schemas-$$version.tar --path proto/zephyr/v1 --config '{"version":"v2","modules":[{"path":"proto"}],"breaking":{"use":["WIRE_JSON"]}}'; \
+	done
 
 # The simulation compares its messages before a finalization with these.
-previous-schemas: $(TOOLS)/buf
-	git archive --output bin/previous-schemas.tar $(PREVIOUS_RELEASE) buf.yaml proto
-	$(TOOLS)/buf build bin/previous-schemas.tar --exclude-source-info --as-file-descriptor-set -o test/simulation/testdata/previous-schemas.binpb
+previous-schemas: $(TOOLS)/buf $(PREVIOUS_VERSIONS:%=bin/schemas-%.tar)
+	set -e; for version in $(PREVIOUS_VERSIONS); do \
+		$(TOOLS)/buf build bin/schemas-$$version.tar --exclude-source-info --as-file-descriptor-set -o test/simulation/testdata/schemas-$$version.binpb; \
+	done
 
 generate: $(GENERATORS)
 	find gen \( -name '*.pb.go' -o -name '*.connect.go' \) -delete

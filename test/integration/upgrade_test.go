@@ -15,6 +15,7 @@ import (
 
 	"github.com/zephyrline/zephyr/client"
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/test/release"
 )
@@ -105,8 +106,16 @@ func (c *testCluster) installBinary(machine []string, path string) {
 
 func TestRollingUpgradeWithRollbacksFailsNoCall(t *testing.T) {
 	t.Parallel()
+	for version := clusterversion.Oldest; version < clusterversion.Latest; version++ {
+		t.Run(fmt.Sprint("from-", version), func(t *testing.T) { checkRollingUpgrade(t, version) })
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, previous clusterversion.Version) {
+	const latest = clusterversion.Latest
+	t.Parallel()
 	releaseDirectory := t.TempDir()
-	previousPath, err := release.Build(t.Context(), releaseDirectory)
+	previousPath, err := release.Build(t.Context(), previous, releaseDirectory)
 	require.NoError(t, err)
 	clientSource, err := filepath.Abs("testdata/releasedclient/main.go")
 	require.NoError(t, err)
@@ -123,19 +132,23 @@ func TestRollingUpgradeWithRollbacksFailsNoCall(t *testing.T) {
 		released.waitForProgress()
 	}
 	machines := c.groupIntoMachines()
-	c.runClientCommand("upgrade", "status").requireFailure(t, 1, "a cache that runs this release")
-	c.runClientCommand("put", "relocated/key", "--if-exists").requireFailure(t, 2, "ifExists")
-	_, err = c.dialClient().Put(newContext(t), client.PutRequest{Bucket: "relocated", Key: "key", IfExists: true})
-	require.ErrorContains(t, err, "needs cluster version 5")
-	c.runClientCommand("get", "relocated/key").requireFailure(t, 3, "does not exist")
+	if previous == clusterversion.V4 {
+		c.runClientCommand("upgrade", "status").requireFailure(t, 1, "a cache that runs this release")
+		c.runClientCommand("put", "relocated/key", "--if-exists").requireFailure(t, 2, "ifExists")
+		_, err = c.dialClient().Put(newContext(t), client.PutRequest{Bucket: "relocated", Key: "key", IfExists: true})
+		require.ErrorContains(t, err, "needs cluster version 5")
+		c.runClientCommand("get", "relocated/key").requireFailure(t, 3, "does not exist")
+	}
 
 	installBinary(machines[0], binaryPath)
 	status := c.runClientCommand("upgrade", "status").requireSuccess(t)
-	require.Contains(t, status, "cluster version 4, not ready for version 5")
-	require.Regexp(t, machines[0][0]+` +store +\S+ +5 `, status)
-	require.Regexp(t, machines[1][0]+` +store +\S+ +4 +4 `, status)
-	c.runClientCommand("upgrade", "finalize").requireFailure(t, 4, machines[1][0]+" runs a release of version 4")
-	c.runClientCommand("settings", "set", "dead-timeout", "1m").requireFailure(t, 2, `run "zephyr upgrade finalize"`)
+	require.Contains(t, status, fmt.Sprintf("cluster version %d, not ready for version %d", previous, latest))
+	require.Regexp(t, fmt.Sprintf(`%s +store +\S+ +%d `, machines[0][0], latest), status)
+	require.Regexp(t, fmt.Sprintf(`%s +store +\S+ +%d +%d `, machines[1][0], previous, previous), status)
+	c.runClientCommand("upgrade", "finalize").requireFailure(t, 4, fmt.Sprintf("%s runs a release of version %d", machines[1][0], previous))
+	if previous == clusterversion.V4 {
+		c.runClientCommand("settings", "set", "dead-timeout", "1m").requireFailure(t, 2, `run "zephyr upgrade finalize"`)
+	}
 
 	// Every machine of cell 1 has run the new release, and written with it, when the whole cell rolls back.
 	installBinary(machines[1], binaryPath)
@@ -148,15 +161,15 @@ func TestRollingUpgradeWithRollbacksFailsNoCall(t *testing.T) {
 	for _, machine := range machines {
 		installBinary(machine, binaryPath)
 	}
-	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), "cluster version 4, ready for version 5")
-	require.Regexp(t, `(?m)^`+machines[0][0]+` .* 5 +-$`, c.runClientCommand("status").requireSuccess(t))
+	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), fmt.Sprintf("cluster version %d, ready for version %d", previous, latest))
+	require.Regexp(t, fmt.Sprintf(`(?m)^%s .* %d +-$`, machines[0][0], latest), c.runClientCommand("status").requireSuccess(t))
 
 	stoppedName := machines[5][0]
 	require.NoError(t, c.Terminate(stoppedName))
 	c.runClientCommand("upgrade", "finalize").requireFailure(t, 4, stoppedName+" does not answer")
 	c.restartNode(stoppedName)
 	c.runClientCommand("upgrade", "finalize").requireSuccess(t)
-	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), "cluster version 5, finalized")
+	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), fmt.Sprintf("cluster version %d, finalized", latest))
 	c.runClientCommand("settings", "set", "dead-timeout", "1m").requireSuccess(t)
 	c.runClientCommand("put", "relocated/key", "--size", "5", "--location", "first", "--attributes", "cold").requireSuccess(t)
 	for _, location := range []string{"second", "third"} {
@@ -179,11 +192,11 @@ func requireNoRollback(c *testCluster, machine []string, previousPath string) {
 		require.NoError(c.t, c.Terminate(name))
 		if node.Role == localcluster.RoleCache {
 			require.NoError(c.t, errors.Join(c.SetBinary(name, previousPath), c.Restart(newContext(c.t), name)))
-			waitUntilLogged(c.t, c.GetLogPath(name), "the peer uses wire format version 5, expected 4")
+			waitUntilLogged(c.t, c.GetLogPath(name), "the peer uses wire format version 6, expected 4")
 			continue
 		}
 		output, err := exec.CommandContext(newContext(c.t), previousPath, node.Command[1:]...).CombinedOutput()
 		require.Error(c.t, err)
-		require.Contains(c.t, string(output), "unknown format version 5")
+		require.Contains(c.t, string(output), "unknown format version 6")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/test/release"
@@ -23,7 +24,7 @@ const finalizationAdvice = `run "zephyr upgrade finalize"`
 
 func TestNewCallsAndFieldsNeedFinalizationOnEveryInterface(t *testing.T) {
 	t.Parallel()
-	previousPath, err := release.Build(t.Context(), t.TempDir())
+	previousPath, err := release.Build(t.Context(), clusterversion.V4, t.TempDir())
 	require.NoError(t, err)
 	c := startCluster(t, localcluster.Options{Binary: previousPath, Caches: 1, TLS: true})
 	for _, machine := range c.groupIntoMachines() {
@@ -94,7 +95,7 @@ func TestNewCallsAndFieldsNeedFinalizationOnEveryInterface(t *testing.T) {
 	requirePreviousFailure("the format version is 4", "restore", "--from", url, "--verify-only")
 	requirePreviousFailure("the format version is 4", "backup", "--to", url, "--full", "--keep", "1")
 	require.NoError(t, c.Kill("store-1"))
-	requirePreviousFailure("format version 5", "salvage", c.getNode("store-1").DataDirectory, "--to", "file://"+t.TempDir())
+	requirePreviousFailure("format version 6", "salvage", c.getNode("store-1").DataDirectory, "--to", "file://"+t.TempDir())
 }
 
 func (c *testCluster) writeBackup(directory string) *zephyrv1.BackupManifest {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/test/lossyfs"
@@ -82,14 +83,19 @@ type environment struct {
 	replayer             *replayer
 	lastWriteID          atomic.Uint64
 	versions             *versionLane
-	// isFinalized is set once all caches accept the calls and fields of this release.
-	isFinalized atomic.Bool
+	// clusterVersion is the version whose calls and fields all caches accept.
+	clusterVersion atomic.Uint32
+}
+
+func (e *environment) hasVersion(version clusterversion.Version) bool {
+	return e.clusterVersion.Load() >= uint32(version)
 }
 
 // startEnvironment starts cells that have spare stores and a spare witness, for repairs and drains.
 // Without TLS the native clients would send no datagrams.
 func startEnvironment(ctx context.Context, config runConfig, runReport *report) (_ *environment, err error) {
 	e := &environment{binaryPath: config.binaryPath, layout: config.layout, timeline: newTimeline(), report: runReport}
+	e.clusterVersion.Store(uint32(cmp.Or(config.previousVersion, clusterversion.Latest)))
 	options := localcluster.Options{
 		Binary: cmp.Or(config.previousBinaryPath, config.binaryPath), Directory: filepath.Join(runReport.directory, "cluster"),
 		Cells: cellCount, Stores: cmp.Or(config.storeCount, 5), Witnesses: 4, Caches: 2, TLS: true, EnableFaults: true,
@@ -106,8 +112,8 @@ func startEnvironment(ctx context.Context, config runConfig, runReport *report) 
 	if e.cluster, err = localcluster.Start(ctx, options); err != nil {
 		return nil, errors.Join(err, e.unmountDisks())
 	}
-	// The previous release has no proxy.
-	if err := e.connectClients(ctx, config.previousBinaryPath == ""); err != nil {
+	// The release of version 4 has no proxy.
+	if err := e.connectClients(ctx, e.hasVersion(clusterversion.V5)); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
 	return e, nil

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 )
 
 const roundDuration = 4 * time.Second
@@ -67,7 +69,7 @@ func (l *lane) runRounds(ctx context.Context) {
 		if len(findings) > 0 || len(states) < len(r.keys) || l.random.IntN(4) == 0 || ctx.Err() != nil {
 			l.ledger.addKeys(l.bucket, states)
 			l.prefixNumber.Add(1)
-			l.allowsUpdates = l.isFinalized.Load()
+			l.allowsUpdates = l.hasVersion(clusterversion.V5)
 			states = map[string]keyState{}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 )
 
 const (
@@ -37,6 +38,7 @@ type runConfig struct {
 	binaryPath    string
 	// previousBinaryPath, unless it is empty, is the release from which the run upgrades to binaryPath.
 	previousBinaryPath string
+	previousVersion    clusterversion.Version
 	seed               uint64
 	// Faults go on until each of faults has run once and duration has passed.
 	faults      []fault
@@ -62,7 +64,6 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 		}
 	}
 	faultInjector := &injector{environment: e, random: forkRandom(random), maxHoldTime: config.maxHoldTime}
-	e.isFinalized.Store(config.previousBinaryPath == "")
 	stopLoad := e.startLoad(ctx, random, config.loadUnits)
 	if config.previousBinaryPath == "" {
 		err = faultInjector.runFaults(config)
@@ -101,7 +102,7 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 		lanes = append(lanes, l)
 		workers.Go(func() { l.runRounds(ctx) })
 	}
-	if changeRandom := forkRandom(random); e.isFinalized.Load() {
+	if changeRandom := forkRandom(random); e.hasVersion(clusterversion.V5) {
 		e.changes = newChangeModel()
 		workers.Go(func() { e.runChangeLoad(ctx, changeRandom) })
 		proxyRandom, lateRandom := forkRandom(random), forkRandom(random)

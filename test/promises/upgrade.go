@@ -7,6 +7,7 @@ import (
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
@@ -117,7 +118,9 @@ func (u *upgrader) finalizeAmongCrashes(*injector) error {
 	}
 	time.Sleep(pickDuration(u.random, u.maxHoldTime))
 	err = errors.Join(err, u.installRelease(lateName, true), waitUntil(progressTimeout, u.checkFinalization))
-	u.isFinalized.Store(err == nil)
+	if err == nil {
+		u.clusterVersion.Store(uint32(clusterversion.Latest))
+	}
 	return err
 }
 

@@ -1,28 +1,31 @@
 package promises
 
 import (
-	"flag"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/test/release"
 )
-
-var previousBinaryFlag = flag.String("previous-binary", "", "zephyr binary of the previous release; the default builds one")
 
 // shortUpgradeFaults are those of a run without -duration.
 var shortUpgradeFaults = []string{"mixed", "wipe", "kill all"}
 
 func TestPromisesHoldDuringAnUpgrade(t *testing.T) {
-	config := newConfigFromFlags(t)
-	config.layout = layoutSeparate // The previous release has no other.
-	if config.previousBinaryPath = *previousBinaryFlag; config.previousBinaryPath == "" {
-		var err error
-		config.previousBinaryPath, err = release.Build(t.Context(), t.TempDir())
-		require.NoError(t, err)
+	for version := clusterversion.Oldest; version < clusterversion.Latest; version++ {
+		t.Run(fmt.Sprint("from-", version), func(t *testing.T) { checkUpgrade(t, version) })
 	}
+}
+
+func checkUpgrade(t *testing.T, previousVersion clusterversion.Version) {
+	config := newConfigFromFlags(t)
+	config.layout = layoutSeparate // Each role changes its release by itself.
+	previousPath, err := release.Build(t.Context(), previousVersion, t.TempDir())
+	require.NoError(t, err)
+	config.previousBinaryPath, config.previousVersion = previousPath, previousVersion
 	if config.duration == 0 {
 		config.faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !slices.Contains(shortUpgradeFaults, f.name) })
 	}

@@ -14,6 +14,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/test/versioncheck"
 )
 
@@ -37,10 +38,10 @@ type versionLane struct {
 	rounds []*versioncheck.Recorder
 }
 
-// runRounds records and checks rounds, from the cluster's finalization until ctx ends.
+// runRounds records and checks rounds, from cluster version 5 on, until ctx ends.
 func (l *versionLane) runRounds(ctx context.Context, random *rand.Rand) {
 	for number := 0; ctx.Err() == nil; number++ {
-		if !l.isFinalized.Load() {
+		if !l.hasVersion(clusterversion.V5) {
 			sleepFor(ctx, pollInterval)
 			continue
 		}

@@ -1,4 +1,4 @@
-// Package release builds programs of the previous release from the repository's history, for tests of a rolling upgrade.
+// Package release builds programs of earlier releases from the repository's history, for tests of a rolling upgrade.
 package release
 
 import (
@@ -9,21 +9,26 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/test/mutation"
 )
 
-// PreviousCommit is the last release, which has cluster version clusterversion.Oldest. The Makefile reads this line.
-const PreviousCommit = "4aa021f703cf943f12a87ce8d6210a8cd8eab27e"
+// Commits has the release of each cluster version from clusterversion.Oldest up to, and without,
+// clusterversion.Latest. The Makefile reads these lines.
+var Commits = map[clusterversion.Version]string{
+	clusterversion.V4: "4aa021f703cf943f12a87ce8d6210a8cd8eab27e",
+	clusterversion.V5: "721eff7e4b8e0764adc8e695a9089c5c57165ba0",
+}
 
-// Build extracts the previous release into the empty directory, and returns the path of its zephyr binary.
-func Build(ctx context.Context, directory string) (binaryPath string, err error) {
+// Build extracts the release of version into the empty directory, and returns the path of its zephyr binary.
+func Build(ctx context.Context, version clusterversion.Version, directory string) (binaryPath string, err error) {
 	root, err := mutation.FindModuleRoot(ctx)
 	if err != nil {
 		return "", err
 	}
 	archivePath := filepath.Join(directory, "source.tar")
-	if err := runCommand(ctx, root, "git", "archive", "--output", archivePath, PreviousCommit, "go.mod", "go.sum", "client", "cmd", "gen", "internal", "workloads"); err != nil {
-		return "", fmt.Errorf("the clone needs the commit of the previous release: %w", err)
+	if err := runCommand(ctx, root, "git", "archive", "--output", archivePath, Commits[version], "go.mod", "go.sum", "client", "cmd", "gen", "internal", "workloads"); err != nil {
+		return "", fmt.Errorf("the clone needs the commit of version %d: %w", version, err)
 	}
 	if err := runCommand(ctx, directory, "tar", "-xf", archivePath); err != nil {
 		return "", err
@@ -39,7 +44,7 @@ func BuildProgram(ctx context.Context, directory, source string) (binaryPath str
 
 func runCommand(ctx context.Context, directory, name string, arguments ...string) error {
 	command := exec.CommandContext(ctx, name, arguments...)
-	// A data race in the previous release cannot be fixed, so "make race" leaves it out.
+	// A data race in an earlier release cannot be fixed, so "make race" leaves it out.
 	command.Dir, command.Env = directory, append(os.Environ(), "GOFLAGS=")
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%v: %w\n%s", command.Args, err, bytes.TrimSpace(output))

@@ -217,7 +217,7 @@ func (c *Client) AttemptWrite(write *Write, done func(failure *wire.Error)) {
 		reason, updatedPut := reply.GetError().GetReason(), Absent
 		switch failure := reply.GetError(); {
 		case failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION:
-			if outcome = OutcomeConditionFailed; reason == wire.Reason_REASON_UNSPECIFIED && c.cluster.options.InitialVersion == clusterversion.Latest {
+			if outcome = OutcomeConditionFailed; reason == wire.Reason_REASON_UNSPECIFIED && c.cluster.options.InitialVersion >= clusterversion.V5 {
 				c.cluster.Failf("the failed condition of %q has no reason", c.cluster.History.formatOperation(write.Operation))
 			}
 		case failure.GetCode() == wire.Code_CODE_NOT_FOUND:

@@ -68,9 +68,7 @@ func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, e
 	if seed%importSeedInterval == 0 {                 // Otherwise the controller would merge the imported ranges that the stores split.
 		options.Controller.Policy.MaxRangeBytes = options.Store.MaxRangeBytes
 	}
-	if seed%upgradeSeedInterval == 3 {
-		options.InitialVersion = clusterversion.Oldest
-	}
+	options.InitialVersion = initialVersions[seed%upgradeSeedInterval]
 	chooseLayout(rand.New(rand.NewPCG(seed, 3)), &options)
 	options.Log = log
 	datagramFaults := chooseDatagramFaults(rand.New(rand.NewPCG(seed, 1)), &options)
@@ -82,7 +80,7 @@ func runSeedWith(seed uint64, options Options, log LogOptions) (result Result, e
 	if seed%garbageSeedInterval == 1 {
 		c.History.enableGarbage(rand.New(rand.NewPCG(seed, 2)))
 	}
-	if seed%updateSeedInterval == 4 && seed%upgradeSeedInterval != 3 {
+	if seed%updateSeedInterval == 4 && options.InitialVersion != clusterversion.V4 {
 		c.History.updates = &updateHistory{rand.New(rand.NewPCG(seed, 9))}
 	}
 	if isChangeSeed(seed) {

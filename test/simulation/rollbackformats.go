@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	_ "embed"
+	"embed"
 	"fmt"
 	"sync"
 
@@ -19,23 +19,29 @@ import (
 )
 
 // All simulated nodes run this release, and the previous one ignores what it does not know. So neither would
-// show a missing gate. This file compares the messages before a finalization with the previous release's schemas.
+// show a missing gate. This file compares the messages before a finalization with the schemas of Options.InitialVersion.
 
-// encodedPreviousSchemas is written by "make previous-schemas".
+// schemaFiles are written by "make previous-schemas".
 //
-//go:embed testdata/previous-schemas.binpb
-var encodedPreviousSchemas []byte
+//go:embed testdata/schemas-*.binpb
+var schemaFiles embed.FS
 
-var loadPreviousSchemas = sync.OnceValue(func() *protoregistry.Files {
-	set := &descriptorpb.FileDescriptorSet{}
-	if err := proto.Unmarshal(encodedPreviousSchemas, set); err != nil {
-		panic(err)
+var loadPreviousSchemas = sync.OnceValue(func() map[clusterversion.Version]*protoregistry.Files {
+	schemas := map[clusterversion.Version]*protoregistry.Files{}
+	for version := clusterversion.Oldest; version < clusterversion.Latest; version++ {
+		set := &descriptorpb.FileDescriptorSet{}
+		encoded, err := schemaFiles.ReadFile(fmt.Sprintf("testdata/schemas-%d.binpb", version))
+		if err == nil {
+			err = proto.Unmarshal(encoded, set)
+		}
+		if err == nil {
+			schemas[version], err = protodesc.NewFiles(set)
+		}
+		if err != nil {
+			panic(err)
+		}
 	}
-	files, err := protodesc.NewFiles(set)
-	if err != nil {
-		panic(err)
-	}
-	return files
+	return schemas
 })
 
 // checkPreviousFormat fails the run if a node sends what the previous release could misread, before a finalization has begun.
@@ -47,26 +53,26 @@ func (c *Cluster) checkPreviousFormat(packet *simloop.Packet) {
 		if n.Address != packet.From {
 			continue
 		}
-		if err := findUngatedField(packet.Message); err != nil {
+		if err := findUngatedField(c.options.InitialVersion, packet.Message); err != nil {
 			c.Failf("%s sends to %s before the finalization: %w", packet.From, packet.To, err)
 		}
 	}
 }
 
 // findUngatedField returns an error for a new kind of message, or for a new field that its receiver must not ignore.
-func findUngatedField(message *wire.Message) error {
+func findUngatedField(version clusterversion.Version, message *wire.Message) error {
 	for _, raftMessage := range message.GetStoreBatch().GetMessages() {
 		for _, entry := range raftMessage.Entries {
 			command, err := replica.DecodeCommand(&wire.Command{}, raft.Entry{Data: entry.Data})
 			if err == nil {
-				err = findNewField(command.ProtoReflect(), false)
+				err = findNewField(version, command.ProtoReflect(), false)
 			}
 			if err != nil {
 				return err
 			}
 		}
 	}
-	return findNewField(message.ProtoReflect(), true)
+	return findNewField(version, message.ProtoReflect(), true)
 }
 
 // strictMessages have no field that a receiver may ignore, and neither have the messages in them.
@@ -74,8 +80,8 @@ var strictMessages = map[protoreflect.Name]bool{
 	"ReadRequest": true, "WriteRequest": true, "StoreRequest": true, "Descriptor": true, "RangeState": true,
 }
 
-func findNewField(message protoreflect.Message, mayBeIgnored bool) (err error) {
-	previous, err := loadPreviousSchemas().FindDescriptorByName(message.Descriptor().FullName())
+func findNewField(version clusterversion.Version, message protoreflect.Message, mayBeIgnored bool) (err error) {
+	previous, err := loadPreviousSchemas()[version].FindDescriptorByName(message.Descriptor().FullName())
 	if err != nil {
 		return fmt.Errorf("%s: %w", message.Descriptor().FullName(), err)
 	}
@@ -90,10 +96,10 @@ func findNewField(message protoreflect.Message, mayBeIgnored bool) (err error) {
 		case field.Message() == nil || field.IsMap():
 		case field.IsList():
 			for index := 0; index < value.List().Len() && err == nil; index++ {
-				err = findNewField(value.List().Get(index).Message(), mayBeIgnored)
+				err = findNewField(version, value.List().Get(index).Message(), mayBeIgnored)
 			}
 		default:
-			err = findNewField(value.Message(), mayBeIgnored)
+			err = findNewField(version, value.Message(), mayBeIgnored)
 		}
 		return err == nil
 	})

@@ -23,6 +23,6 @@ func TestOnlyIgnorableFieldsNeedNoGate(t *testing.T) {
 	wrap := func(control *wire.Control) *wire.Message {
 		return &wire.Message{Body: &wire.Message_Control{Control: control}}
 	}
-	require.NoError(t, findUngatedField(wrap(&wire.Control{Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{SettingsRevision: 1}}})))
-	require.ErrorContains(t, findUngatedField(wrap(&wire.Control{Body: &wire.Control_GetSettings{GetSettings: &wire.GetSettings{}}})), "Control.get_settings")
+	require.NoError(t, findUngatedField(clusterversion.V4, wrap(&wire.Control{Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{SettingsRevision: 1}}})))
+	require.ErrorContains(t, findUngatedField(clusterversion.V4, wrap(&wire.Control{Body: &wire.Control_GetSettings{GetSettings: &wire.GetSettings{}}})), "Control.get_settings")
 }

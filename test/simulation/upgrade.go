@@ -7,8 +7,11 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 )
 
-// One random run in upgradeSeedInterval starts at clusterversion.Oldest, and is finalized among its faults.
+// One random run in upgradeSeedInterval starts at each earlier version, and is finalized among its faults.
 const upgradeSeedInterval = 7
+
+// initialVersions are indexed by the remainder of the seed.
+var initialVersions = [upgradeSeedInterval]clusterversion.Version{3: clusterversion.V4, 5: clusterversion.V5}
 
 // FinalizeUpgrade sends the request with which "zephyr upgrade finalize" ends.
 func (o *Operator) FinalizeUpgrade(done func(reply *wire.Message)) {

@@ -218,7 +218,7 @@ func TestHandshakeFailuresNameTheCause(t *testing.T) {
 func TestIncompatiblePreambleIsRefused(t *testing.T) {
 	metrics := NewMetrics(nil)
 	_, address := startServer(t, LoopConfig{Metrics: metrics}, newRecorder(nil))
-	for _, header := range []string{"ZPHR\x00\x01\x00", "ZPHR\x00\x06\x00", "GET / H"} {
+	for _, header := range []string{"ZPHR\x00\x01\x00", "ZPHR\x00" + string(rune(clusterversion.Latest+1)) + "\x00", "GET / H"} {
 		conn := dialTCP(t, address)
 		_, err := io.WriteString(conn, header)
 		require.NoError(t, err)
