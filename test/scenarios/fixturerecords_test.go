@@ -12,11 +12,12 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/net/method"
+	"github.com/zephyrline/zephyr/test/simulation"
 )
 
 // From version 5 on, a fixture has a second bucket with the other kinds of record, and one file with the listing of each kind.
 const (
-	fixtureHistoryBucket = "" // simulation.ReadBackup leaves it out.
+	fixtureHistoryBucket = simulation.Bucket + "-versioned" // simulation.ReadBackup leaves it out.
 	fixtureListingsGlob  = "listing-*.json"
 )
 
