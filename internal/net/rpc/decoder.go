@@ -14,6 +14,20 @@ const (
 	maxRecycledBytes = 64 << 10
 )
 
+// The field numbers of the recycled bodies that are not in the method table.
+var (
+	getReplyField         = messageFields.ByName("get_reply").Number()
+	readRequestField      = messageFields.ByName("read_request").Number()
+	writeRequestField     = messageFields.ByName("write_request").Number()
+	readResponseField     = messageFields.ByName("read_response").Number()
+	writeResponseField    = messageFields.ByName("write_response").Number()
+	storeBatchField       = messageFields.ByName("store_batch").Number()
+	checkRequestField     = messageFields.ByName("check_request").Number()
+	checkResponseField    = messageFields.ByName("check_response").Number()
+	announceRequestField  = messageFields.ByName("announce_request").Number()
+	announceResponseField = messageFields.ByName("announce_response").Number()
+)
+
 // Decoder decodes the messages of one loop. It reuses those that their handlers recycle, because a
 // new object is a write to memory that no CPU cache holds, and often a page fault.
 //
@@ -21,9 +35,7 @@ const (
 type Decoder struct {
 	// latest is the last message decoded, unless it has been recycled.
 	latest decodedMessage
-	// latestField is the field number of the body of latest.
-	latestField protowire.Number
-	// spares holds empty messages by the field number of their body. Index 0 stays empty.
+	// spares holds empty messages by the field number of the body that they have. Index 0 stays empty.
 	spares [fieldLimit]decodedMessage
 }
 
@@ -42,8 +54,7 @@ func (d *Decoder) TakeBuffer(prefix []byte, size int) (buffer []byte) {
 
 // Decode returns the message that payload encodes. It takes ownership of payload, up to its capacity.
 func (d *Decoder) Decode(payload []byte) (*wire.Message, error) {
-	d.latestField = findBodyField(payload)
-	spare := &d.spares[d.latestField]
+	spare := &d.spares[findBodyField(payload)]
 	message := spare.message
 	spare.message = nil
 	if message == nil {
@@ -61,15 +72,16 @@ func (d *Decoder) DecodeCopy(payload []byte) (*wire.Message, error) {
 // Recycle empties message for reuse and returns its encoding, which may be overwritten. It does
 // nothing unless message is the last one decoded and its type is one that [resetBody] knows.
 func (d *Decoder) Recycle(message *wire.Message) (buffer []byte) {
-	if message != d.latest.message || cap(d.latest.buffer) > maxRecycledBytes || d.latestField == 0 {
+	if message != d.latest.message || cap(d.latest.buffer) > maxRecycledBytes {
 		return nil
 	}
-	isReset := resetBody(message)
-	if !isReset {
+	// The field comes from the message, because its encoding may have several bodies, of which the last counts.
+	field := resetBody(message)
+	if field == 0 {
 		return nil
 	}
 	*message = wire.Message{Body: message.Body}
-	spare, buffer := &d.spares[d.latestField], d.latest.buffer
+	spare, buffer := &d.spares[field], d.latest.buffer
 	spare.message = message
 	if cap(buffer) > cap(spare.buffer) {
 		spare.buffer = buffer
@@ -78,41 +90,51 @@ func (d *Decoder) Recycle(message *wire.Message) (buffer []byte) {
 	return buffer
 }
 
-// resetBody empties the body of message, or returns false for a type that is too rare to recycle.
+// resetBody empties the body of message and returns its field number, or 0 for a type that is too rare to recycle.
 // The generated code merges into a body of the type that it decodes.
-func resetBody(message *wire.Message) bool {
+func resetBody(message *wire.Message) protowire.Number {
 	switch body := message.Body.(type) {
 	case *wire.Message_GetReply:
 		body.GetReply.Reset()
+		return getReplyField
 	case *wire.Message_ReadRequest:
 		body.ReadRequest.ResetVT()
+		return readRequestField
 	case *wire.Message_WriteRequest:
 		body.WriteRequest.ResetVT()
+		return writeRequestField
 	case *wire.Message_ReadResponse:
 		body.ReadResponse.ResetVT()
+		return readResponseField
 	case *wire.Message_WriteResponse:
 		body.WriteResponse.ResetVT()
+		return writeResponseField
 	case *wire.Message_StoreBatch:
 		body.StoreBatch.ResetVT()
+		return storeBatchField
 	case *wire.Message_CheckRequest:
 		body.CheckRequest.ResetVT()
+		return checkRequestField
 	case *wire.Message_CheckResponse:
 		body.CheckResponse.ResetVT()
+		return checkResponseField
 	case *wire.Message_AnnounceRequest:
 		body.AnnounceRequest.ResetVT()
+		return announceRequestField
 	case *wire.Message_AnnounceResponse:
 		body.AnnounceResponse.Reset()
+		return announceResponseField
 	default:
 		m := method.Find(message)
 		if m == nil || m.Reset == nil {
-			return false
+			return 0
 		}
 		m.Reset(message)
+		return m.Field
 	}
-	return true
 }
 
-// findBodyField returns the field number of the body in payload, whose other fields are all varints.
+// findBodyField returns the field number of the first body in payload, whose other fields are all varints.
 // It returns 0 if payload is malformed or has no body.
 func findBodyField(payload []byte) protowire.Number {
 	for {
