@@ -19,6 +19,7 @@ func (q *requestDispatcher) handleDescribe(c call, query *wire.Describe) {
 		Incarnation:         identity.Incarnation, Machine: q.config.Node.Machine, Zone: q.config.Node.Zone, ClusterVersion: q.config.Identity.GetClusterVersion().Encode(),
 		Settings: identity.Settings, SystemEpochs: q.controllers.epochs, EpochFence: identity.EpochFence,
 		LastIssuedId: q.peers.GetLastIssuedID(), PositionHolders: q.recovery.ListHolders(), WitnessAddresses: identity.WitnessAddresses,
+		LivePeers: q.peers.ListLivePeers(),
 	}
 	for index, r := range q.replicas.listFrom(query.GetStartKey(), describedReplicasPerPage+1) {
 		if index == describedReplicasPerPage {

@@ -131,6 +131,14 @@ func (t *Tracker) getOrAddPeer(member *wire.Member) *peer {
 // GetMember requires that storeID is a live peer.
 func (t *Tracker) GetMember(storeID uint32) *wire.Member { return t.findPeer(storeID).member }
 
+// ListLivePeers returns the other stores that take part in Raft.
+func (t *Tracker) ListLivePeers() (members []*wire.Member) {
+	for _, storeID := range t.liveStoreIDs {
+		members = append(members, t.GetMember(storeID))
+	}
+	return members
+}
+
 // IsLive reports whether storeID, which may be this store, takes part in Raft.
 func (t *Tracker) IsLive(storeID uint32) bool {
 	if p := t.findPeer(storeID); p != nil {

@@ -103,8 +103,10 @@ type StoreDescription struct {
 	LastIssuedId     uint32    `protobuf:"varint,15,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
 	PositionHolders  []*Member `protobuf:"bytes,16,rep,name=position_holders,json=positionHolders,proto3" json:"position_holders,omitempty"`
 	WitnessAddresses []string  `protobuf:"bytes,17,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The stores with which this one exchanges heartbeats. A store of version 5 lists none.
+	LivePeers     []*Member `protobuf:"bytes,18,rep,name=live_peers,json=livePeers,proto3" json:"live_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreDescription) Reset() {
@@ -256,6 +258,13 @@ func (x *StoreDescription) GetWitnessAddresses() []string {
 	return nil
 }
 
+func (x *StoreDescription) GetLivePeers() []*Member {
+	if x != nil {
+		return x.LivePeers
+	}
+	return nil
+}
+
 var File_zephyr_wire_v1_describe_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
@@ -263,7 +272,7 @@ const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"\x1dzephyr/wire/v1/describe.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/settings.proto\"P\n" +
 	"\bDescribe\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12'\n" +
-	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\xe6\x05\n" +
+	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\x9d\x06\n" +
 	"\x10StoreDescription\x12,\n" +
 	"\x05store\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -283,7 +292,9 @@ const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"epochFence\x12$\n" +
 	"\x0elast_issued_id\x18\x0f \x01(\rR\flastIssuedId\x12A\n" +
 	"\x10position_holders\x18\x10 \x03(\v2\x16.zephyr.wire.v1.MemberR\x0fpositionHolders\x12+\n" +
-	"\x11witness_addresses\x18\x11 \x03(\tR\x10witnessAddressesB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x11witness_addresses\x18\x11 \x03(\tR\x10witnessAddresses\x125\n" +
+	"\n" +
+	"live_peers\x18\x12 \x03(\v2\x16.zephyr.wire.v1.MemberR\tlivePeersB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_describe_proto_rawDescOnce sync.Once
@@ -316,11 +327,12 @@ var file_zephyr_wire_v1_describe_proto_depIdxs = []int32{
 	6, // 4: zephyr.wire.v1.StoreDescription.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
 	7, // 5: zephyr.wire.v1.StoreDescription.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
 	2, // 6: zephyr.wire.v1.StoreDescription.position_holders:type_name -> zephyr.wire.v1.Member
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 7: zephyr.wire.v1.StoreDescription.live_peers:type_name -> zephyr.wire.v1.Member
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_describe_proto_init() }

@@ -56,5 +56,10 @@ func (m *StoreDescription) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.LivePeers {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
