@@ -61,7 +61,8 @@ type WriteAttachmentsRequest struct {
 	Bucket, Key, Account string
 	IsBackground         bool
 	// Attachments has 1 to 256 elements with different names. Their names, values and locations have up to 32 KiB together.
-	Attachments []AttachmentWrite
+	Attachments     []AttachmentWrite
+	IfLatestVersion *uint64
 
 	RequestID   string
 	FirstSentAt time.Time
@@ -107,7 +108,7 @@ type AttachmentPage struct {
 func (c *Client) WriteAttachments(ctx context.Context, request WriteAttachmentsRequest) (*WriteAttachmentsResult, error) {
 	call := writeAttachmentsMethod.allocateCall()
 	call.request = zephyrv1.WriteAttachmentsRequest{
-		Bucket: request.Bucket, Key: request.Key, Account: request.Account, IsBackground: request.IsBackground,
+		Bucket: request.Bucket, Key: request.Key, Account: request.Account, IsBackground: request.IsBackground, IfLatestVersion: request.IfLatestVersion,
 		Attachments: encodeAttachments(request.Attachments), RequestId: request.RequestID, FirstSentAt: encodeTime(request.FirstSentAt),
 	}
 	reply, err := writeAttachmentsMethod.execute(ctx, c, call)

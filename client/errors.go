@@ -43,6 +43,8 @@ const (
 	ReasonExists Reason = "exists"
 	// ReasonMismatch means that a field of the object differs from its condition.
 	ReasonMismatch Reason = "mismatch"
+	// ReasonLatestMismatch means that the key's latest version differs from IfLatestVersion.
+	ReasonLatestMismatch Reason = "latest_mismatch"
 	// ReasonVersionExists means that the key already has a version with the write's SourceVersion.
 	ReasonVersionExists Reason = "version_exists"
 	// ReasonHasVersions means that a Put or Delete lacks Versioning, and the key has a version history.

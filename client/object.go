@@ -67,7 +67,10 @@ type PutRequest struct {
 
 	// IfVersion, if not nil, is the version that the key must have. 0 is invalid.
 	IfVersion *uint64
-	// IfAbsent requires that the key does not exist. It excludes all other conditions.
+	// IfLatestVersion, if not nil, must be the key's latest version, which may be a delete marker. 0 requires that
+	// the key has no version at all.
+	IfLatestVersion *uint64
+	// IfAbsent requires that the key has no current object. It excludes the other conditions on that object.
 	IfAbsent bool
 	// IfExists requires that the key exists.
 	IfExists bool
@@ -113,6 +116,7 @@ type DeleteRequest struct {
 	ModifiedAt    time.Time
 
 	IfVersion              *uint64
+	IfLatestVersion        *uint64
 	IfExists               bool
 	IfRevision             *uint64
 	IfChecksum, IfLocation *[]byte
@@ -176,7 +180,7 @@ func (r *PutRequest) encode(encoded *zephyrv1.PutRequest) {
 		Versioning: zephyrv1.Versioning(r.Versioning), SourceVersion: r.SourceVersion, IfVersion: r.IfVersion, IfAbsent: r.IfAbsent,
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
-		Attachments: encodeAttachments(r.Attachments),
+		Attachments: encodeAttachments(r.Attachments), IfLatestVersion: r.IfLatestVersion,
 	}
 }
 
@@ -209,7 +213,7 @@ func (r *DeleteRequest) encode(encoded *zephyrv1.DeleteRequest) {
 		Versioning: zephyrv1.Versioning(r.Versioning), SourceVersion: r.SourceVersion, ModifiedAt: encodeTime(r.ModifiedAt),
 		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
 		ReturnPrevious: r.ReturnPrevious, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
-		Attachments: encodeAttachments(r.Attachments),
+		Attachments: encodeAttachments(r.Attachments), IfLatestVersion: r.IfLatestVersion,
 	}
 }
 

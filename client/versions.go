@@ -73,6 +73,8 @@ type DeleteVersionRequest struct {
 	IfExists               bool
 	IfRevision             *uint64
 	IfChecksum, IfLocation *[]byte
+	// IfLatestVersion applies to the key, unlike the other conditions.
+	IfLatestVersion *uint64
 	// EnqueuePrevious adds the removed version to the garbage queue, unless it is a delete marker.
 	EnqueuePrevious bool
 	ChangeLabel     string
@@ -149,7 +151,7 @@ func (c *Client) DeleteVersion(ctx context.Context, request DeleteVersionRequest
 func (r *DeleteVersionRequest) encode(encoded *zephyrv1.DeleteVersionRequest) {
 	*encoded = zephyrv1.DeleteVersionRequest{
 		Bucket: r.Bucket, Key: r.Key, Account: r.Account, IsBackground: r.IsBackground, Version: r.Version, NullVersion: r.NullVersion, SourceVersion: r.SourceVersion,
-		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation),
+		IfExists: r.IfExists, IfRevision: r.IfRevision, IfChecksum: encodeOptional(r.IfChecksum), IfLocation: encodeOptional(r.IfLocation), IfLatestVersion: r.IfLatestVersion,
 		IfVersion: r.IfVersion, EnqueuePrevious: r.EnqueuePrevious, ChangeLabel: r.ChangeLabel, RequestId: r.RequestID, FirstSentAt: encodeTime(r.FirstSentAt),
 	}
 }

@@ -474,7 +474,7 @@ type PutRequest struct {
 	UserMetadata map[string]string `protobuf:"bytes,7,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Write only if the key has this version. 0 is invalid.
 	IfVersion *uint64 `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	// Write only if the key does not exist. Excludes all other conditions.
+	// Write only if the key has no current object. Excludes the other conditions on that object.
 	IfAbsent       bool `protobuf:"varint,9,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	ReturnPrevious bool `protobuf:"varint,10,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
 	// Up to 64 bytes. The same write with the same ID within 30 s returns the first result.
@@ -503,6 +503,8 @@ type PutRequest struct {
 	SourceVersion string `protobuf:"bytes,21,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	// Up to 8 with up to 24 KiB, as in WriteAttachmentsRequest. They apply together with the object, or nothing does.
 	Attachments []*AttachmentWrite `protobuf:"bytes,22,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	// Write only if this is the key's latest version, which may be a delete marker. 0 requires that the key has no version at all.
+	IfLatestVersion *uint64 `protobuf:"varint,23,opt,name=if_latest_version,json=ifLatestVersion,proto3,oneof" json:"if_latest_version,omitempty"`
 	// Up to 256 bytes. Unless it is empty, a change with this label enters the change queue atomically with the write.
 	ChangeLabel string `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	// As in GetRequest.
@@ -695,6 +697,13 @@ func (x *PutRequest) GetAttachments() []*AttachmentWrite {
 	return nil
 }
 
+func (x *PutRequest) GetIfLatestVersion() uint64 {
+	if x != nil && x.IfLatestVersion != nil {
+		return *x.IfLatestVersion
+	}
+	return 0
+}
+
 func (x *PutRequest) GetChangeLabel() string {
 	if x != nil {
 		return x.ChangeLabel
@@ -779,10 +788,11 @@ type DeleteRequest struct {
 	// If set, the write adds a delete marker, even if the key has no object.
 	Versioning Versioning `protobuf:"varint,13,opt,name=versioning,proto3,enum=zephyr.v1.Versioning" json:"versioning,omitempty"`
 	// These two are those of the delete marker, as in PutRequest.
-	SourceVersion string                 `protobuf:"bytes,14,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
-	ModifiedAt    *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
-	Attachments   []*AttachmentWrite     `protobuf:"bytes,16,rep,name=attachments,proto3" json:"attachments,omitempty"`
-	ChangeLabel   string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	SourceVersion   string                 `protobuf:"bytes,14,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	ModifiedAt      *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	Attachments     []*AttachmentWrite     `protobuf:"bytes,16,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	IfLatestVersion *uint64                `protobuf:"varint,17,opt,name=if_latest_version,json=ifLatestVersion,proto3,oneof" json:"if_latest_version,omitempty"`
+	ChangeLabel     string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	// As in GetRequest.
 	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -929,6 +939,13 @@ func (x *DeleteRequest) GetAttachments() []*AttachmentWrite {
 		return x.Attachments
 	}
 	return nil
+}
+
+func (x *DeleteRequest) GetIfLatestVersion() uint64 {
+	if x != nil && x.IfLatestVersion != nil {
+		return *x.IfLatestVersion
+	}
+	return 0
 }
 
 func (x *DeleteRequest) GetChangeLabel() string {
@@ -1630,8 +1647,8 @@ type BatchError struct {
 	// Such as "not_found".
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// Of failed_precondition: "absent", "exists", "mismatch", "version_exists", "has_versions", "attachment_absent",
-	// "attachment_exists" or "attachment_mismatch".
+	// Of failed_precondition: "absent", "exists", "mismatch", "latest_mismatch", "version_exists", "has_versions",
+	// "attachment_absent", "attachment_exists" or "attachment_mismatch".
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2037,7 +2054,9 @@ type DeleteVersionRequest struct {
 	EnqueuePrevious bool                   `protobuf:"varint,12,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
 	RequestId       string                 `protobuf:"bytes,13,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	FirstSentAt     *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	ChangeLabel     string                 `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	// Unlike the other conditions, this one applies to the key.
+	IfLatestVersion *uint64 `protobuf:"varint,15,opt,name=if_latest_version,json=ifLatestVersion,proto3,oneof" json:"if_latest_version,omitempty"`
+	ChangeLabel     string  `protobuf:"bytes,30,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	// As in GetRequest.
 	IsBackground  bool `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2170,6 +2189,13 @@ func (x *DeleteVersionRequest) GetFirstSentAt() *timestamppb.Timestamp {
 		return x.FirstSentAt
 	}
 	return nil
+}
+
+func (x *DeleteVersionRequest) GetIfLatestVersion() uint64 {
+	if x != nil && x.IfLatestVersion != nil {
+		return *x.IfLatestVersion
+	}
+	return 0
 }
 
 func (x *DeleteVersionRequest) GetChangeLabel() string {
@@ -3672,12 +3698,13 @@ type WriteAttachmentsRequest struct {
 	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Account string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
 	// 1 to 256, with different names. Their names, values and locations have up to 32 KiB together.
-	Attachments   []*AttachmentWrite     `protobuf:"bytes,4,rep,name=attachments,proto3" json:"attachments,omitempty"`
-	RequestId     string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	IsBackground  bool                   `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attachments     []*AttachmentWrite     `protobuf:"bytes,4,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	RequestId       string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	FirstSentAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	IfLatestVersion *uint64                `protobuf:"varint,7,opt,name=if_latest_version,json=ifLatestVersion,proto3,oneof" json:"if_latest_version,omitempty"`
+	IsBackground    bool                   `protobuf:"varint,40,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteAttachmentsRequest) Reset() {
@@ -3750,6 +3777,13 @@ func (x *WriteAttachmentsRequest) GetFirstSentAt() *timestamppb.Timestamp {
 		return x.FirstSentAt
 	}
 	return nil
+}
+
+func (x *WriteAttachmentsRequest) GetIfLatestVersion() uint64 {
+	if x != nil && x.IfLatestVersion != nil {
+		return *x.IfLatestVersion
+	}
+	return 0
 }
 
 func (x *WriteAttachmentsRequest) GetIsBackground() bool {
@@ -4402,7 +4436,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\x12#\n" +
 	"\ris_background\x18( \x01(\bR\fisBackground\"8\n" +
 	"\vGetResponse\x12)\n" +
-	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xae\b\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xf5\b\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
@@ -4437,7 +4471,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"versioning\x18\x14 \x01(\x0e2\x15.zephyr.v1.VersioningR\n" +
 	"versioning\x12%\n" +
 	"\x0esource_version\x18\x15 \x01(\tR\rsourceVersion\x12<\n" +
-	"\vattachments\x18\x16 \x03(\v2\x1a.zephyr.v1.AttachmentWriteR\vattachments\x12!\n" +
+	"\vattachments\x18\x16 \x03(\v2\x1a.zephyr.v1.AttachmentWriteR\vattachments\x12/\n" +
+	"\x11if_latest_version\x18\x17 \x01(\x04H\x04R\x0fifLatestVersion\x88\x01\x01\x12!\n" +
 	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x12#\n" +
 	"\ris_background\x18( \x01(\bR\fisBackground\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
@@ -4446,10 +4481,11 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\v_if_versionB\x0e\n" +
 	"\f_if_revisionB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
-	"\f_if_location\"g\n" +
+	"\f_if_locationB\x14\n" +
+	"\x12_if_latest_version\"g\n" +
 	"\vPutResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12-\n" +
-	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\x99\x06\n" +
+	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xe0\x06\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -4475,13 +4511,15 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x0esource_version\x18\x0e \x01(\tR\rsourceVersion\x12;\n" +
 	"\vmodified_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"modifiedAt\x12<\n" +
-	"\vattachments\x18\x10 \x03(\v2\x1a.zephyr.v1.AttachmentWriteR\vattachments\x12!\n" +
+	"\vattachments\x18\x10 \x03(\v2\x1a.zephyr.v1.AttachmentWriteR\vattachments\x12/\n" +
+	"\x11if_latest_version\x18\x11 \x01(\x04H\x04R\x0fifLatestVersion\x88\x01\x01\x12!\n" +
 	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x12#\n" +
 	"\ris_background\x18( \x01(\bR\fisBackgroundB\r\n" +
 	"\v_if_versionB\x0e\n" +
 	"\f_if_revisionB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
-	"\f_if_location\"w\n" +
+	"\f_if_locationB\x14\n" +
+	"\x12_if_latest_version\"w\n" +
 	"\x0eDeleteResponse\x12-\n" +
 	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\x126\n" +
 	"\rdelete_marker\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\fdeleteMarker\"\xbd\a\n" +
@@ -4586,7 +4624,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x12GetVersionResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12\x1b\n" +
 	"\tis_latest\x18\x02 \x01(\bR\bisLatest\x12(\n" +
-	"\x10is_delete_marker\x18\x03 \x01(\bR\x0eisDeleteMarker\"\xab\x05\n" +
+	"\x10is_delete_marker\x18\x03 \x01(\bR\x0eisDeleteMarker\"\xf2\x05\n" +
 	"\x14DeleteVersionRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -4607,7 +4645,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x10enqueue_previous\x18\f \x01(\bR\x0fenqueuePrevious\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\r \x01(\tR\trequestId\x12>\n" +
-	"\rfirst_sent_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12!\n" +
+	"\rfirst_sent_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12/\n" +
+	"\x11if_latest_version\x18\x0f \x01(\x04H\x06R\x0fifLatestVersion\x88\x01\x01\x12!\n" +
 	"\fchange_label\x18\x1e \x01(\tR\vchangeLabel\x12#\n" +
 	"\ris_background\x18( \x01(\bR\fisBackgroundB\n" +
 	"\n" +
@@ -4616,7 +4655,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\v_if_versionB\x0e\n" +
 	"\f_if_revisionB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
-	"\f_if_location\"F\n" +
+	"\f_if_locationB\x14\n" +
+	"\x12_if_latest_version\"F\n" +
 	"\x15DeleteVersionResponse\x12-\n" +
 	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xed\x02\n" +
 	"\x13ListVersionsRequest\x12\x16\n" +
@@ -4736,7 +4776,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\vif_revision\x18\a \x01(\x04H\x00R\n" +
 	"ifRevision\x88\x01\x01\x12)\n" +
 	"\x10enqueue_previous\x18\b \x01(\bR\x0fenqueuePreviousB\x0e\n" +
-	"\f_if_revision\"\x9f\x02\n" +
+	"\f_if_revision\"\xe6\x02\n" +
 	"\x17WriteAttachmentsRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -4744,8 +4784,10 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\vattachments\x18\x04 \x03(\v2\x1a.zephyr.v1.AttachmentWriteR\vattachments\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12>\n" +
-	"\rfirst_sent_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12#\n" +
-	"\ris_background\x18( \x01(\bR\fisBackground\"s\n" +
+	"\rfirst_sent_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12/\n" +
+	"\x11if_latest_version\x18\a \x01(\x04H\x00R\x0fifLatestVersion\x88\x01\x01\x12#\n" +
+	"\ris_background\x18( \x01(\bR\fisBackgroundB\x14\n" +
+	"\x12_if_latest_version\"s\n" +
 	"\x18WriteAttachmentsResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12;\n" +
 	"\vmodified_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -5059,6 +5101,7 @@ func file_zephyr_v1_metadata_proto_init() {
 	file_zephyr_v1_metadata_proto_msgTypes[18].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[20].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[39].OneofWrappers = []any{}
+	file_zephyr_v1_metadata_proto_msgTypes[40].OneofWrappers = []any{}
 	file_zephyr_v1_metadata_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

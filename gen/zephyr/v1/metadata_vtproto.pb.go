@@ -179,6 +179,10 @@ func (m *PutRequest) CloneVT() *PutRequest {
 		}
 		r.Attachments = tmpContainer
 	}
+	if rhs := m.IfLatestVersion; rhs != nil {
+		tmpVal := *rhs
+		r.IfLatestVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -250,6 +254,10 @@ func (m *DeleteRequest) CloneVT() *DeleteRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Attachments = tmpContainer
+	}
+	if rhs := m.IfLatestVersion; rhs != nil {
+		tmpVal := *rhs
+		r.IfLatestVersion = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -718,6 +726,10 @@ func (m *DeleteVersionRequest) CloneVT() *DeleteVersionRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.IfLocation = tmpBytes
+	}
+	if rhs := m.IfLatestVersion; rhs != nil {
+		tmpVal := *rhs
+		r.IfLatestVersion = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1238,6 +1250,10 @@ func (m *WriteAttachmentsRequest) CloneVT() *WriteAttachmentsRequest {
 		}
 		r.Attachments = tmpContainer
 	}
+	if rhs := m.IfLatestVersion; rhs != nil {
+		tmpVal := *rhs
+		r.IfLatestVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1646,6 +1662,9 @@ func (this *PutRequest) EqualVT(that *PutRequest) bool {
 			}
 		}
 	}
+	if p, q := this.IfLatestVersion, that.IfLatestVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.ChangeLabel != that.ChangeLabel {
 		return false
 	}
@@ -1751,6 +1770,9 @@ func (this *DeleteRequest) EqualVT(that *DeleteRequest) bool {
 				return false
 			}
 		}
+	}
+	if p, q := this.IfLatestVersion, that.IfLatestVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	if this.ChangeLabel != that.ChangeLabel {
 		return false
@@ -2523,6 +2545,9 @@ func (this *DeleteVersionRequest) EqualVT(that *DeleteVersionRequest) bool {
 	if !(*timestamppb1.Timestamp)(this.FirstSentAt).EqualVT((*timestamppb1.Timestamp)(that.FirstSentAt)) {
 		return false
 	}
+	if p, q := this.IfLatestVersion, that.IfLatestVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.ChangeLabel != that.ChangeLabel {
 		return false
 	}
@@ -3255,6 +3280,9 @@ func (this *WriteAttachmentsRequest) EqualVT(that *WriteAttachmentsRequest) bool
 	if !(*timestamppb1.Timestamp)(this.FirstSentAt).EqualVT((*timestamppb1.Timestamp)(that.FirstSentAt)) {
 		return false
 	}
+	if p, q := this.IfLatestVersion, that.IfLatestVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.IsBackground != that.IsBackground {
 		return false
 	}
@@ -3869,6 +3897,13 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.IfLatestVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfLatestVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Attachments) > 0 {
 		for iNdEx := len(m.Attachments) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Attachments[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4170,6 +4205,13 @@ func (m *DeleteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.IfLatestVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfLatestVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Attachments) > 0 {
 		for iNdEx := len(m.Attachments) - 1; iNdEx >= 0; iNdEx-- {
@@ -5417,6 +5459,11 @@ func (m *DeleteVersionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.IfLatestVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfLatestVersion))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.FirstSentAt != nil {
 		size, err := (*timestamppb1.Timestamp)(m.FirstSentAt).MarshalToSizedBufferVT(dAtA[:i])
@@ -6940,6 +6987,11 @@ func (m *WriteAttachmentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.IfLatestVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfLatestVersion))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.FirstSentAt != nil {
 		size, err := (*timestamppb1.Timestamp)(m.FirstSentAt).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7762,6 +7814,9 @@ func (m *PutRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IfLatestVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.IfLatestVersion))
+	}
 	l = len(m.ChangeLabel)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7856,6 +7911,9 @@ func (m *DeleteRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IfLatestVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.IfLatestVersion))
 	}
 	l = len(m.ChangeLabel)
 	if l > 0 {
@@ -8383,6 +8441,9 @@ func (m *DeleteVersionRequest) SizeVT() (n int) {
 	if m.FirstSentAt != nil {
 		l = (*timestamppb1.Timestamp)(m.FirstSentAt).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IfLatestVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfLatestVersion))
 	}
 	l = len(m.ChangeLabel)
 	if l > 0 {
@@ -8960,6 +9021,9 @@ func (m *WriteAttachmentsRequest) SizeVT() (n int) {
 	if m.FirstSentAt != nil {
 		l = (*timestamppb1.Timestamp)(m.FirstSentAt).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IfLatestVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfLatestVersion))
 	}
 	if m.IsBackground {
 		n += 3
@@ -10752,6 +10816,26 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLabel", wireType)
@@ -11431,6 +11515,26 @@ func (m *DeleteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLabel", wireType)
@@ -14552,6 +14656,26 @@ func (m *DeleteVersionRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLabel", wireType)
@@ -18357,6 +18481,26 @@ func (m *WriteAttachmentsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
@@ -21635,6 +21779,26 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLabel", wireType)
@@ -22332,6 +22496,26 @@ func (m *DeleteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLabel", wireType)
@@ -25555,6 +25739,26 @@ func (m *DeleteVersionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLabel", wireType)
@@ -29502,6 +29706,26 @@ func (m *WriteAttachmentsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)

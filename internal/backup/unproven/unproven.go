@@ -59,6 +59,8 @@ type Write struct {
 	IfRevision uint64 `json:"if_revision,omitzero,string"`
 	IfChecksum Bytes  `json:"if_checksum,omitzero"`
 	IfLocation Bytes  `json:"if_location,omitzero"`
+	// IfLatestVersion is the condition of version 6.
+	IfLatestVersion *uint64 `json:"if_latest_version,omitzero,string"`
 	// HasAttachments marks a logged write with attachments. RawValue has them.
 	HasAttachments bool `json:"has_attachments,omitzero"`
 	// IsUnordered marks a deletion in a table file, which has neither a version nor a time.
@@ -179,6 +181,8 @@ func (l *Line) needsHistory() bool {
 		switch {
 		case w.Operation == Other:
 			return keys.FindKeyspace(w.RawKey) == keys.History
+		case w.IfLatestVersion != nil: // l lacks the backup's delete markers.
+			return true
 		case w.GetRevision() != 0 || w.IsUnordered: // The write that has stored this may have kept the backup's version.
 			return w.Versioning != "" || l.BackupIsVersioned
 		case w.Operation == Update:

@@ -145,7 +145,7 @@ func (c *Client) Put(
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
 		Attributes: request.Attributes, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
-		ChangeLabel: request.ChangeLabel, Attachments: request.Attachments,
+		ChangeLabel: request.ChangeLabel, Attachments: request.Attachments, IfLatestVersion: request.IfLatestVersion,
 		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
 	}
@@ -169,7 +169,7 @@ func (c *Client) Delete(
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account, IsBackground: request.IsBackground,
 		IfExists: request.IfExists, IfRevision: request.IfRevision, IfChecksum: request.IfChecksum, IfLocation: request.IfLocation,
 		ChangeLabel: request.ChangeLabel, ModifiedAt: request.ModifiedAt, Versioning: request.Versioning, SourceVersion: request.SourceVersion,
-		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
+		IfVersion: request.IfVersion, IfLatestVersion: request.IfLatestVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId), Attachments: request.Attachments,
 	}
 	o := &a.operation

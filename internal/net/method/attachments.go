@@ -15,8 +15,9 @@ var writeAttachmentsDefinition = definition[zephyrv1.WriteAttachmentsRequest]{
 	wrap: func(r *zephyrv1.WriteAttachmentsRequest) *wire.Message {
 		return &wire.Message{Body: &wire.Message_WriteAttachments{WriteAttachments: r}}
 	},
-	unwrap:   (*wire.Message).GetWriteAttachments,
-	validate: keys.ValidateWriteAttachments,
+	unwrap:           (*wire.Message).GetWriteAttachments,
+	validate:         keys.ValidateWriteAttachments,
+	hasVersion6Field: func(r *zephyrv1.WriteAttachmentsRequest) bool { return r.IfLatestVersion != nil },
 	getTarget: func(r *zephyrv1.WriteAttachmentsRequest) Target {
 		return Target{Account: r.GetAccount(), Bucket: r.GetBucket(), Key: r.GetKey()}
 	},

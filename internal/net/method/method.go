@@ -109,7 +109,7 @@ func FindTyped[Request any]() Typed[Request] {
 	return typedByRequest[reflect.TypeFor[Request]()].(Typed[Request])
 }
 
-// definition is the typed form of a Method. Only reset, hasVersion5Field and getWriteIdentity may be nil.
+// definition is the typed form of a Method. Only reset, hasVersion5Field, hasVersion6Field and getWriteIdentity may be nil.
 type definition[Request any] struct {
 	Properties
 	wrap               func(*Request) *wire.Message
@@ -117,6 +117,7 @@ type definition[Request any] struct {
 	validate           func(*Request) error
 	getTarget          func(*Request) Target
 	hasVersion5Field   func(*Request) bool
+	hasVersion6Field   func(*Request) bool
 	estimateReplyBytes func(*Request) int
 	reset              func(*Request)
 	getWriteIdentity   func(*Request) WriteIdentity
@@ -143,10 +144,14 @@ func define[Request any, Pointer requestPointer[Request]](d definition[Request])
 			return d.validate(request)
 		},
 		GetMinVersion: func(message *wire.Message) clusterversion.Version {
-			if request := d.unwrap(message); Pointer(request).GetIsBackground() || d.hasVersion5Field != nil && d.hasVersion5Field(request) {
-				return clusterversion.V5
+			switch request := d.unwrap(message); {
+			case d.hasVersion6Field != nil && d.hasVersion6Field(request):
+				return clusterversion.V6
+			case Pointer(request).GetIsBackground() || d.hasVersion5Field != nil && d.hasVersion5Field(request):
+				return max(d.MinVersion, clusterversion.V5)
+			default:
+				return d.MinVersion
 			}
-			return d.MinVersion
 		},
 		IsBackground:       func(message *wire.Message) bool { return Pointer(d.unwrap(message)).GetIsBackground() },
 		GetTarget:          func(message *wire.Message) Target { return d.getTarget(d.unwrap(message)) },

@@ -32,6 +32,7 @@ var (
 		unwrap:             (*wire.Message).GetPut,
 		validate:           keys.ValidatePut,
 		hasVersion5Field:   HasVersion5PutField,
+		hasVersion6Field:   func(r *zephyrv1.PutRequest) bool { return r.IfLatestVersion != nil },
 		getTarget:          func(r *zephyrv1.PutRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
 		estimateReplyBytes: estimateObjectBytes[zephyrv1.PutRequest],
 		reset:              resetPut,
@@ -45,6 +46,7 @@ var (
 		unwrap:             (*wire.Message).GetDelete,
 		validate:           keys.ValidateDelete,
 		hasVersion5Field:   HasVersion5DeleteField,
+		hasVersion6Field:   func(r *zephyrv1.DeleteRequest) bool { return r.IfLatestVersion != nil },
 		getTarget:          func(r *zephyrv1.DeleteRequest) Target { return Target{r.GetAccount(), r.GetBucket(), r.GetKey()} },
 		estimateReplyBytes: estimateObjectBytes[zephyrv1.DeleteRequest],
 		reset:              (*zephyrv1.DeleteRequest).Reset,
@@ -137,13 +139,14 @@ func estimateObjectBytes[Request any](*Request) int { return keys.MaxObjectBytes
 
 // HasVersion5PutField reports whether request sets a field that version 4 lacks.
 func HasVersion5PutField(request *zephyrv1.PutRequest) bool {
-	return keys.HasVersion5Condition(request) || len(request.Attributes) > 0 || request.ModifiedAt != nil ||
+	return keys.HasVersion5Condition(request) || len(request.Attributes) > 0 || request.ModifiedAt != nil || request.IfLatestVersion != nil ||
 		request.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED || request.ChangeLabel != "" || len(request.Attachments) > 0
 }
 
 // HasVersion5DeleteField reports whether request, which is valid, sets a field that version 4 lacks.
 func HasVersion5DeleteField(request *zephyrv1.DeleteRequest) bool {
-	return keys.HasVersion5Condition(request) || request.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED || request.ChangeLabel != "" || len(request.Attachments) > 0
+	return keys.HasVersion5Condition(request) || request.IfLatestVersion != nil ||
+		request.Versioning != zephyrv1.Versioning_VERSIONING_UNSPECIFIED || request.ChangeLabel != "" || len(request.Attachments) > 0
 }
 
 // resetPut keeps a small map of user_metadata for the next request.

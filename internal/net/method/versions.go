@@ -28,8 +28,9 @@ var (
 		wrap: func(r *zephyrv1.DeleteVersionRequest) *wire.Message {
 			return &wire.Message{Body: &wire.Message_DeleteVersion{DeleteVersion: r}}
 		},
-		unwrap:   (*wire.Message).GetDeleteVersion,
-		validate: keys.ValidateDeleteVersion,
+		unwrap:           (*wire.Message).GetDeleteVersion,
+		validate:         keys.ValidateDeleteVersion,
+		hasVersion6Field: func(r *zephyrv1.DeleteVersionRequest) bool { return r.IfLatestVersion != nil },
 		getTarget: func(r *zephyrv1.DeleteVersionRequest) Target {
 			return Target{Account: r.GetAccount(), Bucket: r.GetBucket(), Key: r.GetKey()}
 		},

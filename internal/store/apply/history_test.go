@@ -28,7 +28,7 @@ const (
 
 func newVersionedStore(t *testing.T) *testStore {
 	s := newStore(t)
-	s.states[1].Range.StateMachineVersion = uint32(clusterversion.V5)
+	s.states[1].Range.StateMachineVersion = uint32(clusterversion.Latest)
 	return s
 }
 
@@ -136,7 +136,34 @@ func (m *historyModel) removeVersion(key string, index int) {
 
 // drawWrite applies a random write to the model, and returns it with its expected code.
 func (m *historyModel) drawWrite() (*wire.Write, wire.Code) {
-	key, location := historyKeys[m.random.IntN(len(historyKeys))], fmt.Append(nil, "location", m.lastVersion)
+	key := historyKeys[m.random.IntN(len(historyKeys))]
+	var latestVersion uint64
+	if len(m.versions[key]) > 0 {
+		latestVersion = m.versions[key][0].Version
+	}
+	if other := m.drawSelector(key).Version; other != latestVersion && m.random.IntN(4) == 0 {
+		return m.drawConditionalWrite(key, other), wire.Code_CODE_FAILED_PRECONDITION
+	}
+	write, code := m.drawWriteOfKey(key)
+	if write.Arguments != nil && write.Arguments.Update == nil && m.random.IntN(3) == 0 {
+		write.Arguments.IfLatestVersion = &latestVersion
+	}
+	return write, code
+}
+
+// drawConditionalWrite returns a write of key whose only condition is if_latest_version. It leaves the model alone.
+func (m *historyModel) drawConditionalWrite(key string, ifLatestVersion uint64) *wire.Write {
+	versioning, attachments := zephyrv1.Versioning(m.random.IntN(3)), []*zephyrv1.AttachmentWrite{{Name: "n", Action: zephyrv1.AttachmentAction_ATTACHMENT_ACTION_PUT}}
+	return []*wire.Write{
+		encodeWrite(key, writeop.EncodePut, &zephyrv1.PutRequest{Versioning: versioning, IfLatestVersion: &ifLatestVersion}),
+		encodeWrite(key, writeop.EncodeDelete, &zephyrv1.DeleteRequest{Versioning: versioning, IfLatestVersion: &ifLatestVersion}),
+		encodeWrite(key, writeop.EncodeDeleteVersion, &zephyrv1.DeleteVersionRequest{NullVersion: true, IfLatestVersion: &ifLatestVersion}),
+		encodeWrite(key, writeop.EncodeWriteAttachments, &zephyrv1.WriteAttachmentsRequest{Attachments: attachments, IfLatestVersion: &ifLatestVersion}),
+	}[m.random.IntN(4)]
+}
+
+func (m *historyModel) drawWriteOfKey(key string) (*wire.Write, wire.Code) {
+	location := fmt.Append(nil, "location", m.lastVersion)
 	if m.random.IntN(2) == 0 {
 		return m.drawNewVersion(key, location)
 	}

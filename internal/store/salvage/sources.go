@@ -96,7 +96,7 @@ func visitWrites(command *wire.Command, visit func(key []byte, write unproven.Wr
 }
 
 func addArguments(write *unproven.Write, arguments *wire.WriteArguments) {
-	write.HasAttachments = len(arguments.Attachments) > 0
+	write.HasAttachments, write.IfLatestVersion = len(arguments.Attachments) > 0, arguments.IfLatestVersion
 	write.IfExists, write.IfRevision, write.IfChecksum, write.IfLocation = arguments.IfExists, arguments.IfRevision, arguments.IfChecksum, arguments.IfLocation
 	if arguments.ModifiedUnixNanoseconds != nil {
 		write.ModifiedAt = time.Unix(0, *arguments.ModifiedUnixNanoseconds).UTC()

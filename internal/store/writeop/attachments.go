@@ -19,19 +19,23 @@ type attachmentWrite wire.Write
 
 // EncodeWriteAttachments sets the operation of write, which has none.
 func EncodeWriteAttachments(write *wire.Write, request *zephyrv1.WriteAttachmentsRequest) {
-	write.Arguments = &wire.WriteArguments{Attachments: encodeAttachments(request.Attachments), WritesOnlyAttachments: true}
+	write.Arguments = &wire.WriteArguments{Attachments: encodeAttachments(request.Attachments), WritesOnlyAttachments: true, IfLatestVersion: cloneOptional(request.IfLatestVersion)}
 }
 
 func (a *attachmentWrite) BuildRequest(accountName, requestID string) *wire.Message {
 	bucket, key := keys.Decode(a.Key)
 	return method.WriteAttachments.Wrap(&zephyrv1.WriteAttachmentsRequest{
 		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(a)),
-		Attachments: decodeAttachments(a.Arguments),
+		Attachments: decodeAttachments(a.Arguments), IfLatestVersion: a.Arguments.IfLatestVersion,
 	})
 }
 
 func (a *attachmentWrite) GetCost() Cost {
-	return Cost{ReadsAttachments: true, CopiesPrevious: enqueuesAttachment(a.Arguments), FreesSpace: !putsAttachment(a.Arguments)}
+	readsLatest := hasLatestCondition((*wire.Write)(a))
+	return Cost{
+		ReadsPrevious: readsLatest, ReadsHistory: readsLatest, ReadsAttachments: true,
+		CopiesPrevious: enqueuesAttachment(a.Arguments), FreesSpace: !putsAttachment(a.Arguments),
+	}
 }
 
 // AppendKeyHashes leaves the cached copies of the object valid.
@@ -40,7 +44,7 @@ func (a *attachmentWrite) AppendKeyHashes(hashes []uint64) []uint64 {
 }
 
 func (a *attachmentWrite) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
-	if !e.checkAttachments(a.Arguments, result) {
+	if !e.checkAttachments(a.Arguments, result) || !evaluateConditions((*wire.Write)(a), e.Previous, e, result) {
 		return nil
 	}
 	if putsAttachment(a.Arguments) {

@@ -23,9 +23,30 @@ func requiresObject(write *wire.Write) bool {
 	return write.IfVersion != 0 || write.Arguments != nil && keys.HasVersion5Condition(write.Arguments)
 }
 
+func hasLatestCondition(write *wire.Write) bool { return getLatestCondition(write) != nil }
+
+// getLatestCondition returns the if_latest_version of write, or nil.
+func getLatestCondition(write *wire.Write) *uint64 {
+	if write.Arguments == nil {
+		return nil
+	}
+	return write.Arguments.IfLatestVersion
+}
+
+// cloneOptional copies an optional field, because a cache reuses its request.
+func cloneOptional(value *uint64) *uint64 {
+	if value == nil {
+		return nil
+	}
+	return new(*value)
+}
+
 // evaluateConditions reports whether the conditions of write hold for the stored value target. If not, it sets result.
 func evaluateConditions(write *wire.Write, target []byte, e *Evaluation, result *wire.WriteResult) bool {
 	reason := findFailureReason(write, target)
+	if expected := getLatestCondition(write); expected != nil && *expected != e.openHistory(write.Key).GetLatestVersion() {
+		reason = wire.Reason_REASON_LATEST_MISMATCH
+	}
 	if reason == wire.Reason_REASON_UNSPECIFIED {
 		return true
 	}
@@ -66,6 +87,8 @@ func describeFailedCondition(write *wire.Write, result *wire.WriteResult) string
 		text = "the key already has a version with this source_version"
 	case reason == wire.Reason_REASON_HAS_VERSIONS:
 		text = "the key has a version history, which a write without versioning would damage; set versioning, or use DeleteVersion"
+	case reason == wire.Reason_REASON_LATEST_MISMATCH:
+		text = "if_latest_version does not match the key's latest version, which may be a delete marker"
 	case write.IfAbsent:
 		text = "if_absent is set and the key exists"
 	case reason == wire.Reason_REASON_ABSENT:

@@ -15,7 +15,7 @@ type versionDeletion wire.Write
 // EncodeDeleteVersion sets the operation of write, which has none.
 func EncodeDeleteVersion(write *wire.Write, request *zephyrv1.DeleteVersionRequest) {
 	write.IfVersion, write.EnqueuePrevious, write.Arguments = request.GetIfVersion(), request.EnqueuePrevious, encodeConditions(request)
-	write.Arguments.DeleteVersion = EncodeSelector(request)
+	write.Arguments.DeleteVersion, write.Arguments.IfLatestVersion = EncodeSelector(request), cloneOptional(request.IfLatestVersion)
 	encodeChangeLabel(write, request.ChangeLabel)
 }
 
@@ -26,7 +26,7 @@ func (d *versionDeletion) BuildRequest(accountName, requestID string) *wire.Mess
 		Bucket: string(bucket), Key: string(key), Account: accountName, RequestId: requestID, FirstSentAt: getFirstSentAt((*wire.Write)(d)),
 		Version: encodeOptional(selector.Version), NullVersion: selector.NullVersion, SourceVersion: encodeOptional(string(selector.SourceVersion)),
 		IfExists: arguments.IfExists, IfRevision: encodeOptional(arguments.IfRevision), IfChecksum: arguments.IfChecksum, IfLocation: arguments.IfLocation,
-		IfVersion: encodeOptional(d.IfVersion), EnqueuePrevious: d.EnqueuePrevious, ChangeLabel: string(arguments.ChangeLabel),
+		IfVersion: encodeOptional(d.IfVersion), EnqueuePrevious: d.EnqueuePrevious, ChangeLabel: string(arguments.ChangeLabel), IfLatestVersion: arguments.IfLatestVersion,
 	})
 }
 

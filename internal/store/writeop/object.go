@@ -25,6 +25,7 @@ func EncodePut(write *wire.Write, request *zephyrv1.PutRequest) {
 		return
 	}
 	write.Arguments = encodeConditions(request)
+	write.Arguments.IfLatestVersion = cloneOptional(request.IfLatestVersion)
 	write.Arguments.Attachments = encodeAttachments(request.Attachments)
 	encodeChangeLabel(write, request.ChangeLabel)
 	write.Arguments.Versioning, write.Arguments.ModifiedUnixNanoseconds = request.Versioning, keys.EncodeOptionalTime(request.ModifiedAt)
@@ -39,7 +40,7 @@ func (p *put) BuildRequest(accountName, requestID string) *wire.Message {
 		ModifiedAt: decodeModifiedAt(arguments), Versioning: arguments.GetVersioning(), SourceVersion: object.SourceVersion,
 		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
 		IfVersion: encodeOptional(p.IfVersion), IfAbsent: p.IfAbsent, ReturnPrevious: p.ReturnPrevious, EnqueuePrevious: p.EnqueuePrevious,
-		ChangeLabel: string(arguments.GetChangeLabel()), Attachments: decodeAttachments(arguments),
+		ChangeLabel: string(arguments.GetChangeLabel()), Attachments: decodeAttachments(arguments), IfLatestVersion: getLatestCondition((*wire.Write)(p)),
 	})
 }
 
@@ -79,6 +80,7 @@ func EncodeDelete(write *wire.Write, request *zephyrv1.DeleteRequest) {
 		return
 	}
 	write.Arguments = encodeConditions(request)
+	write.Arguments.IfLatestVersion = cloneOptional(request.IfLatestVersion)
 	write.Arguments.Attachments = encodeAttachments(request.Attachments)
 	write.Arguments.Versioning, write.Arguments.ModifiedUnixNanoseconds = request.Versioning, keys.EncodeOptionalTime(request.ModifiedAt)
 	if hasVersioning(write) {
@@ -95,13 +97,13 @@ func (d *deletion) BuildRequest(accountName, requestID string) *wire.Message {
 		IfExists: arguments.GetIfExists(), IfRevision: encodeOptional(arguments.GetIfRevision()), IfChecksum: arguments.GetIfChecksum(), IfLocation: arguments.GetIfLocation(),
 		IfVersion: encodeOptional(d.IfVersion), ReturnPrevious: d.ReturnPrevious, EnqueuePrevious: d.EnqueuePrevious, ChangeLabel: string(arguments.GetChangeLabel()),
 		ModifiedAt: decodeModifiedAt(arguments), Versioning: arguments.GetVersioning(), SourceVersion: decodeBody(d.Key, d.Body).SourceVersion,
-		Attachments: decodeAttachments(arguments),
+		Attachments: decodeAttachments(arguments), IfLatestVersion: getLatestCondition((*wire.Write)(d)),
 	})
 }
 
 func (d *deletion) GetCost() Cost {
 	cost := getObjectCost((*wire.Write)(d))
-	cost.FreesSpace = !cost.ReadsHistory && !putsAttachment(d.Arguments)
+	cost.FreesSpace = !hasVersioning((*wire.Write)(d)) && !putsAttachment(d.Arguments)
 	return cost
 }
 
@@ -134,8 +136,9 @@ func (d *deletion) DescribeFailure(result *wire.WriteResult) string {
 
 func getObjectCost(write *wire.Write) Cost {
 	copiesPrevious := write.ReturnPrevious || write.EnqueuePrevious || HasChangeLabel(write) || hasVersioning(write)
+	readsHistory := hasVersioning(write) || hasLatestCondition(write)
 	return Cost{
-		ReadsPrevious: requiresObject(write) || write.IfAbsent || copiesPrevious, ReadsHistory: hasVersioning(write), RequiresNoHistory: !hasVersioning(write),
+		ReadsPrevious: requiresObject(write) || write.IfAbsent || copiesPrevious || readsHistory, ReadsHistory: readsHistory, RequiresNoHistory: !hasVersioning(write),
 		ReadsAttachments: len(write.Arguments.GetAttachments()) > 0, CopiesPrevious: copiesPrevious || enqueuesAttachment(write.Arguments), ReturnsPrevious: write.ReturnPrevious,
 	}
 }

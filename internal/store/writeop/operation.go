@@ -85,8 +85,12 @@ func CountBytes(write *wire.Write) int {
 
 // GetMinVersion returns the lowest version of a range whose log may have write.
 func GetMinVersion(write *wire.Write) clusterversion.Version {
-	if write.Arguments != nil {
+	switch {
+	case write.Arguments == nil:
+		return clusterversion.V4
+	case hasLatestCondition(write):
+		return clusterversion.V6
+	default:
 		return clusterversion.V5
 	}
-	return clusterversion.V4
 }

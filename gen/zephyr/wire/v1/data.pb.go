@@ -961,7 +961,9 @@ type WriteArguments struct {
 	Versioning v1.Versioning `protobuf:"varint,7,opt,name=versioning,proto3,enum=zephyr.v1.Versioning" json:"versioning,omitempty"`
 	// If set, the write is a DeleteVersion.
 	DeleteVersion *VersionSelector `protobuf:"bytes,8,opt,name=delete_version,json=deleteVersion,proto3" json:"delete_version,omitempty"`
-	ChangeLabel   []byte           `protobuf:"bytes,20,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	// Needs version 6. 0 requires that the key has no version.
+	IfLatestVersion *uint64 `protobuf:"varint,9,opt,name=if_latest_version,json=ifLatestVersion,proto3,oneof" json:"if_latest_version,omitempty"`
+	ChangeLabel     []byte  `protobuf:"bytes,20,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
 	// If there are any, the write deletes the change records of its key with these revisions, and leaves the key alone.
 	AcknowledgedRevisions []uint64 `protobuf:"varint,21,rep,packed,name=acknowledged_revisions,json=acknowledgedRevisions,proto3" json:"acknowledged_revisions,omitempty"`
 	// Of a put, a delete or a WriteAttachments.
@@ -1056,6 +1058,13 @@ func (x *WriteArguments) GetDeleteVersion() *VersionSelector {
 		return x.DeleteVersion
 	}
 	return nil
+}
+
+func (x *WriteArguments) GetIfLatestVersion() uint64 {
+	if x != nil && x.IfLatestVersion != nil {
+		return *x.IfLatestVersion
+	}
+	return 0
 }
 
 func (x *WriteArguments) GetChangeLabel() []byte {
@@ -1512,7 +1521,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x11payload_hash_high\x18\x0e \x01(\x06R\x0fpayloadHashHigh\x12?\n" +
 	"\x1cfirst_sent_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x19firstSentUnixMilliseconds\x12\x18\n" +
-	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xaa\x05\n" +
+	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xf1\x05\n" +
 	"\x0eWriteArguments\x12\x1b\n" +
 	"\tif_exists\x18\x01 \x01(\bR\bifExists\x12\x1f\n" +
 	"\vif_revision\x18\x02 \x01(\x04R\n" +
@@ -1526,14 +1535,16 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\a \x01(\x0e2\x15.zephyr.v1.VersioningR\n" +
 	"versioning\x12F\n" +
-	"\x0edelete_version\x18\b \x01(\v2\x1f.zephyr.wire.v1.VersionSelectorR\rdeleteVersion\x12!\n" +
+	"\x0edelete_version\x18\b \x01(\v2\x1f.zephyr.wire.v1.VersionSelectorR\rdeleteVersion\x12/\n" +
+	"\x11if_latest_version\x18\t \x01(\x04H\x03R\x0fifLatestVersion\x88\x01\x01\x12!\n" +
 	"\fchange_label\x18\x14 \x01(\fR\vchangeLabel\x125\n" +
 	"\x16acknowledged_revisions\x18\x15 \x03(\x04R\x15acknowledgedRevisions\x12E\n" +
 	"\vattachments\x18\x16 \x03(\v2#.zephyr.wire.v1.AttachmentArgumentsR\vattachments\x126\n" +
 	"\x17writes_only_attachments\x18\x17 \x01(\bR\x15writesOnlyAttachmentsB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
 	"\f_if_locationB\x1c\n" +
-	"\x1a_modified_unix_nanoseconds\"\x96\x02\n" +
+	"\x1a_modified_unix_nanosecondsB\x14\n" +
+	"\x12_if_latest_version\"\x96\x02\n" +
 	"\x13AttachmentArguments\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x123\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1b.zephyr.v1.AttachmentActionR\x06action\x12\x14\n" +

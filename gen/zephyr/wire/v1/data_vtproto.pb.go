@@ -386,6 +386,10 @@ func (m *WriteArguments) CloneVT() *WriteArguments {
 		tmpVal := *rhs
 		r.ModifiedUnixNanoseconds = &tmpVal
 	}
+	if rhs := m.IfLatestVersion; rhs != nil {
+		tmpVal := *rhs
+		r.IfLatestVersion = &tmpVal
+	}
 	if rhs := m.ChangeLabel; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -965,6 +969,9 @@ func (this *WriteArguments) EqualVT(that *WriteArguments) bool {
 		return false
 	}
 	if !this.DeleteVersion.EqualVT(that.DeleteVersion) {
+		return false
+	}
+	if p, q := this.IfLatestVersion, that.IfLatestVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if string(this.ChangeLabel) != string(that.ChangeLabel) {
@@ -2097,6 +2104,11 @@ func (m *WriteArguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.IfLatestVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfLatestVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.DeleteVersion != nil {
 		size, err := m.DeleteVersion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2959,6 +2971,9 @@ func (m *WriteArguments) SizeVT() (n int) {
 	if m.DeleteVersion != nil {
 		l = m.DeleteVersion.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IfLatestVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfLatestVersion))
 	}
 	l = len(m.ChangeLabel)
 	if l > 0 {
@@ -5544,6 +5559,26 @@ func (m *WriteArguments) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLabel", wireType)
@@ -8901,6 +8936,26 @@ func (m *WriteArguments) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfLatestVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfLatestVersion = &v
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeLabel", wireType)

@@ -129,6 +129,8 @@ const (
 	Reason_REASON_ATTACHMENT_LIMIT Reason = 11
 	// FAILED_PRECONDITION: a put or delete lacks versioning, and the key has a version history.
 	Reason_REASON_HAS_VERSIONS Reason = 12
+	// FAILED_PRECONDITION: the key's latest version differs from if_latest_version.
+	Reason_REASON_LATEST_MISMATCH Reason = 13
 )
 
 // Enum value maps for Reason.
@@ -147,6 +149,7 @@ var (
 		10: "REASON_ATTACHMENT_MISMATCH",
 		11: "REASON_ATTACHMENT_LIMIT",
 		12: "REASON_HAS_VERSIONS",
+		13: "REASON_LATEST_MISMATCH",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -162,6 +165,7 @@ var (
 		"REASON_ATTACHMENT_MISMATCH": 10,
 		"REASON_ATTACHMENT_LIMIT":    11,
 		"REASON_HAS_VERSIONS":        12,
+		"REASON_LATEST_MISMATCH":     13,
 	}
 )
 
@@ -343,7 +347,7 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x0fCODE_NOT_LEADER\x10\b\x12\x17\n" +
 	"\x13CODE_RANGE_MISMATCH\x10\t\x12\x1a\n" +
 	"\x16CODE_REPOSITORY_FAILED\x10\n" +
-	"*\xdc\x02\n" +
+	"*\xf8\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_ABSENT\x10\x01\x12\x11\n" +
@@ -358,7 +362,8 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x1aREASON_ATTACHMENT_MISMATCH\x10\n" +
 	"\x12\x1b\n" +
 	"\x17REASON_ATTACHMENT_LIMIT\x10\v\x12\x17\n" +
-	"\x13REASON_HAS_VERSIONS\x10\fB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x13REASON_HAS_VERSIONS\x10\f\x12\x1a\n" +
+	"\x16REASON_LATEST_MISMATCH\x10\rB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_error_proto_rawDescOnce sync.Once
