@@ -32,7 +32,7 @@ func TestEveryFieldIsSent(t *testing.T) {
 	remove := &zephyrv1.DeleteRequest{
 		Bucket: "b", Key: "k", Account: "a", IsBackground: true, IfVersion: new(uint64(4)), ReturnPrevious: true, EnqueuePrevious: true, RequestId: "r", FirstSentAt: now,
 	}
-	for request, fieldCount := range map[proto.Message]int{get: 4, put: 24, remove: 18} {
+	for request, fieldCount := range map[proto.Message]int{get: 4, put: 25, remove: 19} {
 		require.Equal(t, fieldCount, request.ProtoReflect().Descriptor().Fields().Len())
 	}
 	f.client.Get(get, 0, recordResult[wire.GetReply](f))
@@ -45,13 +45,14 @@ func TestEveryFieldIsSent(t *testing.T) {
 	require.True(t, create.EqualVT(f.received[2].message.GetPut()))
 	require.True(t, remove.EqualVT(f.received[3].message.GetDelete()))
 
-	// The fields of version 5 wait for an established connection, and would change the order above.
+	// The fields of later versions wait for an established connection, and would change the order above.
 	put.IfExists, put.IfRevision, put.IfChecksum, put.IfLocation, put.Attributes, put.ModifiedAt = true, new(uint64(5)), []byte{}, []byte{6}, []byte{7}, now
 	remove.IfExists, remove.IfRevision, remove.IfChecksum, remove.IfLocation = true, new(uint64(5)), []byte{6}, []byte{}
 	put.Versioning, put.SourceVersion, put.ChangeLabel = zephyrv1.Versioning_VERSIONING_ENABLED, "source", "label"
 	remove.Versioning, remove.SourceVersion, remove.ChangeLabel, remove.ModifiedAt = put.Versioning, "source", "label", now
 	put.Attachments = []*zephyrv1.AttachmentWrite{{Name: "n", Action: zephyrv1.AttachmentAction_ATTACHMENT_ACTION_DELETE}}
 	remove.Attachments = put.Attachments
+	put.IfLatestVersion, remove.IfLatestVersion = new(uint64(0)), new(uint64(8))
 	f.client.Put(put, 0, recordResult[wire.WriteReply](f))
 	f.client.Delete(remove, 0, recordResult[wire.WriteReply](f))
 	f.waitForResults(6)
