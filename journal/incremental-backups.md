@@ -45,6 +45,7 @@ changed part. The 2.4 MB are unexplained.
 Reading every reused file would cost the whole backup again. A backup takes files only from its predecessor, so a file that is no newer than the oldest backup is
 in all of them, and pruning loses no better copy. A backup that is going to prune therefore verifies only the newer files. Each part is also verified completely
 once a week, at a phase of its own. Until then, a backup can succeed on a damaged file, which it could not before.
+That was [a regression, and is undone](bugs/backup-trusts-reused-files.md).
 
 ## Resuming
 

@@ -8,6 +8,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/page"
 )
 
+// maxDecodedRatio times its size limit bounds the decoded records of a part. Every scan decodes and hashes all of them within
+// one call, and pages of similar records are hundreds of times smaller.
+const maxDecodedRatio = 8
+
 // baseWriter builds the two halves of a base file.
 type baseWriter struct {
 	*pageWriter
@@ -20,15 +24,16 @@ func (w *baseWriter) getSize() int { return len(w.content) + len(w.fingerprints)
 
 func (w *baseWriter) countRecords() uint64 { return uint64(len(w.fingerprints) / fingerprintBytes) }
 
-// addSpan adds the first records of span, about maxBytes and at least one. It returns the bound before
-// the first one that it has left out, or nil.
+// addSpan adds the first records of span, at least one, until they take maxBytes, or maxDecodedRatio times that when decoded.
+// It returns the bound before the first one that it has left out, or nil.
 func (w *baseWriter) addSpan(view storage.View, span storage.Span, maxBytes int) (endBound []byte, err error) {
 	if span.IsEmpty() {
 		return nil, nil
 	}
 	iterator, maxSize := view.NewIterator(span, storage.IteratorOptions{}), w.getSize()+maxBytes
+	decodedBytes := 0
 	for key, value := iterator.Seek(span.Start); key != nil; {
-		if w.getSize() > maxSize {
+		if w.getSize() > maxSize || decodedBytes > maxDecodedRatio*maxBytes {
 			endBound = EncodeRecordBound(key)
 			break
 		}
@@ -39,6 +44,7 @@ func (w *baseWriter) addSpan(view storage.View, span storage.Span, maxBytes int)
 		}
 		for ; recordCount > 0 && key != nil; recordCount-- {
 			w.fingerprints = binary.LittleEndian.AppendUint64(w.fingerprints, w.hasher.computeFingerprint(key, value))
+			decodedBytes += len(key) + len(value)
 			key, value = iterator.Next()
 		}
 	}

@@ -84,11 +84,14 @@ func (m *matcher) addMatch(index int) {
 func (e *Export) readDelta(view storage.View) error {
 	base, matches := e.Request.Previous.Base, matcher{fingerprints: e.fingerprints}
 	added, maxBytes := newPageWriter(e.Buffer), min(int(base.Size)/maxDeltaDivisor, e.PartBytes)
+	// A new part has about half of this in a keyspace at most. It can grow by records that add almost nothing to the delta.
+	maxDecodedBytes := 2 * maxDecodedRatio * e.PartBytes
 	isUsable := true
 	var hasher recordHasher
 	for _, keyspace := range keys.Keyspaces {
 		recordCount := getRecordCount(e.part, keyspace)
 		*recordCount = 0
+		decodedBytes := 0
 		err := storage.VisitSpan(view, GetEngineSpan(e.part, keyspace), func(key, value []byte) bool {
 			*recordCount++
 			if index, isFound := matches.findIndex(hasher.computeFingerprint(key, value)); isFound {
@@ -98,6 +101,8 @@ func (e *Export) readDelta(view storage.View) error {
 				added.addRecord(key, value)
 				isUsable = len(added.content) <= maxBytes
 			}
+			decodedBytes += len(key) + len(value)
+			isUsable = isUsable && decodedBytes <= maxDecodedBytes
 			return isUsable
 		})
 		if err != nil || !isUsable {

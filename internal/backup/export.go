@@ -21,7 +21,7 @@ import (
 const MaxExportsPerStore = 2
 
 // Export writes one part, in three steps, so that no view need be open while the repository is waited for:
-// Prepare, Read and Write. Those scan the span. VerifyPrevious, ReadPatch and MergePatches may replace the first two.
+// Prepare, Read and Write. Read scans the span, and ReadPatch and MergePatches may replace it.
 type Export struct {
 	Request    *zephyrv1.ExportPartRequest
 	Repository repository.Repository
@@ -58,7 +58,16 @@ func (e *Export) Prepare(ctx context.Context) {
 	if delta != nil {
 		e.previousDelta, _ = readFile(ctx, e.Repository, getFileName(delta), nil) // It is nil after an error.
 	}
-	e.hasIntactPatches = e.verifyFiles(ctx, e.Request.Previous.GetPatches(), 0)
+	e.hasIntactPatches = !slices.ContainsFunc(e.Request.Previous.GetPatches(), func(file *zephyrv1.BackupFile) bool {
+		_, err := readFile(ctx, e.Repository, getFileName(file), e.Buffer)
+		return err != nil
+	})
+}
+
+// isPreviousIntact reports whether Prepare has verified all files of the previous part.
+func (e *Export) isPreviousIntact() bool {
+	previous := e.Request.Previous
+	return (previous.GetBase() == nil || e.fingerprints != nil) && (previous.GetDelta() == nil || e.previousDelta != nil) && e.hasIntactPatches
 }
 
 // reserveBuffer allocates a whole part, because growing by steps would allocate five times as much.
@@ -109,9 +118,7 @@ func (e *Export) reusePrevious() {
 
 // Read encodes the part from view, in which the range that contains the request's start has state.
 func (e *Export) Read(view storage.View, state *wire.RangeState) error {
-	previous := e.Request.Previous
-	isIntact := (previous.GetBase() == nil || e.fingerprints != nil) && (previous.GetDelta() == nil || e.previousDelta != nil) && e.hasIntactPatches
-	if e.part, e.newFile = e.newPart(state), nil; isIntact && e.isUnchanged(e.part) {
+	if e.part, e.newFile = e.newPart(state), nil; e.isPreviousIntact() && e.isUnchanged(e.part) {
 		e.reusePrevious()
 		return nil
 	}
@@ -139,7 +146,7 @@ func (v pacedView) NewIterator(span storage.Span, options storage.IteratorOption
 	return v.View.NewIterator(span, options)
 }
 
-// readBase ends the part where its objects reach PartBytes. If their records in another keyspace add more than
+// readBase ends the part where its objects reach PartBytes, in the measure of addSpan. If their records in another keyspace add more than
 // half of that, it starts again with an earlier end. That divides the records of no key but the first.
 func (e *Export) readBase(view storage.View) error {
 	e.reserveBuffer()

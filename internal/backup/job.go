@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -76,8 +77,6 @@ type jobPlan struct {
 	progress []progressFile
 	// followsUnknownCluster is set if the previous backup has no cluster ID.
 	followsUnknownCluster bool
-	// verification selects the previous files that an online job has read.
-	verification verificationPolicy
 }
 
 // NewJob is OpenJob for a job without segments.
@@ -98,7 +97,6 @@ func OpenJob(ctx context.Context, files repository.Repository, location *zephyrv
 		FormatVersion: formatVersionWithoutRevisions, StartedAt: timestamppb.New(now), IsPartial: mode == Partial,
 	}}
 	c, err := readCatalog(ctx, files)
-	j.verification = verificationPolicy{numbers: c.listNumbers(), previousStart: now, start: now}
 	if j.manifest.Number = c.lastNumber + 1; err != nil || len(c.manifests) == 0 {
 		return j, err
 	}
@@ -119,7 +117,7 @@ func OpenJob(ctx context.Context, files repository.Repository, location *zephyrv
 	if j.manifest.ClusterId, j.followsUnknownCluster = previous.ClusterId, previous.ClusterId == 0; mode == Full {
 		return j, nil
 	}
-	j.previousManifest, j.verification.previousStart = previous, previous.StartedAt.AsTime()
+	j.previousManifest = previous
 	j.dataFiles, err = listDataFiles(ctx, files)
 	return j, err
 }
@@ -169,7 +167,7 @@ func (j *Job) Plan(boundaries [][]byte) (requests []*zephyrv1.ExportPartRequest)
 
 // PlanOnline is Plan for a source that accepts writes meanwhile. All records of a key come from one view.
 func (j *Job) PlanOnline(boundaries [][]byte) []*zephyrv1.ExportPartRequest {
-	j.isOnline = true
+	j.isOnline, j.manifest.IsOnline = true, j.manifest.IsPartial
 	return j.Plan(boundaries)
 }
 
@@ -200,11 +198,24 @@ func (j *Job) newRequest(span storage.Span) *zephyrv1.ExportPartRequest {
 	if parts := j.selectPrevious(span); len(parts) > 0 {
 		request.Previous = parts[0]
 	}
-	// A range reaches version 5 only after every node has, and neither goes back.
-	if j.isOnline && request.Previous.GetMayHaveRevisions() {
-		request.AcceptsPatches, request.TrustedBackupNumber = true, j.verification.getTrustedNumber(request.Previous)
+	if j.isOnline && j.mayBeSalvaged(request.Previous) {
+		// Stores of every release scan the span of an incomplete part.
+		request.Previous = proto.CloneOf(request.Previous)
+		request.Previous.IncompleteUntil = &zephyrv1.RangePosition{}
 	}
+	// A range reaches version 5 only after every node has, and neither goes back.
+	request.AcceptsPatches = j.isOnline && request.Previous.GetMayHaveRevisions()
 	return request
+}
+
+// mayBeSalvaged reports whether the previous part, which may be nil, can be from a salvage. That applies entries which
+// a restarted range may discard, so the part's position need not be in the history of the range.
+func (j *Job) mayBeSalvaged(part *zephyrv1.BackupPart) bool {
+	previous := j.previousManifest
+	if part == nil || !previous.GetIsPartial() || part.BackupNumber > previous.Number {
+		return false
+	}
+	return !previous.IsOnline || part.BackupNumber < previous.Number
 }
 
 // selectPrevious returns the previous parts that overlap span.

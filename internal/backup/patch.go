@@ -24,24 +24,9 @@ func CountPatchRecords(part *zephyrv1.BackupPart) (recordCount uint64) {
 	return recordCount
 }
 
-// VerifyPrevious reports whether ReadPatch may follow. It reads the previous files that the request does not trust.
-func (e *Export) VerifyPrevious(ctx context.Context) bool {
-	request := e.Request
-	return request.AcceptsPatches && request.Previous.GetBase() != nil && e.verifyFiles(ctx, ListFiles(request.Previous), request.TrustedBackupNumber)
-}
-
-// verifyFiles reports whether those of files that backups after trustedNumber have written are intact.
-func (e *Export) verifyFiles(ctx context.Context, files []*zephyrv1.BackupFile, trustedNumber uint32) bool {
-	for _, file := range files {
-		if file.BackupNumber > trustedNumber {
-			content, err := readFile(ctx, e.Repository, getFileName(file), e.Buffer)
-			if err != nil {
-				return false
-			}
-			e.Buffer = content
-		}
-	}
-	return true
+// CanPatch reports whether ReadPatch may follow Prepare.
+func (e *Export) CanPatch() bool {
+	return e.Request.AcceptsPatches && e.Request.Previous.GetBase() != nil && e.isPreviousIntact()
 }
 
 // ReadPatch is like Read, but adds a patch file to the previous part. since is nil, or a mark at which the engine of view
@@ -57,9 +42,10 @@ func (e *Export) ReadPatch(view storage.View, state *wire.RangeState, since *sto
 	for _, file := range e.part.Patches {
 		maxBytes -= int(file.Size)
 	}
-	changes, recordCount := newPageWriter(e.Buffer), uint64(0)
+	changes, recordCount, decodedBytes := newPageWriter(e.Buffer), uint64(0), 0
 	isTooLarge := func() bool {
-		return recordCount > 0 && (len(changes.content) > maxBytes || CountPatchRecords(e.part)+recordCount > e.part.Base.FingerprintCount/maxDeltaDivisor)
+		return recordCount > 0 && (len(changes.content) > maxBytes || decodedBytes > maxDecodedRatio*e.PartBytes ||
+			CountPatchRecords(e.part)+recordCount > e.part.Base.FingerprintCount/maxDeltaDivisor)
 	}
 	for _, keyspace := range keys.Keyspaces {
 		span := GetEngineSpan(e.part, keyspace)
@@ -72,7 +58,7 @@ func (e *Export) ReadPatch(view storage.View, state *wire.RangeState, since *sto
 		}
 		for key, value := iterator.Seek(span.Start); key != nil && !isTooLarge(); key, value = iterator.Next() {
 			changes.addRecord(key, value)
-			recordCount++
+			recordCount, decodedBytes = recordCount+1, decodedBytes+len(key)+len(value)
 		}
 		if err := iterator.Close(); err != nil {
 			return false, err

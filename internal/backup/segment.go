@@ -151,7 +151,7 @@ func (j *Job) FinishSegment(ctx context.Context, segment *Job) error {
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.manifest.FormatVersion = max(j.manifest.FormatVersion, segment.manifest.FormatVersion)
+	j.manifest.FormatVersion, j.manifest.IsOnline = max(j.manifest.FormatVersion, segment.manifest.FormatVersion), segment.manifest.IsOnline
 	j.manifest.Segments = append(j.manifest.Segments, &zephyrv1.BackupSegment{StartBound: segment.bounds.Start, EndBound: segment.bounds.End, File: file})
 	return j.SetClusterID(segment.manifest.ClusterId)
 }

@@ -32,6 +32,7 @@ var backupMutants = []mutant{
 	{"prune-ignores-oldest-backup", backupPackage, replace("backup", "{oldest, newest}", "{newest}")},
 	{"patch-since-later-position", exporterPackage, replace("store/exporter", "m.position <= part.Position && ", "")},
 	{"patch-across-recovery", exporterPackage, replace("backup", "routing.CountRecoveries(previous.Generation) == ", "routing.CountRecoveries(previous.Generation) <= ")},
-	{"prune-trusts-newer-files", exporterPackage, replace("backup", "policy.trustedNumber = policy.numbers[0]", "policy.trustedNumber = j.previousNumber")},
+	{"patch-on-damaged-file", exporterPackage, replace("backup", " != nil && e.isPreviousIntact()", " != nil")},
+	{"patch-on-salvaged-part", exporterPackage, replace("backup", "j.isOnline && j.mayBeSalvaged(request.Previous)", "false")},
 	{"patch-ignores-base-merges", "internal/storage/lsm", replace("storage/lsm", "step.runs.oldest == baseID && sequence > 0", "false")},
 }

@@ -43,7 +43,6 @@ func (b *backupClient) startBackup() {
 		b.cluster.Failf("start a backup: %w", err)
 		return
 	}
-	b.job.LimitVerification(0)
 	var boundaries [][]byte
 	for _, route := range b.cluster.ListRoutes() {
 		if !routing.IsSystem(route.Range) && isChosen(b.cluster.Rand(), 70) {

@@ -40,10 +40,8 @@ type ExportPartRequest struct {
 	MayRetainView bool `protobuf:"varint,8,opt,name=may_retain_view,json=mayRetainView,proto3" json:"may_retain_view,omitempty"`
 	// The range ID and position of the preceding part. A store without a view of that state uses a new one.
 	RetainedView *RangePosition `protobuf:"bytes,9,opt,name=retained_view,json=retainedView,proto3" json:"retained_view,omitempty"`
-	// The part may have patch files. This field and the next need cluster version 5.
+	// The part may have patch files. This field needs cluster version 5.
 	AcceptsPatches bool `protobuf:"varint,10,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
-	// With accepts_patches, files of previous that backups up to this one have written are reused without being read.
-	TrustedBackupNumber uint32 `protobuf:"varint,11,opt,name=trusted_backup_number,json=trustedBackupNumber,proto3" json:"trusted_backup_number,omitempty"`
 	// The highest cluster version that the caller's release supports. 0 means 4. A cluster of a later version refuses
 	// the request, because the caller would label the part with a format whose readers skip some of its records.
 	ReleaseVersion uint32 `protobuf:"varint,12,opt,name=release_version,json=releaseVersion,proto3" json:"release_version,omitempty"`
@@ -149,13 +147,6 @@ func (x *ExportPartRequest) GetAcceptsPatches() bool {
 		return x.AcceptsPatches
 	}
 	return false
-}
-
-func (x *ExportPartRequest) GetTrustedBackupNumber() uint32 {
-	if x != nil {
-		return x.TrustedBackupNumber
-	}
-	return 0
 }
 
 func (x *ExportPartRequest) GetReleaseVersion() uint32 {
@@ -324,7 +315,10 @@ type BackupManifest struct {
 	// The backup may lack writes that were acknowledged before started_at.
 	IsPartial bool `protobuf:"varint,6,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// In place of parts, and only in format version 4. They are in key order, and cover every user key exactly once.
-	Segments      []*BackupSegment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
+	Segments []*BackupSegment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
+	// With is_partial: the parts with this number are from a running cluster. Any other part of a partial backup may be
+	// from a salvage, and have log entries that were never committed. Earlier releases do not set it.
+	IsOnline      bool `protobuf:"varint,8,opt,name=is_online,json=isOnline,proto3" json:"is_online,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +400,13 @@ func (x *BackupManifest) GetSegments() []*BackupSegment {
 		return x.Segments
 	}
 	return nil
+}
+
+func (x *BackupManifest) GetIsOnline() bool {
+	if x != nil {
+		return x.IsOnline
+	}
+	return false
 }
 
 // BackupSegment names a file with a BackupManifest that has only the parts within the bounds.
@@ -899,7 +900,7 @@ var File_zephyr_v1_backup_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x16zephyr/v1/backup.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x80\x04\n" +
+	"\x16zephyr/v1/backup.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe9\x03\n" +
 	"\x11ExportPartRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.zephyr.v1.BackupLocationR\blocation\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x1d\n" +
@@ -913,9 +914,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x0fmay_retain_view\x18\b \x01(\bR\rmayRetainView\x12=\n" +
 	"\rretained_view\x18\t \x01(\v2\x18.zephyr.v1.RangePositionR\fretainedView\x12'\n" +
 	"\x0faccepts_patches\x18\n" +
-	" \x01(\bR\x0eacceptsPatches\x122\n" +
-	"\x15trusted_backup_number\x18\v \x01(\rR\x13trustedBackupNumber\x12'\n" +
-	"\x0frelease_version\x18\f \x01(\rR\x0ereleaseVersion\"\x88\x01\n" +
+	" \x01(\bR\x0eacceptsPatches\x12'\n" +
+	"\x0frelease_version\x18\f \x01(\rR\x0ereleaseVersionJ\x04\b\v\x10\fR\x15trusted_backup_number\"\x88\x01\n" +
 	"\x12ExportPartResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12)\n" +
@@ -927,7 +927,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\"\n" +
 	"\raccess_key_id\x18\x04 \x01(\tR\vaccessKeyId\x12/\n" +
 	"\x11secret_access_key\x18\x05 \x01(\tB\x03\x80\x01\x01R\x0fsecretAccessKey\x12(\n" +
-	"\rsession_token\x18\x06 \x01(\tB\x03\x80\x01\x01R\fsessionToken\"\xab\x02\n" +
+	"\rsession_token\x18\x06 \x01(\tB\x03\x80\x01\x01R\fsessionToken\"\xc8\x02\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1d\n" +
@@ -938,7 +938,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x06 \x01(\bR\tisPartial\x124\n" +
-	"\bsegments\x18\a \x03(\v2\x18.zephyr.v1.BackupSegmentR\bsegments\"x\n" +
+	"\bsegments\x18\a \x03(\v2\x18.zephyr.v1.BackupSegmentR\bsegments\x12\x1b\n" +
+	"\tis_online\x18\b \x01(\bR\bisOnline\"x\n" +
 	"\rBackupSegment\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
 	"startBound\x12\x1b\n" +

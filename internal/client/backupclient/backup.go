@@ -82,7 +82,6 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 	if previous := job.ListPreviousSegments(); !isCluster && previous != nil {
 		spans = previous
 	}
-	job.LimitVerification(options.KeepCount)
 	// Adjacent segments are often in the same cell.
 	rand.Shuffle(len(spans), func(a, b int) { spans[a], spans[b] = spans[b], spans[a] })
 	err = bulkjob.ReportProgress(options.Progress, r.formatProgress, func() error {

@@ -117,12 +117,11 @@ func (e *Exporter) takeBuffer() (buffer []byte) {
 func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source, s *slot, done func(reply *wire.Message)) {
 	e.workers.Run(func() error {
 		rangeID := source.State.Range.RangeId
-		if s.snapshot == nil && export.VerifyPrevious(ctx) {
+		if export.Prepare(ctx); s.snapshot == nil && export.CanPatch() {
 			if isRead, err := e.readPatch(export, rangeID, s); err != nil || isRead && export.MergePatches(ctx) {
 				return err
 			}
 		}
-		export.Prepare(ctx)
 		return e.readReplica(export, rangeID, s)
 	}, func(err error) {
 		if source.IsStopped() {

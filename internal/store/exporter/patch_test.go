@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -143,29 +142,35 @@ func (f *replicaFixture) commitTo(r replica, writes storage.Batch) {
 }
 
 // runJob exports up to maxPartCount parts from the replica with leaderIndex, and saves its progress. It resets the counters of f.files.
-func (f *replicaFixture) runJob(mode backup.Mode, leaderIndex, keepCount, maxPartCount int, boundaries ...[]byte) *backup.Job {
+func (f *replicaFixture) runJob(mode backup.Mode, leaderIndex, maxPartCount int, boundaries ...[]byte) *backup.Job {
 	f.files.readBytes, f.files.writtenBytes, f.now = 0, 0, f.now.Add(time.Nanosecond)
 	job, err := backup.NewJob(f.t.Context(), &f.files, nil, mode, f.now)
 	require.NoError(f.t, err)
 	require.NoError(f.t, job.Resume(f.t.Context(), false))
-	job.LimitVerification(keepCount)
-	for _, request := range job.PlanOnline(boundaries) {
+	f.exportParts(job, job.PlanOnline(boundaries), leaderIndex, maxPartCount)
+	return job
+}
+
+func (f *replicaFixture) exportParts(job *backup.Job, requests []*zephyrv1.ExportPartRequest, leaderIndex, maxPartCount int) {
+	for _, request := range requests {
 		for leader := f.replicas[leaderIndex]; request != nil && maxPartCount > 0; maxPartCount-- {
 			conn, source := &replyConn{}, Source{ClusterID: f.clusterID, State: f.state, IsStopped: func() bool { return false }}
 			leader.Export(rpc.IncomingCall{Conn: conn, ID: 1, Deadline: leader.loop.Now() + time.Minute}, request, source)
 			f.world.RunFor(time.Second)
 			require.Nil(f.t, conn.reply.GetError())
+			var err error
 			request, err = job.AddPart(request, conn.reply.GetExportPartResponse())
 			require.NoError(f.t, err)
-			_, err := backup.WriteProgress(f.t.Context(), &f.files, job.TakeProgress())
-			require.NoError(f.t, err)
+			if progress := job.TakeProgress(); progress != nil {
+				_, err = backup.WriteProgress(f.t.Context(), &f.files, progress)
+				require.NoError(f.t, err)
+			}
 		}
 	}
-	return job
 }
 
 func (f *replicaFixture) backUp(leaderIndex, keepCount int, boundaries ...[]byte) *zephyrv1.BackupManifest {
-	return f.commitJob(f.runJob(backup.Incremental, leaderIndex, keepCount, math.MaxInt, boundaries...), keepCount)
+	return f.commitJob(f.runJob(backup.Incremental, leaderIndex, math.MaxInt, boundaries...), keepCount)
 }
 
 func (f *replicaFixture) commitJob(job *backup.Job, keepCount int) *zephyrv1.BackupManifest {
@@ -223,7 +228,7 @@ func TestRandomIncrementsEqualTheModel(t *testing.T) {
 					require.NoError(t, f.replicas[index].engine.Flush(storage.Urgent))
 				}
 				if f.random.IntN(3) == 0 {
-					f.runJob(backup.Mode(f.random.IntN(5)/4), f.random.IntN(2), keepCount, f.random.IntN(4), boundaries...) // an interrupted backup
+					f.runJob(backup.Mode(f.random.IntN(5)/4), f.random.IntN(2), f.random.IntN(4), boundaries...) // an interrupted backup
 					continue
 				}
 				manifest := f.backUp(f.random.IntN(2), keepCount, boundaries...)
@@ -241,12 +246,13 @@ func TestRandomIncrementsEqualTheModel(t *testing.T) {
 	}
 }
 
-func TestIncrementReadsNoBaseFileAfterAFailover(t *testing.T) {
+func TestIncrementScansNothingAfterAFailover(t *testing.T) {
 	f := newReplicaFixture(t, 1, 5000, clusterversion.V5)
 	f.backUp(0, 1)
+	fullBytes := f.files.writtenBytes
 	f.writeKeys(1, 20, 250, 50)
 	manifest := f.backUp(1, 1)
-	require.Zero(t, f.files.readBytes)
+	require.Equal(t, fullBytes, f.files.readBytes, "it verifies each reused file once")
 	require.EqualValues(t, 25, countPatchRecords(manifest), "20 objects and 5 garbage records")
 	require.EqualValues(t, 4, manifest.FormatVersion)
 	f.requireBackup(0, f.records)
@@ -291,19 +297,6 @@ func TestDamagedPatchFileIsNotMerged(t *testing.T) {
 	f.requireBackup(f.backUp(0, 0).Number, f.records)
 }
 
-func TestDailyBackupsRepairEveryFileWithinAWeek(t *testing.T) {
-	f := newReplicaFixture(t, 1, 30000, clusterversion.V5)
-	f.damageFiles(f.backUp(0, 1).Number)
-	var dailyBytes []int
-	for range 7 {
-		f.now = f.now.Add(24 * time.Hour)
-		f.backUp(0, 1)
-		dailyBytes = append(dailyBytes, f.files.readBytes)
-	}
-	require.Greater(t, len(slices.DeleteFunc(dailyBytes, func(byteCount int) bool { return byteCount == 0 })), 2, "the reads are spread over the week")
-	f.requireBackup(0, f.records)
-}
-
 // The second replica misses a write that the backup has, and is then recovered.
 func TestIncrementDropsTheWritesThatARecoveryHasLost(t *testing.T) {
 	f := newReplicaFixture(t, 1, 1000, clusterversion.V5)
@@ -344,10 +337,11 @@ func TestMarkCountsOnlyForTheSpanThatItsRangeHad(t *testing.T) {
 
 func TestResumedBackupWritesNoFinishedPartAgainAndHasLaterWrites(t *testing.T) {
 	f := newReplicaFixture(t, 1, 10000, clusterversion.V5)
-	f.runJob(backup.Incremental, 0, 1, 3)
+	f.runJob(backup.Incremental, 0, 3)
+	finishedBytes := f.files.writtenBytes
 	f.writeKeys(0, 10, 10, 50)
 	manifest := f.backUp(1, 1)
-	require.Zero(t, f.files.readBytes)
+	require.Equal(t, finishedBytes, f.files.readBytes)
 	var remainingBytes uint64
 	for _, part := range manifest.Parts[3:] {
 		remainingBytes += part.Base.Size
@@ -362,13 +356,13 @@ func TestResumedBackupWritesNoFinishedPartAgainAndHasLaterWrites(t *testing.T) {
 func TestFullBackupResumesNoPartWithAnOlderFile(t *testing.T) {
 	f := newReplicaFixture(t, 1, 5000, clusterversion.V5)
 	f.damageFiles(f.backUp(0, 0).Number)
-	f.runJob(backup.Incremental, 0, 0, 2)
-	f.requireBackup(f.commitJob(f.runJob(backup.Full, 0, 0, math.MaxInt), 0).Number, f.records)
+	f.runJob(backup.Incremental, 0, 2)
+	f.requireBackup(f.commitJob(f.runJob(backup.Full, 0, math.MaxInt), 0).Number, f.records)
 }
 
 func TestResumedBackupRefusesAnotherCluster(t *testing.T) {
 	f := newReplicaFixture(t, 1, 100, clusterversion.V5)
-	f.runJob(backup.Incremental, 0, 0, 1)
+	f.runJob(backup.Incremental, 0, 1)
 	job, err := backup.NewJob(t.Context(), &f.files, nil, backup.Incremental, f.now)
 	require.NoError(t, err)
 	require.NoError(t, job.Resume(t.Context(), false))

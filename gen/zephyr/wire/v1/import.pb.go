@@ -904,9 +904,13 @@ type LoadParts struct {
 	// If it is absent, the store only verifies the files.
 	Run *ImportRun `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	// The stored key from which to continue.
-	ResumeKey     []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResumeKey []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// The user key from which earlier requests of run have loaded all parts before these. With the next field, it needs cluster version 6.
+	StreamStartKey []byte `protobuf:"bytes,5,opt,name=stream_start_key,json=streamStartKey,proto3" json:"stream_start_key,omitempty"`
+	// The request changes no range whose generation counts more recoveries.
+	MaxRecoveryCount *uint64 `protobuf:"varint,6,opt,name=max_recovery_count,json=maxRecoveryCount,proto3,oneof" json:"max_recovery_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LoadParts) Reset() {
@@ -965,6 +969,20 @@ func (x *LoadParts) GetResumeKey() []byte {
 		return x.ResumeKey
 	}
 	return nil
+}
+
+func (x *LoadParts) GetStreamStartKey() []byte {
+	if x != nil {
+		return x.StreamStartKey
+	}
+	return nil
+}
+
+func (x *LoadParts) GetMaxRecoveryCount() uint64 {
+	if x != nil && x.MaxRecoveryCount != nil {
+		return *x.MaxRecoveryCount
+	}
+	return 0
 }
 
 type LoadPartsResponse struct {
@@ -1108,13 +1126,16 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\vmin_version\x18\x03 \x01(\x04R\n" +
 	"minVersion\x12\x1b\n" +
 	"\tfirst_key\x18\x04 \x01(\fR\bfirstKey\x12)\n" +
-	"\x10versioned_bounds\x18\x14 \x03(\fR\x0fversionedBounds\"\xbb\x01\n" +
+	"\x10versioned_bounds\x18\x14 \x03(\fR\x0fversionedBounds\"\xaf\x02\n" +
 	"\tLoadParts\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.zephyr.v1.BackupLocationR\blocation\x12+\n" +
 	"\x05parts\x18\x02 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12+\n" +
 	"\x03run\x18\x03 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x04 \x01(\fR\tresumeKey\"p\n" +
+	"resume_key\x18\x04 \x01(\fR\tresumeKey\x12(\n" +
+	"\x10stream_start_key\x18\x05 \x01(\fR\x0estreamStartKey\x121\n" +
+	"\x12max_recovery_count\x18\x06 \x01(\x04H\x00R\x10maxRecoveryCount\x88\x01\x01B\x15\n" +
+	"\x13_max_recovery_count\"p\n" +
 	"\x11LoadPartsResponse\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
@@ -1186,6 +1207,7 @@ func file_zephyr_wire_v1_import_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_descriptor_proto_init()
+	file_zephyr_wire_v1_import_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

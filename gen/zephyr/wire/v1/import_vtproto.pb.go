@@ -341,6 +341,15 @@ func (m *LoadParts) CloneVT() *LoadParts {
 		copy(tmpBytes, rhs)
 		r.ResumeKey = tmpBytes
 	}
+	if rhs := m.StreamStartKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.StreamStartKey = tmpBytes
+	}
+	if rhs := m.MaxRecoveryCount; rhs != nil {
+		tmpVal := *rhs
+		r.MaxRecoveryCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -772,6 +781,12 @@ func (this *LoadParts) EqualVT(that *LoadParts) bool {
 		return false
 	}
 	if string(this.ResumeKey) != string(that.ResumeKey) {
+		return false
+	}
+	if string(this.StreamStartKey) != string(that.StreamStartKey) {
+		return false
+	}
+	if p, q := this.MaxRecoveryCount, that.MaxRecoveryCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1577,6 +1592,18 @@ func (m *LoadParts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRecoveryCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxRecoveryCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.StreamStartKey) > 0 {
+		i -= len(m.StreamStartKey)
+		copy(dAtA[i:], m.StreamStartKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StreamStartKey)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.ResumeKey) > 0 {
 		i -= len(m.ResumeKey)
 		copy(dAtA[i:], m.ResumeKey)
@@ -2024,6 +2051,13 @@ func (m *LoadParts) SizeVT() (n int) {
 	l = len(m.ResumeKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.StreamStartKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxRecoveryCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxRecoveryCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4206,6 +4240,60 @@ func (m *LoadParts) UnmarshalVT(dAtA []byte) error {
 				m.ResumeKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamStartKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StreamStartKey = append(m.StreamStartKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.StreamStartKey == nil {
+				m.StreamStartKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRecoveryCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxRecoveryCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6472,6 +6560,57 @@ func (m *LoadParts) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ResumeKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamStartKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StreamStartKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRecoveryCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxRecoveryCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
