@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/internal/server/httpapi"
 )
 
 func newAttachmentsCommand() *cobra.Command {
@@ -28,7 +28,7 @@ func addAttachmentFlag(command *cobra.Command, attachments *[]*zephyrv1.Attachme
 	command.Flags().Func("attachment", help, func(text string) error {
 		attachment := &zephyrv1.AttachmentWrite{}
 		*attachments = append(*attachments, attachment)
-		return protojson.Unmarshal([]byte(text), attachment)
+		return httpapi.DecodeJSON([]byte(text), attachment)
 	})
 }
 
@@ -111,11 +111,14 @@ prints one object for all pages, which also has the values and locations.`,
 	addAdmissionFlags(command, &request.Account, &request.IsBackground)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if len(arguments) > 0 {
-			request.Bucket, request.Prefix, _ = strings.Cut(arguments[0], "/")
+		if request.Bucket, request.Prefix, err = parseOptionalPrefix(arguments); err != nil {
+			return err
 		}
 		if request.Span, err = parseSpan(command, *span); err != nil {
 			return err
+		}
+		if flags.Changed("key") && request.Key == "" {
+			return newUsageError("--key is empty; name a key, or omit the flag")
 		}
 		request.ModifiedBefore = getModifiedBefore()
 		if err := keys.ValidateListAttachments(request); err != nil {

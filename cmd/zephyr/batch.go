@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/textinput"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/server/httpapi"
 )
@@ -64,6 +65,10 @@ func readBatchRequest(path string, input io.Reader) (*zephyrv1.BatchRequest, err
 		}
 		defer file.Close()
 		input = file
+	}
+	input, err := textinput.Decode(input)
+	if err != nil {
+		return nil, err
 	}
 	text, err := io.ReadAll(io.LimitReader(input, httpapi.MaxBatchBytes+1))
 	if err != nil {

@@ -39,16 +39,19 @@ prints one object for all pages, which also has the objects.`,
 	endpoint, pages := addEndpointFlags(command, requestTimeout, certs.RoleClient), addPageFlags(command)
 	request := &zephyrv1.ListChangesRequest{}
 	span := command.Flags().String("span", "", spanHelp)
-	isAcknowledging := command.Flags().Bool("ack", false, "acknowledge each page after it is printed, which removes its changes for good")
+	isAcknowledging := command.Flags().Bool("ack", false, "acknowledge each page after it is printed, which removes its changes for good; needs BUCKET or --span")
 	addAccountFlag(command, &request.Account)
 	command.MarkFlagsMutuallyExclusive("ack", "json")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if len(arguments) > 0 {
-			request.Bucket = arguments[0]
+		if request.Bucket, err = parseOptionalBucket(arguments); err != nil {
+			return err
 		}
 		if request.Span, err = parseSpan(command, *span); err != nil {
 			return err
+		}
+		if *isAcknowledging && request.Bucket == "" && request.Span == nil { // An unset shell variable without quotes is no argument.
+			return newUsageError(`--ack needs BUCKET or --span; "zephyr spans" prints the spans of all buckets`)
 		}
 		if err := keys.ValidateListChanges(request); err != nil {
 			return usageError{err}
@@ -129,8 +132,8 @@ stays valid when ranges split, merge or move.`,
 	addAccountFlag(command, &request.Account)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if len(arguments) > 0 {
-			request.Bucket, request.Prefix, _ = strings.Cut(arguments[0], "/")
+		if request.Bucket, request.Prefix, err = parseOptionalPrefix(arguments); err != nil {
+			return err
 		}
 		if request.Span, err = parseSpan(command, *span); err != nil {
 			return err

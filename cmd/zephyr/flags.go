@@ -163,6 +163,26 @@ func parseObjectName(name string) (bucket, key string, err error) {
 	return bucket, key, nil
 }
 
+// parseOptionalBucket parses the arguments [BUCKET]. It refuses an empty name, which in a request selects all buckets.
+func parseOptionalBucket(arguments []string) (bucket string, _ error) {
+	if len(arguments) == 0 {
+		return "", nil
+	}
+	if err := keys.ValidateBucket(arguments[0]); err != nil {
+		return "", usageError{err}
+	}
+	return arguments[0], nil
+}
+
+// parseOptionalPrefix is parseOptionalBucket for the arguments [BUCKET[/PREFIX]].
+func parseOptionalPrefix(arguments []string) (bucket, prefix string, err error) {
+	if len(arguments) > 0 {
+		bucket, prefix, _ = strings.Cut(arguments[0], "/")
+		bucket, err = parseOptionalBucket([]string{bucket})
+	}
+	return bucket, prefix, err
+}
+
 // newCommandGroup returns a command that only has subcommands.
 func newCommandGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}

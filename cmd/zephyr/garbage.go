@@ -40,10 +40,11 @@ prints one object for all pages.`,
 	pages := addPageFlags(command)
 	addAccountFlag(command, &request.Account)
 
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if request.MinAge = durationpb.New(*minAge); len(arguments) > 0 {
-			request.Bucket = arguments[0]
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if request.Bucket, err = parseOptionalBucket(arguments); err != nil {
+			return err
 		}
+		request.MinAge = durationpb.New(*minAge)
 		if err := keys.ValidateListGarbage(request); err != nil {
 			return usageError{err}
 		}

@@ -108,6 +108,7 @@ exits with 1.`,
 	endpoint := addEndpointFlags(command, 25*time.Second, certs.RoleClient)
 	command.Flags().Lookup("timeout").Usage = "time limit of each request, retries included"
 	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the checked input, which needs about its size")
+	allowsUnorderedTimes := command.Flags().Bool("allow-unordered-times", false, "trust the order of a key's lines even where their modified_at rises")
 
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		inputs, closeInputs, err := openInputs(command, paths)
@@ -117,6 +118,7 @@ exits with 1.`,
 		defer closeInputs()
 		result, err := importer.RunVersions(command.Context(), importer.VersionsConfig{
 			Metadata: endpoint.metadata, Timeout: endpoint.timeout, TemporaryDirectory: *directory, Progress: command.ErrOrStderr(),
+			AllowsUnorderedTimes: *allowsUnorderedTimes,
 		}, inputs)
 		if err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -45,8 +44,8 @@ to the end, or to --max-entries. With --json it prints one object for all pages.
 	command.MarkFlagsMutuallyExclusive("aggregate", "max-entries")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if len(arguments) > 0 {
-			request.Bucket, request.Prefix, _ = strings.Cut(arguments[0], "/")
+		if request.Bucket, request.Prefix, err = parseOptionalPrefix(arguments); err != nil {
+			return err
 		}
 		if request.Span, err = parseSpan(command, *span); err != nil {
 			return err

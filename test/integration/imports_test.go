@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"internal/store/writeop"},
 	{"internal/net/method"},
 	{"internal/base/admission"},
-	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/strictbase64", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/storage/diskerror", "internal/storage"},
+	{"internal/net/unary", "internal/base/keys", "internal/base/event", "internal/base/fields", "internal/base/strictbase64", "internal/base/textinput", "internal/base/batching", "internal/base/intmap", "internal/base/queue", "internal/storage/diskerror", "internal/storage"},
 	{"internal/base/clusterversion", "internal/base/bytesize", "internal/base/prefetch", "internal/base/scratch"},
 	{"gen"},
 	{"internal/base/knownfields"},

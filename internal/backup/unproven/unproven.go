@@ -5,6 +5,7 @@ package unproven
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,11 +13,13 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/strictbase64"
+	"github.com/zephyrline/zephyr/internal/base/textinput"
 )
 
 // Line is the unproven writes of one key.
@@ -220,6 +223,18 @@ func (l *Line) validate() error {
 	return err
 }
 
+// checkNoNull returns an error if the valid JSON text has a null, which would drop a condition or become an empty value.
+func checkNoNull(text []byte) error {
+	for decoder := jsontext.NewDecoder(bytes.NewBuffer(text)); decoder.InputOffset() < int64(len(text)); {
+		if token, err := decoder.ReadToken(); err != nil {
+			return err
+		} else if token.Kind() == 'n' {
+			return fmt.Errorf("%q is null; give it a value, or omit the field", decoder.StackPointer())
+		}
+	}
+	return nil
+}
+
 // WriteLine encodes line to output.
 func WriteLine(output io.Writer, line *Line) error {
 	encoded, err := json.Marshal(line, json.Deterministic(true))
@@ -231,6 +246,10 @@ func WriteLine(output io.Writer, line *Line) error {
 
 // VisitLines calls visit for each line of input, until one is invalid.
 func VisitLines(input io.Reader, visit func(line *Line) error) error {
+	input, err := textinput.Decode(input)
+	if err != nil {
+		return err
+	}
 	reader := bufio.NewReader(input)
 	for number := 1; ; number++ {
 		text, readErr := reader.ReadBytes('\n')
@@ -241,7 +260,7 @@ func VisitLines(input io.Reader, visit func(line *Line) error) error {
 			line := &Line{}
 			err := json.Unmarshal(text, line, json.RejectUnknownMembers(true))
 			if err == nil {
-				err = line.validate()
+				err = cmp.Or(checkNoNull(text), line.validate())
 			}
 			if err != nil {
 				return fmt.Errorf("line %d: %w", number, err)

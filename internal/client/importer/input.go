@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/zephyrline/zephyr/internal/base/textinput"
 )
 
 const (
@@ -65,7 +67,7 @@ func parseInputs(ctx context.Context, inputs []Input, sorted *sortedRuns, count 
 }
 
 func (p *inputParser) readBlocks(ctx context.Context, inputIndex int) error {
-	input, err := decodeInput(p.inputs[inputIndex].Reader)
+	input, err := textinput.Decode(p.inputs[inputIndex].Reader)
 	if err != nil {
 		return fmt.Errorf("%s: %w", p.inputs[inputIndex].Name, err)
 	}

@@ -15,27 +15,30 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/textinput"
 )
 
 // versionParser checks the lines of [RunVersions], and turns each into a zephyr.v1.PutRequest or DeleteRequest.
 type versionParser struct {
 	*lineParser
+	allowsUnorderedTimes bool
 	// sourceVersion and isMarker belong to the current line.
 	sourceVersion *string
 	isMarker      bool
 
 	// These describe the lines so far. sourceVersions has those of key, with "" for its null version.
 	bucket, key    string
+	modifiedAt     time.Time
 	seenBuckets    map[string]bool
 	sourceVersions map[string]bool
 }
 
 // spoolVersions writes each line of inputs to output, as a zephyr.v1.BatchOperation with its length. It fails with the first bad line.
-func spoolVersions(ctx context.Context, inputs []Input, output io.Writer) (versionCount int64, _ error) {
-	p := &versionParser{lineParser: newLineParser(), seenBuckets: map[string]bool{}}
+func spoolVersions(ctx context.Context, inputs []Input, allowsUnorderedTimes bool, output io.Writer) (versionCount int64, _ error) {
+	p := &versionParser{lineParser: newLineParser(), allowsUnorderedTimes: allowsUnorderedTimes, seenBuckets: map[string]bool{}}
 	p.readOtherField = p.readVersionField
 	for index, input := range inputs {
-		decoded, err := decodeInput(input.Reader)
+		decoded, err := textinput.Decode(input.Reader)
 		if err != nil {
 			return 0, fmt.Errorf("%s: %w", input.Name, err)
 		}
@@ -124,7 +127,10 @@ func (p *versionParser) checkOrder(put *zephyrv1.PutRequest) error {
 		return fmt.Errorf("key %.80q has the version %q twice", put.Key, cmp.Or(put.SourceVersion, "null"))
 	case len(p.sourceVersions) == keys.MaxHistoryLength:
 		return fmt.Errorf("key %.80q has more than %d versions", put.Key, keys.MaxHistoryLength)
+	case put.ModifiedAt.AsTime().After(p.modifiedAt) && !p.allowsUnorderedTimes:
+		return fmt.Errorf("key %.80q has a version of %s after one of %s; sort the lines of each key newest first, with its delete markers "+
+			"among them, or pass --allow-unordered-times if the order is right", put.Key, put.ModifiedAt.AsTime().Format(time.RFC3339Nano), p.modifiedAt.Format(time.RFC3339Nano))
 	}
-	p.sourceVersions[put.SourceVersion] = true
+	p.sourceVersions[put.SourceVersion], p.modifiedAt = true, put.ModifiedAt.AsTime()
 	return nil
 }

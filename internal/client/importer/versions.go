@@ -36,6 +36,8 @@ type VersionsConfig struct {
 	TemporaryDirectory string
 	// MaxRate, unless it is 0, is the most versions that are written per second.
 	MaxRate int
+	// AllowsUnorderedTimes accepts a line whose modified_at is later than that of the previous line of its key.
+	AllowsUnorderedTimes bool
 	// Progress also gets the name of each skipped key. It must be safe for concurrent use.
 	Progress io.Writer
 }
@@ -61,7 +63,7 @@ func RunVersions(ctx context.Context, config VersionsConfig, inputs []Input) (re
 		return result, err
 	}
 	writer := bufio.NewWriter(spool)
-	result.VersionCount, err = spoolVersions(ctx, inputs, writer)
+	result.VersionCount, err = spoolVersions(ctx, inputs, config.AllowsUnorderedTimes, writer)
 	if err := cmp.Or(err, writer.Flush()); err != nil {
 		return result, err
 	}

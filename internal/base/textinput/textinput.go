@@ -1,4 +1,5 @@
-package importer
+// Package textinput decodes the text files that commands read.
+package textinput
 
 import (
 	"bufio"
@@ -14,8 +15,8 @@ import (
 // invalidUTF8Byte stands for a code unit that is no character.
 const invalidUTF8Byte = 0xff
 
-// decodeInput returns input as UTF-8. It is UTF-16 if it starts with such a byte order mark.
-func decodeInput(input io.Reader) (io.Reader, error) {
+// Decode returns input as UTF-8. It is UTF-16 if it starts with such a byte order mark.
+func Decode(input io.Reader) (io.Reader, error) {
 	buffered := bufio.NewReader(input)
 	switch mark, err := buffered.Peek(2); {
 	case err != nil && !errors.Is(err, io.EOF):

@@ -1,0 +1,28 @@
+package importer
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVersionsOfAKeyMustBeNewestFirst(t *testing.T) {
+	spoolYears := func(allowsUnorderedTimes bool, yearsOfKeys ...[]int) error {
+		var text strings.Builder
+		for keyIndex, years := range yearsOfKeys {
+			for index, year := range years {
+				fmt.Fprintf(&text, `{"bucket":"b","key":"k%d","source_version":"v%d","is_delete_marker":%t,"modified_at":"%d-01-01T00:00:00Z"}`+"\n",
+					keyIndex, index, index == 2, year)
+			}
+		}
+		_, err := spoolVersions(t.Context(), []Input{{Name: "input", Reader: strings.NewReader(text.String())}}, allowsUnorderedTimes, io.Discard)
+		return err
+	}
+	require.NoError(t, spoolYears(false, []int{2022, 2021, 2021}, []int{2025, 2020}))
+	require.ErrorContains(t, spoolYears(false, []int{2020, 2025}), `input, line 2: key "k0" has a version of 2025-01-01T00:00:00Z after one of 2020-01-01T00:00:00Z`)
+	require.ErrorContains(t, spoolYears(false, []int{2025, 2020, 2022}), "line 3")
+	require.NoError(t, spoolYears(true, []int{2025, 2020, 2022}))
+}
