@@ -90,6 +90,7 @@ The command first asks you to confirm that all machines of that cell are off.` +
 	flags.Uint32Var(&options.Number, "number", 0, "restore this backup instead of the newest")
 	flags.BoolVar(&options.AllowsGaps, "allow-partial", false, "accept a backup that lacks some spans of keys, or has them only from an earlier backup")
 	flags.BoolVar(&options.IsVerificationOnly, "verify-only", false, "check all files of the backup, without a cluster")
+	flags.BoolVar(&options.AreBytesKept, "confirm-bytes-kept", false, "confirm that no garbage collector has freed or will free bytes that the backup refers to")
 	bucketOptions, mode := addBucketFlags(command), addRestoreModeFlags(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {

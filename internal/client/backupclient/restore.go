@@ -33,6 +33,8 @@ type RestoreOptions struct {
 	// Number selects a backup. 0 is that of an interrupted restore, or else the newest.
 	Number     uint32
 	AllowsGaps bool
+	// AreBytesKept is the operator's statement that no garbage collector has freed or will free bytes that the backup refers to.
+	AreBytesKept bool
 	// IsVerificationOnly reads all files, and does not contact the cluster.
 	IsVerificationOnly bool
 	// Location is where the stores find the files. If it is nil, or they do not, the command reads the files.
