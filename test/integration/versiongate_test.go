@@ -95,7 +95,7 @@ func TestNewCallsAndFieldsNeedFinalizationOnEveryInterface(t *testing.T) {
 	requirePreviousFailure("the format version is 4", "restore", "--from", url, "--verify-only")
 	requirePreviousFailure("the format version is 4", "backup", "--to", url, "--full", "--keep", "1")
 	require.NoError(t, c.Kill("store-1"))
-	requirePreviousFailure("format version 6", "salvage", c.getNode("store-1").DataDirectory, "--to", "file://"+t.TempDir())
+	requirePreviousFailure("format version 5", "salvage", c.getNode("store-1").DataDirectory, "--to", "file://"+t.TempDir())
 }
 
 func (c *testCluster) writeBackup(directory string) *zephyrv1.BackupManifest {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/zephyrline/zephyr/internal/store/recovery"
@@ -40,17 +41,19 @@ type holderState struct {
 	replicatedFrame uint8
 	isRetired       bool
 
-	heldFrames  [maxHolderCount]uint8
-	lostHolders bitSet
+	heldFrames [maxHolderCount]uint8
+	// The store counts lostHolders as lost for good. returnedHolders are those of them that run again with their disks.
+	lostHolders, returnedHolders bitSet
 }
 
 type holderModel struct {
 	// sets are the successive sets of holders. The first is on the initial disk.
-	sets                     []bitSet
-	frameCount, maxLostCount uint8
+	sets                                       []bitSet
+	frameCount, maxLostCount, maxReturnedCount uint8
 
 	// Each of these removes a rule.
-	sendsBeforeCheck, skipsPreviousHolders, countsLostHoldersAtBoot, acknowledgesBeforeSync, writesToMinority bool
+	sendsBeforeCheck, skipsPreviousHolders, countsLostHoldersAtBoot, countsLostHoldersInWrites bool
+	keepsHoldersWithoutProof, acknowledgesBeforeSync, writesToMinority                         bool
 	// colocatedHolders are rolled back together with the store.
 	colocatedHolders bitSet
 }
@@ -68,9 +71,22 @@ func (s *holderState) countResponses(set, responders bitSet) recovery.HolderTall
 }
 
 func (m holderModel) isChecked(s *holderState) bool {
+	return m.hasQuorums(s) && (m.keepsHoldersWithoutProof || m.countsLostHoldersAtBoot || !m.mustGiveUpHolders(s))
+}
+
+func (m holderModel) mustGiveUpHolders(s *holderState) bool {
+	holders := m.getSets(s)[0]
+	return holders != 0 && !s.countResponses(holders, s.responders).HasMajority()
+}
+
+func (m holderModel) hasQuorums(s *holderState) bool {
 	sets := m.getSets(s)
-	return s.countResponses(sets[0], s.responders).HasReadQuorum() && s.countResponses(sets[1], s.responders).HasReadQuorum() ||
-		m.countsLostHoldersAtBoot && s.countResponses(sets[0], s.responders).HasWriteQuorum()
+	return s.countResponses(sets[0], s.responders).HasQuorum() && s.countResponses(sets[1], s.responders).HasQuorum() ||
+		m.countsLostHoldersAtBoot && hasMajorityWithLostHolders(s.countResponses(sets[0], s.responders))
+}
+
+func hasMajorityWithLostHolders(t recovery.HolderTally) bool {
+	return t.Responded > 0 && 2*(t.Responded+t.Lost) > t.Total
 }
 
 func (m holderModel) isAdmitted(s *holderState) bool {
@@ -85,8 +101,13 @@ func (m holderModel) visitSuccessors(s holderState, visit func(step, holderState
 	m.visitFaults(s, visit)
 	sets := m.getSets(&s)
 	for holder := range uint8(maxHolderCount) {
-		if !s.lostHolders.contains(holder) && (sets[0] | sets[1]).contains(holder) {
+		switch next := s; {
+		case !(sets[0] | sets[1]).contains(holder):
+		case !(s.lostHolders &^ s.returnedHolders).contains(holder):
 			m.visitHolderSteps(s, holder, visit)
+		case s.returnedHolders.count() < int(m.maxReturnedCount):
+			next.returnedHolders = s.returnedHolders.add(holder)
+			visit(newStep("holder %d returns with its disk", holder), next)
 		}
 	}
 }
@@ -114,7 +135,10 @@ func (m holderModel) visitStoreSteps(s holderState, visit func(step, holderState
 	next := s
 	next.writeFrame()
 	visit(newStep("the store syncs frame %d", next.frameCount), next)
-	if isChecked && sets[1] == 0 && int(s.changeCount)+1 < len(m.sets) {
+	if !isChecked && m.hasQuorums(&s) {
+		next.disk.holders, next.disk.previousHolders, next.disk.changeFrame = 0, cmp.Or(sets[1], sets[0]), next.frameCount
+		visit(newStep("the store syncs frame %d, which gives up the holders", next.frameCount), next)
+	} else if isChecked && sets[1] == 0 && int(s.changeCount)+1 < len(m.sets) {
 		next.changeCount++
 		next.disk.holders, next.disk.previousHolders, next.disk.changeFrame = m.sets[next.changeCount], sets[0], next.frameCount
 		if m.skipsPreviousHolders {
@@ -139,7 +163,7 @@ func (m holderModel) isReplicated(s *holderState, frame uint8) bool {
 		if m.writesToMinority {
 			tally.Responded++
 		}
-		if !tally.HasWriteQuorum() {
+		if !tally.HasQuorum() && (!m.countsLostHoldersInWrites || !hasMajorityWithLostHolders(tally)) {
 			return false
 		}
 	}
@@ -168,8 +192,11 @@ func (m holderModel) visitHolderSteps(s holderState, holder uint8, visit func(st
 		visit(newStep("holder %d loses power", holder), next)
 	}
 	if next := s; s.lostHolders.count() < int(m.maxLostCount) {
-		next.lostHolders, next.heldFrames[holder] = s.lostHolders.add(holder), 0
-		visit(newStep("holder %d is wiped", holder), next)
+		next.lostHolders = s.lostHolders.add(holder)
+		if m.maxReturnedCount == 0 {
+			next.heldFrames[holder] = 0 // Nothing reads it again, so this only merges states.
+		}
+		visit(newStep("holder %d is lost", holder), next)
 	}
 }
 
@@ -206,15 +233,18 @@ var (
 func TestHoldersExposeEveryOldDisk(t *testing.T) {
 	t.Parallel()
 	models := map[string]holderModel{
-		"a wiped holder": {sets: []bitSet{threeHolders}, frameCount: 3, maxLostCount: 1},
-		"new holders":    {sets: []bitSet{threeHolders, threeOtherHolders}, frameCount: 2},
-		"no holders":     {sets: []bitSet{threeHolders, 0}, frameCount: 3},
+		"a wiped holder":                         {sets: []bitSet{threeHolders}, frameCount: 3, maxLostCount: 1},
+		"two lost holders, of which one returns": {sets: []bitSet{threeHolders}, frameCount: 2, maxLostCount: 2, maxReturnedCount: 1},
+		"new holders":                            {sets: []bitSet{threeHolders, threeOtherHolders}, frameCount: 2},
+		"no holders":                             {sets: []bitSet{threeHolders, 0}, frameCount: 3},
 	}
 	if *isLarge {
 		models = map[string]holderModel{
-			"two of five holders are wiped": {sets: []bitSet{fiveHolders}, frameCount: 2, maxLostCount: 2},
-			"new holders, one wiped":        {sets: []bitSet{threeHolders, threeOtherHolders}, frameCount: 3, maxLostCount: 1},
-			"five new holders":              {sets: []bitSet{fiveHolders, fiveOtherHolders}, frameCount: 2},
+			"two of five holders are wiped":                  {sets: []bitSet{fiveHolders}, frameCount: 2, maxLostCount: 2},
+			"three of five holders are lost, and two return": {sets: []bitSet{fiveHolders}, frameCount: 1, maxLostCount: 3, maxReturnedCount: 2},
+			"new holders, two lost, of which one returns":    {sets: []bitSet{threeHolders, threeOtherHolders}, frameCount: 2, maxLostCount: 2, maxReturnedCount: 1},
+			"new holders, one wiped":                         {sets: []bitSet{threeHolders, threeOtherHolders}, frameCount: 3, maxLostCount: 1},
+			"five new holders":                               {sets: []bitSet{fiveHolders, fiveOtherHolders}, frameCount: 2},
 		}
 	}
 	for name, model := range models {
@@ -229,6 +259,8 @@ func TestHolderMutantsFail(t *testing.T) {
 		"a position is sent before the check":   {sets: fixedSet, frameCount: 2, sendsBeforeCheck: true},
 		"the previous holders are not told":     {sets: []bitSet{threeHolders, threeOtherHolders}, frameCount: 1, skipsPreviousHolders: true},
 		"a lost holder counts at boot":          {sets: fixedSet, frameCount: 1, maxLostCount: 1, countsLostHoldersAtBoot: true},
+		"a lost holder counts in a write":       {sets: fixedSet, frameCount: 1, maxLostCount: 1, maxReturnedCount: 1, countsLostHoldersInWrites: true},
+		"an unproven store keeps its holders":   {sets: fixedSet, frameCount: 2, maxLostCount: 2, maxReturnedCount: 1, keepsHoldersWithoutProof: true},
 		"a holder acknowledges before its sync": {sets: fixedSet, frameCount: 1, acknowledgesBeforeSync: true},
 		"a minority protects a position":        {sets: fixedSet, frameCount: 1, writesToMinority: true},
 		"a holder shares the store's machine":   {sets: fixedSet, frameCount: 1, colocatedHolders: newBitSet(0)},

@@ -130,7 +130,7 @@ func canResume(m raftModel, state raftState, downMachines bitSet) bool {
 	m.minTerm, m.maxCampaignCount = m.termCount, 0
 	for voter := range m.voterCount {
 		tally := recovery.HolderTally{Total: routing.PositionHolderCount, Responded: (allMachines &^ downMachines &^ newBitSet(voter)).count()}
-		if m.usesHolders && (!tally.HasMajority() || !tally.HasWriteQuorum()) {
+		if m.usesHolders && !tally.HasMajority() {
 			m.votersWithoutHolders = m.votersWithoutHolders.add(voter)
 		}
 	}

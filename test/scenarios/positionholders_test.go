@@ -166,9 +166,36 @@ func TestRemovalOfLostHoldersEndsTheWait(t *testing.T) {
 	for _, store := range lost {
 		require.Contains(t, s.getWait(leader, store).GetBlockingReason(), "position holders")
 	}
-	s.DeclareLost(lost[0].GetID())
+	for _, store := range lost {
+		s.DeclareLost(store.GetID())
+	}
 	s.requireWriteWithin(rightKey, maxOverlapOutage)
 	require.Equal(t, latest, s.getValue(leftKey))
+}
+
+// If the holder returned, it could prove an old disk together with the two silent ones, which would lack the write too.
+func TestLostHolderDoesNotCountBesideSilentOnes(t *testing.T) {
+	t.Parallel()
+	for name, loseHolder := range map[string]func(s *scenario, holder *node){
+		"removed": func(s *scenario, holder *node) { s.DeclareLost(holder.GetID()) },
+		"unmounted": func(_ *scenario, holder *node) {
+			holder.Wipe()
+			holder.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{StoreCount: 6})
+			s.putValue(leftKey)
+			_, _, silentVoter := s.getReplicas(leftKey)
+			spare := s.getSpareStores(leftKey)
+			cutPower([]*node{silentVoter, spare[0], spare[1]})
+			s.RunFor(5 * time.Second)
+			loseHolder(s, spare[0])
+			s.requireNoWrite(leftKey, 10*time.Second)
+			spare[1].Start()
+			s.putValue(leftKey)
+		})
+	}
 }
 
 func TestWipedHolderIsReplaced(t *testing.T) {
@@ -214,13 +241,11 @@ func TestStoreReplacesHoldersThatWereRetiredWhileItWasDown(t *testing.T) {
 	stale.Start()
 	s.RunFor(member.DefaultDeadTimeout)
 	s.waitUntil("every store has five holders", s.haveAllStoresHolders)
-	s.RunFor(20 * time.Millisecond) // stale reports its new holders before the previous ones, such as leader, have synced the change.
 	leader.CutPower()
 	s.requireWriteWithin(leftKey, maxOverlapOutage)
 }
 
-// This is the interval that the test above waits out.
-func TestKnownBugRangeWaitsForAPreviousHolderDuringAChangeOfHolders(t *testing.T) {
+func TestKnownBugReturnedStoreWaitsForBothOfItsRemainingHolders(t *testing.T) {
 	s := newScenario(t, simulation.Options{StoreCount: 9})
 	leader, stale, other := s.getReplicas(leftKey)
 	previousHolders, lost := stale.ListPositionHolders(), leader
@@ -229,13 +254,8 @@ func TestKnownBugRangeWaitsForAPreviousHolderDuringAChangeOfHolders(t *testing.T
 	}
 	require.Contains(t, previousHolders, lost)
 	s.retireThreeHolders(stale)
-	stale.Start()
-	s.RunFor(member.DefaultDeadTimeout / 2)
-	s.waitUntil("the store has new holders", func() bool {
-		holders := stale.ListPositionHolders()
-		return len(holders) == routing.PositionHolderCount && !slices.Equal(holders, previousHolders)
-	})
 	lost.CutPower()
+	stale.Start()
 	s.requireNoWrite(leftKey, 20*time.Second)
 	lost.Start()
 	s.putValue(leftKey)

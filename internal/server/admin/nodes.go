@@ -11,6 +11,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -33,23 +34,26 @@ func (s *service) Remove(
 		}
 	}
 	if err == nil {
-		err = s.checkRemovable(ctx, target)
+		err = s.checkRemovable(ctx, statuses, target)
 	}
 	if err != nil {
 		return nil, err
 	}
 	response := &zephyrv1.RemoveResponse{}
 	if target.Role == "store" {
-		response.InformedStores, response.UninformedStores = s.declareLost(ctx, statuses, &wire.DeclareLost{StoreId: target.Id})
+		err = s.declareLost(ctx, statuses, &wire.DeclareLost{StoreId: target.Id}, response)
 	} else if target.isAwaitedWitness() {
-		response.InformedStores, response.UninformedStores = s.declareLost(ctx, statuses, &wire.DeclareLost{WitnessAddress: target.Address})
+		err = s.declareLost(ctx, statuses, &wire.DeclareLost{WitnessAddress: target.Address}, response)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if target.Id == 0 && len(response.InformedStores) > 0 { // A witness without a known ID is revoked for its silence.
 		return connect.NewResponse(response), nil
 	}
 	control := &wire.Control{Cell: target.cell.Cell, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: target.Id}}}
 	if _, err := s.callController(ctx, control, probeTimeout+electionTimeout); err != nil {
-		if len(response.InformedStores) == 0 {
+		if len(response.InformedStores) == 0 || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			return nil, err
 		}
 		response.RetirementError = getMessage(err)
@@ -109,9 +113,9 @@ func findDepartedNode(statuses []*zephyrv1.CellStatus, name string) cellNode {
 	return cellNode{}
 }
 
-func (s *service) checkRemovable(ctx context.Context, target cellNode) error {
+func (s *service) checkRemovable(ctx context.Context, statuses []*zephyrv1.CellStatus, target cellNode) error {
 	switch {
-	case target.IsUp || target.Role == "store" && s.isStoreRunning(ctx, target.NodeStatus):
+	case target.IsUp || target.Role == "store" && s.isStoreRunning(ctx, statuses, target.NodeStatus):
 		return connect.NewError(connect.CodeFailedPrecondition,
 			fmt.Errorf(`%s is alive; use "zephyr drain" to take it out of service`, target.Name))
 	case target.Role == "cache":
@@ -124,32 +128,45 @@ func (s *service) checkRemovable(ctx context.Context, target cellNode) error {
 	return nil
 }
 
-// isStoreRunning asks the store itself, which the controller suspects also while it catches up.
-// Another ID at its address is a replacement.
-func (s *service) isStoreRunning(ctx context.Context, store *zephyrv1.NodeStatus) bool {
-	pages := s.describeStore(ctx, store.Address)
-	return len(pages) > 0 && pages[0].Store.GetId() == store.Id
+// isStoreRunning asks the store itself, which the controller suspects also while it catches up, and the other
+// stores, because this cache's link to it may be down. Another ID at its address is a replacement.
+func (s *service) isStoreRunning(ctx context.Context, statuses []*zephyrv1.CellStatus, store *zephyrv1.NodeStatus) bool {
+	isStore := func(member *wire.Member) bool { return member != nil && member.Id == store.Id }
+	return slices.Contains(mapConcurrently(append(listOtherRunningStores(statuses, store.Id), store), func(asked *zephyrv1.NodeStatus) bool {
+		request := &wire.StoreRequest{Operation: &wire.StoreRequest_Describe{Describe: &wire.Describe{StartKey: []byte(keys.UserEnd)}}}
+		reply, _ := s.callStore(ctx, asked.Address, request, getProbeTimeout(ctx)) // An error leaves no description.
+		description := reply.GetStoreDescription()
+		return asked == store && isStore(description.GetStore()) || slices.ContainsFunc(description.GetLivePeers(), isStore)
+	}), true)
 }
 
-// declareLost tells the running stores of all cells, because a range that is moving spans two.
-func (s *service) declareLost(ctx context.Context, statuses []*zephyrv1.CellStatus, loss *wire.DeclareLost) (informed, uninformed []string) {
-	var stores []*zephyrv1.NodeStatus
+// listOtherRunningStores covers all cells, because a range that is moving spans two.
+func listOtherRunningStores(statuses []*zephyrv1.CellStatus, excludedID uint32) (stores []*zephyrv1.NodeStatus) {
 	for _, status := range statuses {
 		stores = append(stores, listRunningStores(status.Nodes)...)
 	}
-	stores = slices.DeleteFunc(stores, func(store *zephyrv1.NodeStatus) bool { return store.Id == loss.StoreId || store.Id == 0 })
+	return slices.DeleteFunc(stores, func(store *zephyrv1.NodeStatus) bool { return store.Id == excludedID || store.Id == 0 })
+}
+
+// declareLost tells the running stores, and lists them in response. It returns the objection of a store to which
+// the lost one has just returned. The others withdraw the loss when they hear from it too.
+func (s *service) declareLost(ctx context.Context, statuses []*zephyrv1.CellStatus, loss *wire.DeclareLost, response *zephyrv1.RemoveResponse) error {
+	stores := listOtherRunningStores(statuses, loss.StoreId)
 	for index, err := range mapConcurrently(stores, func(store *zephyrv1.NodeStatus) error {
 		request := &wire.StoreRequest{Operation: &wire.StoreRequest_DeclareLost{DeclareLost: loss}}
 		_, err := s.callStore(ctx, store.Address, request, limitTimeout(ctx, electionTimeout, probeFraction))
 		return err
 	}) {
-		if err == nil {
-			informed = append(informed, stores[index].Name)
-		} else {
-			uninformed = append(uninformed, stores[index].Name)
+		switch {
+		case err == nil:
+			response.InformedStores = append(response.InformedStores, stores[index].Name)
+		case connect.CodeOf(err) == connect.CodeFailedPrecondition:
+			return err
+		default:
+			response.UninformedStores = append(response.UninformedStores, stores[index].Name)
 		}
 	}
-	return informed, uninformed
+	return nil
 }
 
 // cellNode is a node together with its cell.

@@ -39,7 +39,8 @@
 //     and a new one would replace the proof of a rollback.
 //   - The set of holders is a record of the log, so an old disk asks an old set. A new set therefore protects
 //     nothing until the previous one has a position that includes the change.
-//   - A lost holder counts towards protection, and never towards a proof. A retired one counts only if all others answer.
+//   - A holder that is wiped, removed or retired may return with its disk. So it counts towards protection only if all
+//     others answer, and never towards a proof. A store that boots without a proof gives up its holders before it sends a position.
 //   - A constraint lasts for one boot. So a store takes its first holders only when its logs cover their constraints, and
 //     the controller has seen that it lacks no replica.
 //

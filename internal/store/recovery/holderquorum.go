@@ -4,22 +4,16 @@ package recovery
 type HolderTally struct {
 	// Total is the size of the set. An empty set has every quorum.
 	Total int
-	// Responded counts the holders that have answered under their IDs, and Lost the others that never will.
-	Responded, Lost int
-	// Retired counts the rest that the controller no longer lists. They may still have their disks, so they count
-	// only if every other holder has responded or is lost.
-	Retired int
+	// Responded counts the holders that have answered under their IDs.
+	Responded int
+	// Lost counts the others that are not expected to: another ID answers at their address, an operator has removed
+	// them, or the controller no longer lists them. Each of them may still have its disk, and return.
+	Lost int
 }
 
-// HasMajority reports whether the responses include a holder of every write quorum with a response.
+// HasMajority reports whether the responses include a holder of every quorum of which less than a majority of the set was lost.
 func (t HolderTally) HasMajority() bool { return 2*t.Responded > t.Total }
 
-// HasWriteQuorum reports whether a position is replicated. A lost holder counts, because it is part of no later majority.
-func (t HolderTally) HasWriteQuorum() bool {
-	return 2*(t.Responded+t.Lost) > t.Total && t.Responded > 0 || t.isComplete()
-}
-
-// HasReadQuorum reports whether a booting store has seen every position that it can expect to see.
-func (t HolderTally) HasReadQuorum() bool { return t.HasMajority() || t.isComplete() }
-
-func (t HolderTally) isComplete() bool { return t.Responded+t.Lost+t.Retired == t.Total }
+// HasQuorum reports whether a position is replicated, or a booting store has seen every position that it can expect to see.
+// Lost holders count only if all others have responded. A majority without the responses then consists of lost holders alone.
+func (t HolderTally) HasQuorum() bool { return t.HasMajority() || t.Responded+t.Lost == t.Total }

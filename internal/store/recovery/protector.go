@@ -15,6 +15,9 @@ const (
 	backgroundTicks = 20
 	// holderRepeatTicks separates two copies of an unchanged position, for a holder whose own disk has lost it.
 	holderRepeatTicks = 5 * backgroundTicks
+
+	holderWaitReason = "it keeps the log position of a store that reaches fewer than three of its five position holders. " +
+		"That store waits until three answer, or until all silent ones are removed, which must then never start with their disks"
 )
 
 // protectorConfig connects a protector to its store.
@@ -41,7 +44,7 @@ type protector struct {
 	// changeSequence is that of a position which includes the record of current.
 	changeSequence uint64
 	// requestedSequence is the highest one that something waits for, and protectedSequence the highest one
-	// that a write quorum of both sets has synced in this boot.
+	// that a quorum of both sets has synced in this boot.
 	requestedSequence, protectedSequence uint64
 	// Neither of these becomes false again.
 	isChecked, isDiskProven bool
@@ -178,18 +181,14 @@ func (p *protector) HandleStoreUp(storeID uint32) {
 
 // CanProtect reports whether enough holders answer for the store to boot and to protect its syncs.
 func (p *protector) CanProtect() bool {
-	hasQuorum := HolderTally.HasWriteQuorum
-	if !p.isChecked {
-		hasQuorum = HolderTally.HasReadQuorum
-	}
-	return p.hasQuorums(hasQuorum, func(h *holder) bool { return !h.isSilent() && !p.isLost(h) })
+	return p.hasQuorums(func(h *holder) bool { return !h.isSilent() && !p.isLost(h) })
 }
 
 // ListWaits returns the silent holders unless CanProtect.
 func (p *protector) ListWaits() (waits []Wait) {
 	for _, h := range p.listHolders() {
 		if h.isSilent() && !p.isLost(h) && !p.CanProtect() {
-			waits = append(waits, Wait{Store: h.member, BlockingReason: "it keeps the log position of a store that reaches fewer than three of its five position holders"})
+			waits = append(waits, Wait{Store: h.member, BlockingReason: holderWaitReason})
 		}
 	}
 	return waits
@@ -251,7 +250,7 @@ func (p *protector) saveHolders(record *wire.PositionHolders) {
 }
 
 func (p *protector) isLost(h *holder) bool {
-	return h.isLost || slices.Contains(p.config.GetIdentity().LostStoreIds, h.member.Id)
+	return h.isLost || h.isRetired || slices.Contains(p.config.GetIdentity().LostStoreIds, h.member.Id)
 }
 
 func (p *protector) countResponses(holders []*holder, hasResponded func(*holder) bool) HolderTally {
@@ -261,15 +260,13 @@ func (p *protector) countResponses(holders []*holder, hasResponded func(*holder)
 			tally.Responded++
 		} else if p.isLost(h) {
 			tally.Lost++
-		} else if h.isRetired {
-			tally.Retired++
 		}
 	}
 	return tally
 }
 
-func (p *protector) hasQuorums(hasQuorum func(HolderTally) bool, hasResponded func(*holder) bool) bool {
-	return hasQuorum(p.countResponses(p.current, hasResponded)) && hasQuorum(p.countResponses(p.previous, hasResponded))
+func (p *protector) hasQuorums(hasResponded func(*holder) bool) bool {
+	return p.countResponses(p.current, hasResponded).HasQuorum() && p.countResponses(p.previous, hasResponded).HasQuorum()
 }
 
 // sendPositions leaves the failing holders to the next tick, so that a refused connection is no busy loop.
@@ -333,7 +330,7 @@ func (p *protector) updateQuorums() {
 	}
 	protectedSequence := p.protectedSequence
 	protect := func(sequence uint64) {
-		if sequence > protectedSequence && p.hasQuorums(HolderTally.HasWriteQuorum, func(h *holder) bool { return h.heldSequence >= sequence }) {
+		if sequence > protectedSequence && p.hasQuorums(func(h *holder) bool { return h.heldSequence >= sequence }) {
 			protectedSequence = sequence
 		}
 	}
@@ -352,10 +349,23 @@ func (p *protector) updateQuorums() {
 }
 
 // updateCheck decides once per boot whether the holders prove the disk. A later majority would not, because by
-// then the store may have replaced their positions.
+// then the store may have replaced their positions. So a store whose disk they do not prove first gives them up.
 func (p *protector) updateCheck() {
-	if hasResponded := func(h *holder) bool { return h.hasResponded }; p.hasQuorums(HolderTally.HasReadQuorum, hasResponded) {
-		p.isChecked, p.isDiskProven = true, p.countResponses(p.current, hasResponded).HasMajority()
-		p.config.OnChecked()
+	hasResponded := func(h *holder) bool { return h.hasResponded }
+	if p.isSaving || !p.hasQuorums(hasResponded) {
+		return
 	}
+	hasMajority := p.countResponses(p.current, hasResponded).HasMajority()
+	if !hasMajority && len(p.current) > 0 {
+		// A lost holder that returns could get a new position first, and prove this disk at the next boot.
+		// Every earlier disk asks the previous holders, if there are any.
+		askedHolders := p.previous
+		if len(askedHolders) == 0 {
+			askedHolders = p.current
+		}
+		p.saveHolders(&wire.PositionHolders{Previous: listMembers(askedHolders)})
+		return
+	}
+	p.isChecked, p.isDiskProven = true, hasMajority
+	p.config.OnChecked()
 }

@@ -116,7 +116,7 @@ func TestOneHolderExposesAnOldDisk(t *testing.T) {
 	require.False(t, f.IsChecked())
 }
 
-func TestLostHolderCountsForProtectionAndNotForTheProof(t *testing.T) {
+func TestLostHolderCountsNeitherForProtectionNorForTheProof(t *testing.T) {
 	f := newProtectorFixture(1, 2, 3, 4, 5)
 	f.holders[3].id = 0
 	f.runWithout(4, 5)
@@ -125,7 +125,10 @@ func TestLostHolderCountsForProtectionAndNotForTheProof(t *testing.T) {
 	f.runWithout(5)
 	f.sequence++
 	f.runWithout(4, 5)
-	require.True(t, f.IsDiskProven() && f.IsProtected(2))
+	require.True(t, f.IsDiskProven())
+	require.False(t, f.IsProtected(2) || f.CanProtect(), "holder 3 could return with its disk, and prove an old one with holders 4 and 5")
+	f.runWithout(5)
+	require.True(t, f.IsProtected(2))
 }
 
 func TestMinorityOfHoldersChecksADiskWithoutProvingIt(t *testing.T) {
@@ -134,6 +137,7 @@ func TestMinorityOfHoldersChecksADiskWithoutProvingIt(t *testing.T) {
 	f.runWithout()
 	require.True(t, f.IsChecked() && f.IsProtected(1))
 	require.False(t, f.IsDiskProven() || f.HasHolders())
+	require.True(t, f.saved.EqualVT(&wire.PositionHolders{}), "the holders could prove the disk at the next boot")
 }
 
 func TestRetiredHoldersCountOnlyIfAllOthersAnswer(t *testing.T) {
