@@ -15,6 +15,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
@@ -99,6 +100,9 @@ restart them instead.
 The lost stores must be stopped. The command refuses while a dead store may be
 running behind a partition: switch its machine off, and run "zephyr remove".
 
+After "zephyr rebuild" has replaced the root range, the command needs --cluster-cells.
+The surviving stores may have missed a new cell that now has the range.
+
 The command prints its plan, and then asks for the range ID as confirmation.
 Once confirmed, the recovery finishes even if the command is interrupted.`,
 		Args: cobra.ExactArgs(1),
@@ -106,9 +110,16 @@ Once confirmed, the recovery finishes even if the command is interrupted.`,
 	endpoint := addEndpointFlags(command, time.Minute, certs.RoleAdmin)
 	request := &zephyrv1.RecoverRequest{}
 	command.Flags().Uint32Var(&request.Cell, "cell", 0, "the range's cell (default: as in \"zephyr ranges\")")
+	clusterCells := command.Flags().UintSlice("cluster-cells", nil, "the numbers `N,...` of all cells of the cluster that are not lost")
 	isConfirmed := command.Flags().Bool("accept-data-loss", false, "do not ask for confirmation")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		for _, cell := range *clusterCells {
+			if cell == 0 || cell > routing.MaxCell {
+				return newUsageError("--cluster-cells has %d, expected numbers from 1 to %d", cell, routing.MaxCell)
+			}
+			request.ClusterCells = append(request.ClusterCells, uint32(cell))
+		}
 		if request.RangeId, err = strconv.ParseUint(arguments[0], 10, 64); err != nil {
 			return newUsageError("RANGE_ID is %q, expected an ID from \"zephyr ranges\"", arguments[0])
 		}

@@ -29,11 +29,13 @@ func newRebuildCommand() *cobra.Command {
 the majority of their stores is gone for good. The cell's other ranges then serve
 again if they have a majority. Those without one need "zephyr recover".
 
---join lists native addresses: a store that has survived, and stores on empty
-directories if the cell has too few others. The command finds the rest.
+--join lists native addresses: every store of the cell that has survived, stores on
+empty directories if the cell has too few others, and a store of another cell if the
+cluster has one. The command also asks the stores that those know.
 
-It gives up the stores that do not answer, which must be stopped. It prints its
-plan, and then asks for the cell's number as confirmation. You may repeat it.`,
+It gives up the stores that do not answer, which must be stopped, and refuses if a
+node is still in contact with one. It prints its plan, and then asks for the cell's
+number as confirmation. You may repeat it.`,
 		Args: cobra.NoArgs,
 	}
 	var options rebuild.Options

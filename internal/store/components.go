@@ -69,6 +69,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	queuemeter.Start(s.loop, s.workers, s.engine, s.config.Metrics)
 	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, readIndexBatcher: s.readIndexBatcher}
 	s.controllers.epochs = s.config.Identity.Get().SystemEpochs
+	s.controllers.learnEpochs = func(epochs *wire.SystemEpochs) { s.rebuilder.learnEpochs(epochs) }
 
 	// What replicas need.
 	s.rangeIDs = newRangeIDAllocator(s.log, data.Log.GetRangeIDEpoch())

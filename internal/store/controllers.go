@@ -21,6 +21,7 @@ type controllerHost struct {
 	link             *member.Link
 	proposer         *proposer
 	readIndexBatcher *readIndexBatcher
+	learnEpochs      func(epochs *wire.SystemEpochs)
 
 	hosted []*hostedController
 	// epochs may be nil, and ahead of the identity. No controller of an earlier epoch is hosted.
@@ -55,7 +56,7 @@ func (h *controllerHost) start(l *leadership) {
 	hosted := &hostedController{host: h, leader: l, cell: keys.GetSystemCell(d.StartKey)}
 	term := systemrange.Term{
 		Cell: hosted.cell, Number: l.GetTerm(), Host: h.self, Range: hosted, JoinAddresses: h.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
-		IsAfterBoot: !h.hasHeardController,
+		IsAfterBoot: !h.hasHeardController, LearnEpochs: h.learnEpochs,
 	}
 	h.workers.MustRun("read a system range", func() error {
 		source, err := h.machine.NewReader(apply.GetSpan(d))

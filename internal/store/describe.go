@@ -19,13 +19,17 @@ func (q *requestDispatcher) handleDescribe(c call, query *wire.Describe) {
 		Incarnation:         identity.Incarnation, Machine: q.config.Node.Machine, Zone: q.config.Node.Zone, ClusterVersion: q.config.Identity.GetClusterVersion().Encode(),
 		Settings: identity.Settings, SystemEpochs: q.controllers.epochs, EpochFence: identity.EpochFence,
 		LastIssuedId: q.peers.GetLastIssuedID(), PositionHolders: q.recovery.ListHolders(), WitnessAddresses: identity.WitnessAddresses,
-		LivePeers: q.peers.ListLivePeers(),
+		LivePeers: q.peers.ListLivePeers(), ReachesController: q.link.ReachesController(), RootRange: identity.RootRange,
+		JoinAddresses: slices.Concat(q.config.JoinAddresses, identity.Bootstrap.GetJoinAddresses()), IsReplaying: q.replicas.isReplaying(),
 	}
 	for index, r := range q.replicas.listFrom(query.GetStartKey(), describedReplicasPerPage+1) {
 		if index == describedReplicasPerPage {
 			description.NextKey = r.GetDescriptor().StartKey
-		} else {
-			description.Replicas = append(description.Replicas, r.GetRoute())
+			break
+		}
+		description.Replicas = append(description.Replicas, r.GetRoute())
+		if r.IsStopped() || r.NeedsSnapshot() {
+			description.StoppedRangeIds = append(description.StoppedRangeIds, r.GetDescriptor().RangeId)
 		}
 	}
 	systemStart, systemEnd := keys.GetSystemSpan(description.Cell)

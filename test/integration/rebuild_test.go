@@ -67,7 +67,7 @@ func TestRebuildReplacesALostSystemRangeAndFencesItsOldVoters(t *testing.T) {
 	})
 	require.Equal(t, "unavailable", unavailable.State)
 	waitUntil(t, "the range is recovered", func() error {
-		_, err := c.admin.Recover(newContext(t), connect.NewRequest(&zephyrv1.RecoverRequest{RangeId: unavailable.Id, Confirm: true}))
+		_, err := c.admin.Recover(newContext(t), connect.NewRequest(&zephyrv1.RecoverRequest{RangeId: unavailable.Id, Confirm: true, ClusterCells: []uint32{1}}))
 		return err
 	})
 	requireLocation("before")

@@ -68,13 +68,17 @@ func (l *lostSystem) loseMachines(machineCount int) {
 	cutPower(l.lost)
 }
 
-func (s *scenario) planRebuild(options rebuild.Options) (plan *rebuild.Plan, err error) {
-	options.Cell = max(1, options.Cell)
-	for _, store := range s.GetNodes(options.Cell, simulation.RoleStore) {
+func (s *scenario) planRebuild(options rebuild.Options) (*rebuild.Plan, error) {
+	for _, store := range s.GetNodes(max(1, options.Cell), simulation.RoleStore) {
 		if store.IsRunning() {
 			options.Addresses = append(options.Addresses, store.Address)
 		}
 	}
+	return s.planRebuildFromAddresses(options)
+}
+
+func (s *scenario) planRebuildFromAddresses(options rebuild.Options) (plan *rebuild.Plan, err error) {
+	options.Cell = max(1, options.Cell)
 	s.Operator.PlanRebuild(options, func(result *rebuild.Plan, failure error) { plan, err = result, failure })
 	s.waitUntil("the plan is made", func() bool { return plan != nil || err != nil })
 	return plan, err
@@ -113,7 +117,7 @@ func (s *scenario) waitForDirectory(cell uint32) (directory *wire.ListCellsRespo
 
 func (s *scenario) recoverRange(key string) {
 	s.t.Helper()
-	request := &wire.Control_Recover{Recover: &zephyrv1.RecoverRequest{RangeId: s.getRangeID(key), Confirm: true}}
+	request := &wire.Control_Recover{Recover: &zephyrv1.RecoverRequest{RangeId: s.getRangeID(key), Confirm: true, ClusterCells: s.waitForDirectory(1).Cells}}
 	var reply *wire.Message
 	for range 40 {
 		if reply = s.callController(&wire.Control{Cell: 1, Body: request}); reply.GetError() == nil {
@@ -147,12 +151,7 @@ func TestRebuildLetsIntactRangesServeAfterAPowerLoss(t *testing.T) {
 			startNodes(slices.DeleteFunc(slices.Clone(l.Nodes), func(n *node) bool { return slices.Contains(l.lost, n) })...)
 			l.requireNoWrite(rightKey, 15*time.Second)
 
-			if lostCount == 3 { // No surviving store has a trace of the root range.
-				plan, err := l.planRebuild(rebuild.Options{})
-				require.NoError(t, err)
-				require.NotContains(t, plan.String(), "root")
-			}
-			require.Contains(t, l.rebuildCell(rebuild.Options{HasRoot: lostCount == 3}), "the system range of cell 1 and the root range under epoch 1")
+			require.Contains(t, l.rebuildCell(rebuild.Options{}), "the system range of cell 1 and the root range under epoch 1")
 			l.requireService(rightKey)
 			if lostCount == 2 {
 				l.requireNoWrite(leftKey, 3*time.Second)

@@ -159,19 +159,25 @@ func (c *Cluster) Bootstrap() error {
 }
 
 func (c *Cluster) startBootstrap() {
-	var joinAddresses []string
 	for cell := range uint32(c.options.CellCount) {
-		founders := c.GetNodes(cell+1, RoleStore)[:c.options.ReplicationFactor]
-		record := &wire.Bootstrap{ClusterId: c.id, Cell: cell + 1, JoinAddresses: joinAddresses, ClusterVersion: c.options.InitialVersion.Encode()}
-		for i, founder := range founders {
-			record.Stores = append(record.Stores, &wire.Member{Id: routing.NewNodeID(cell+1, uint32(i+1)), Address: founder.Address})
-			record.Incarnations = append(record.Incarnations, founder.identity.Get().Incarnation)
-		}
-		for _, founder := range founders {
-			c.Operator.CallStore(founder.Address,
-				&wire.StoreRequest{Operation: &wire.StoreRequest_Bootstrap{Bootstrap: record}}, c.requireSuccess)
-		}
-		joinAddresses = getAddresses(c.GetNodes(1, RoleStore))
+		c.StartBootstrapOfCell(cell + 1)
+	}
+}
+
+// StartBootstrapOfCell founds one cell, without waiting. Cell 1 must be the first.
+func (c *Cluster) StartBootstrapOfCell(cell uint32) {
+	founders := c.GetNodes(cell, RoleStore)[:c.options.ReplicationFactor]
+	record := &wire.Bootstrap{ClusterId: c.id, Cell: cell, ClusterVersion: c.options.InitialVersion.Encode()}
+	if cell > 1 {
+		record.JoinAddresses = getAddresses(c.GetNodes(1, RoleStore))
+	}
+	for i, founder := range founders {
+		record.Stores = append(record.Stores, &wire.Member{Id: routing.NewNodeID(cell, uint32(i+1)), Address: founder.Address})
+		record.Incarnations = append(record.Incarnations, founder.identity.Get().Incarnation)
+	}
+	for _, founder := range founders {
+		c.Operator.CallStore(founder.Address,
+			&wire.StoreRequest{Operation: &wire.StoreRequest_Bootstrap{Bootstrap: record}}, c.requireSuccess)
 	}
 }
 

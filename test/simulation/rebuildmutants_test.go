@@ -4,10 +4,10 @@ func init() { mutants = append(mutants, rebuildMutants...) }
 
 // rebuildMutants remove the rules of "zephyr rebuild".
 var rebuildMutants = []mutant{
-	{"rebuild-beside-a-majority", scenariosPackage, replace("control/rebuild", "!hasController && !s.hasMajority(s.cell)", "!hasController")},
+	{"rebuild-beside-a-majority", scenariosPackage, replace("control/rebuild", "!s.hasController && !s.hasMajority(s.cell)", "!s.hasController")},
 	{"rebuild-reuses-its-epoch", scenariosPackage, replace("store", "fence.GetEpoch() <= last", "fence.GetEpoch() < last")},
 	{"rebuild-creates-an-earlier-epoch", scenariosPackage, replace("store", "fenced != routing.GetEpoch(d) || fenced == 0", "fenced == 0")},
-	{"rebuild-leaves-no-id-gap", scenariosPackage, replace("control/rebuild", "p.fence.LastIssuedId = s.lastIssuedID + idGap", "p.fence.LastIssuedId = s.lastIssuedID")},
+	{"rebuild-leaves-no-id-gap", scenariosPackage, replace("control/rebuild", "p.fence.LastIssuedId = gapEndID", "p.fence.LastIssuedId = s.lastIssuedID")},
 	{"rebuild-ignores-old-leases", scenariosPackage, replace("control/controller", "membership.HasLeasesOfEarlierEpoch = true", "")},
 	{"rebuild-restarts-roster-versions", scenariosPackage, replace("control/controller", "membership.Version, membership.LastRegistrationId = uint64(s.Epoch)<<counterEpochShift,", "membership.Version, membership.LastRegistrationId = 0,")},
 	{"rebuild-restarts-cell-versions", scenariosPackage, replace("control/controller", "uint64(c.getEpoch())<<cellEpochShift | ", "")},
@@ -16,7 +16,7 @@ var rebuildMutants = []mutant{
 	{"rebuild-declares-no-loss", scenariosPackage, replace("control/rebuild", "for _, lost := range p.listLosses() {", "for _, lost := range p.listLosses()[:0] {")},
 	{"rebuild-root-takes-no-upload", scenariosPackage, replace("control/controller", "c.updateDirectory(upload.Page);", "c.updateDirectory(nil);")},
 	{"rebuild-root-takes-no-descriptor", scenariosPackage, replace("control/controller", "report.Spans = c.listMissingSpans()", "")},
-	{"rebuild-root-awaits-no-cell", scenariosPackage, replace("control/controller", "!hasUploaded && !isLost(cell.Id)", "!hasUploaded && !isLost(cell.Id) && false")},
+	{"rebuild-root-awaits-no-cell", scenariosPackage, replace("control/controller", "!c.hasUploaded(cell.Id) && !isLost(cell.Id)", "!c.hasUploaded(cell.Id) && !isLost(cell.Id) && false")},
 	{"rebuild-fence-omitted-by-voters", scenariosPackage, replace("store", "h.recovery.IsDiskVerified(), SystemEpochs: h.controllers.epochs,", "h.recovery.IsDiskVerified(),")},
 	{"rebuild-fence-omitted-by-holders", scenariosPackage, replace("store/recovery", "p.config.LearnEpochs(response.SystemEpochs)", "")},
 	{"rebuild-fence-omitted-by-witnesses", scenariosPackage, replace("witness", "response.SystemEpochs = n.identity.Get().SystemEpochs", "")},

@@ -2044,7 +2044,11 @@ type RecoverRequest struct {
 	// Without confirm, nothing changes and the response describes the plan.
 	Confirm bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// That of an earlier response. If it is set, the request fails unless it would use the same replica and position.
-	PlanId        string `protobuf:"bytes,4,opt,name=plan_id,json=planId,proto3" json:"plan_id,omitempty"`
+	PlanId string `protobuf:"bytes,4,opt,name=plan_id,json=planId,proto3" json:"plan_id,omitempty"`
+	// The number of every cell of the cluster that is not lost. A root range that was rebuilt may not know them all, so a range
+	// that has had no majority since the rebuild of its cell is not recovered without this list. The request fails if a listed
+	// cell has not reported.
+	ClusterCells  []uint32 `protobuf:"varint,5,rep,packed,name=cluster_cells,json=clusterCells,proto3" json:"cluster_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2105,6 +2109,13 @@ func (x *RecoverRequest) GetPlanId() string {
 		return x.PlanId
 	}
 	return ""
+}
+
+func (x *RecoverRequest) GetClusterCells() []uint32 {
+	if x != nil {
+		return x.ClusterCells
+	}
+	return nil
 }
 
 type RecoverResponse struct {
@@ -2474,12 +2485,13 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1b\n" +
 	"\tkey_count\x18\x03 \x01(\x04R\bkeyCount\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"r\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x97\x01\n" +
 	"\x0eRecoverRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x18\n" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12\x17\n" +
-	"\aplan_id\x18\x04 \x01(\tR\x06planId\"n\n" +
+	"\aplan_id\x18\x04 \x01(\tR\x06planId\x12#\n" +
+	"\rcluster_cells\x18\x05 \x03(\rR\fclusterCells\"n\n" +
 	"\x0fRecoverResponse\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12 \n" +
 	"\fnew_range_id\x18\x02 \x01(\x04R\n" +

@@ -138,7 +138,7 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 		c.rootClient.announcedRootAddresses = proto.CloneOf(body.AnnounceRoot).GetAddresses()
 		r.send(&wire.Message{})
 	case *wire.Control_ListCells:
-		c.directory.handleListCells(r, body.ListCells)
+		c.directory.handleListCells(r, body.ListCells, c.rootClient.reachesRoot())
 	case *wire.Control_ListRecoveries:
 		c.recoveries.handleList(r, body.ListRecoveries.GetStoreId())
 	case *wire.Control_AddRecovery:

@@ -63,8 +63,14 @@ func (c *cellController) findDrainBlocker() string {
 			return fmt.Sprintf("%s still has replicas of other cells' ranges", n.getName())
 		}
 	}
-	if c.directory.hasSpans(c.term.Cell) {
+	switch {
+	case c.directory.hasSpans(c.term.Cell) && c.coverage.lacksKeys():
+		return `the directory still assigns keys to the cell, of which no store has a replica; start their stores, ` +
+			`or stop the cell and use "zephyr remove --cell" and "zephyr restore --cell"`
+	case c.directory.hasSpans(c.term.Cell):
 		return "the directory still assigns keys to the cell"
+	case !c.rootClient.isDirectoryCurrent:
+		return "the directory may lack keys of the cell, because the root controller does not answer or waits for a cell"
 	}
 	return c.migrations.describeUnconfirmed(0)
 }

@@ -88,12 +88,30 @@ func (v *coverage) isComplete() bool {
 	return v.cell.directory.header.Version > 0 && v.nextKey == nil && len(v.missing) == 0
 }
 
+// lacksKeys reports whether keys that are or may be in the cell are known to have no route. After a rebuild, a key without a
+// span may be in any cell.
+func (v *coverage) lacksKeys() bool {
+	c := v.cell
+	return len(v.missing) > 0 || c.getEpoch() > 0 && !c.directory.hasAllSpans()
+}
+
+// isFinal reports whether the table has every range that a member can report. The keys without a route, if there
+// are any, are then only on stores that are no longer members.
+func (v *coverage) isFinal() bool {
+	c := v.cell
+	return v.isComplete() || c.rootClient.isDirectoryCurrent && v.nextKey == nil &&
+		!slices.ContainsFunc(c.members.nodes, func(n *node) bool { return n.isStore() && !n.hasCurrentReport() })
+}
+
 // isConfirmed reports whether the table proves which stores hold each key of the cell. A complete
 // table does not: its only report of a range may be from a store that has missed splits and moves.
 // It examines every route.
-func (v *coverage) isConfirmed() bool {
+func (v *coverage) isConfirmed() bool { return v.isComplete() && v.areRoutesConfirmed() }
+
+// areRoutesConfirmed is isConfirmed for the keys that have a route. It requires isFinal.
+func (v *coverage) areRoutesConfirmed() bool {
 	c := v.cell
-	isConfirmed := v.isComplete() && c.rootClient.isDirectoryCurrent
+	isConfirmed := c.rootClient.isDirectoryCurrent
 	c.ranges.routes.Ascend(nil, func(route *wire.Route) bool {
 		isConfirmed = isConfirmed && (c.ranges.isHeldByQuorum(route.Range) || !v.isExpected(route))
 		return isConfirmed
@@ -101,7 +119,7 @@ func (v *coverage) isConfirmed() bool {
 	return isConfirmed
 }
 
-// isExpected reports whether route answers for keys of the cell. It requires isComplete.
+// isExpected reports whether route answers for keys of the cell. It requires isFinal.
 func (v *coverage) isExpected(route *wire.Route) bool {
 	c, d := v.cell, route.Range
 	if routing.IsSystem(d) {

@@ -25,13 +25,27 @@ type departureLog struct {
 	crashes []crash
 }
 
-// recordDeparture changes the record, which the caller must save.
+// recordDeparture changes the record, which the caller must save. While keys lack a route it forgets no store, for hasEarlierStore.
 func (l *departureLog) recordDeparture(n *node) {
 	departed := append(slices.DeleteFunc(l.members.record.DepartedMembers, func(old *wire.MemberRecord) bool { return isSameNode(old.Node, n.Node) }), n.MemberRecord)
-	l.members.record.DepartedMembers = departed[max(0, len(departed)-maxDepartureCount):]
+	excessCount := len(departed) - maxDepartureCount
+	l.members.record.DepartedMembers = slices.DeleteFunc(departed, func(old *wire.MemberRecord) bool {
+		if excessCount <= 0 || old == n.MemberRecord || old.Node.Role == wire.NodeRole_NODE_ROLE_STORE && !l.cell.coverage.isComplete() {
+			return false
+		}
+		excessCount--
+		return true
+	})
 	if !n.isStore() && !n.IsDraining && !n.isRemovedByOperator {
 		l.recordCrash(n.Node)
 	}
+}
+
+// hasEarlierStore reports whether a store ID at address has ended.
+func (l *departureLog) hasEarlierStore(address string) bool {
+	return slices.ContainsFunc(l.members.record.DepartedMembers, func(old *wire.MemberRecord) bool {
+		return old.Node.Role == wire.NodeRole_NODE_ROLE_STORE && old.Node.Address == address
+	})
 }
 
 func (l *departureLog) recordCrash(n *wire.Node) {

@@ -19,6 +19,8 @@ type directory struct {
 	*routing.SpanMap
 	// header.Version counts the root's changes. A copy has every change up to that version.
 	header *wire.DirectoryRecord
+	// isKnownComplete caches a true result of hasAllSpans. No key ever loses its span.
+	isKnownComplete bool
 }
 
 func newDirectory() *directory {
@@ -96,12 +98,12 @@ func (d *directory) hasSpans(cell uint32) (isFound bool) {
 	return isFound
 }
 
-func (d *directory) handleListCells(r request, query *wire.ListCells) {
+func (d *directory) handleListCells(r request, query *wire.ListCells, reachesRoot bool) {
 	if d.header.Version == 0 {
 		r.fail(wire.Code_CODE_UNAVAILABLE, "the cell has not reached the root controller yet")
 		return
 	}
-	response := &wire.ListCellsResponse{CellOfKey: d.FindCellID(query.GetKey()), Records: d.Cells()}
+	response := &wire.ListCellsResponse{CellOfKey: d.FindCellID(query.GetKey()), Records: d.Cells(), RootEpoch: d.getRootEpoch(), ReachesRoot: reachesRoot}
 	if query != nil && query.BriefForCell != nil {
 		response.Records = slices.DeleteFunc(slices.Clone(response.Records), func(cell *wire.Cell) bool {
 			return cell.Id != response.CellOfKey && cell.Id != *query.BriefForCell

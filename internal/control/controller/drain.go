@@ -216,7 +216,7 @@ func (t memberTarget) findObstacle() string {
 	case n.isDrained:
 		return ""
 	case !n.isStore():
-		if !c.coverage.isComplete() {
+		if !c.coverage.isFinal() {
 			return "some ranges have no reachable replica"
 		}
 		if c.ranges.isRecoveryWitness(n.Node.Address) {
@@ -244,7 +244,8 @@ func (t memberTarget) findObstacle() string {
 // isAddressNeeded reports whether a range may have a replica at address, under any ID. The disk of an
 // earlier ID may be unmounted or quarantined there.
 func (c *cellController) isAddressNeeded(address string) bool {
-	if !c.coverage.isConfirmed() {
+	// The replicas of a range that no store reports are unknown.
+	if !c.coverage.isFinal() || !c.coverage.areRoutesConfirmed() || !c.coverage.isComplete() && c.departures.hasEarlierStore(address) {
 		return true
 	}
 	for _, record := range c.ranges.records {

@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // This file has what the controllers do after a rebuild of their range. Package rebuild describes the protocol.
@@ -27,13 +28,25 @@ const (
 
 func (e *environment) getEpoch() uint32 { return routing.GetEpoch(e.term.Range.GetDescriptor()) }
 
-// getCellEpoch accepts a nil record.
-func getCellEpoch(record *wire.Cell) uint32 { return uint32(record.GetVersion() >> cellEpochShift) }
+// GetCellEpoch returns the epoch of the system range that has published record, which may be nil.
+func GetCellEpoch(record *wire.Cell) uint32 { return uint32(record.GetVersion() >> cellEpochShift) }
+
+func (d *directory) getRootEpoch() uint32 { return uint32(d.header.Version >> counterEpochShift) }
 
 // getEpochs returns nil unless there has been a rebuild.
 func (c *cellController) getEpochs() *wire.SystemEpochs {
-	rootEpoch := uint32(c.directory.header.Version >> counterEpochShift)
-	return routing.MergeEpochs(c.term.Cell, nil, &wire.SystemEpochs{Cell: c.term.Cell, CellEpoch: c.getEpoch(), RootEpoch: rootEpoch})
+	return routing.MergeEpochs(c.term.Cell, nil, &wire.SystemEpochs{Cell: c.term.Cell, CellEpoch: c.getEpoch(), RootEpoch: c.directory.getRootEpoch()})
+}
+
+// learnEpochs takes the answer of another controller, or nil. If the cell has been rebuilt, the call ends this term.
+func (c *cellController) learnEpochs(listing *wire.ListCellsResponse) {
+	epochs := &wire.SystemEpochs{Cell: c.term.Cell, RootEpoch: listing.GetRootEpoch()}
+	for _, record := range listing.GetRecords() {
+		if record.Id == c.term.Cell {
+			epochs.CellEpoch = GetCellEpoch(record)
+		}
+	}
+	c.term.LearnEpochs(epochs)
 }
 
 // awaitEarlierEpoch calls start once no lease of an earlier epoch can be running. The first roster of a rebuilt
@@ -71,8 +84,7 @@ func DecodeSurvivingRecords(description *wire.StoreDescription) SurvivingRecords
 	if err != nil {
 		return SurvivingRecords{}
 	}
-	header := state.directory.header
-	return SurvivingRecords{state.membership, state.directory.Cells(), header.RootAddresses, uint32(header.Version >> counterEpochShift)}
+	return SurvivingRecords{state.membership, state.directory.Cells(), state.directory.header.RootAddresses, state.directory.getRootEpoch()}
 }
 
 // RebuiltState is what a rebuilt system range starts with. Settings may be nil.
@@ -119,14 +131,17 @@ type directoryUpload struct {
 	startKey, nextKey []byte
 }
 
-func (u *directoryUpload) getPage(source *directory) *wire.DirectoryUpload {
+func (u *directoryUpload) getPage(source *directory, current *wire.Settings) *wire.DirectoryUpload {
 	if u.epoch == 0 {
 		return nil
 	}
 	page := &wire.RoutingUpdate{Cells: source.Cells()}
 	page.Spans, u.nextKey = source.ExportSpans(u.startKey)
-	page.IsComplete = u.nextKey == nil
-	return &wire.DirectoryUpload{Epoch: u.epoch, Page: page}
+	upload := &wire.DirectoryUpload{Epoch: u.epoch, Page: page}
+	if u.nextKey == nil {
+		page.IsComplete, upload.Settings = true, current
+	}
+	return upload
 }
 
 // advance takes the root's answer to a report that had the page sent, which may be nil.
@@ -139,7 +154,16 @@ func (u *directoryUpload) advance(epoch uint32, sent *wire.DirectoryUpload) {
 // handleUpload reports whether upload, which may be nil, has completed the copy of a cell. Otherwise it answers r.
 func (c *rootController) handleUpload(r request, upload *wire.DirectoryUpload) (isComplete bool) {
 	if upload.GetEpoch() == c.getEpoch() {
+		for _, span := range upload.Page.GetSpans() {
+			isGuess := func(known *wire.Span) bool { return known.Generation == 0 && known.Cell != span.Cell }
+			if span.Generation == 0 && slices.ContainsFunc(c.directory.FindOverlaps(span.StartKey, span.EndKey), isGuess) {
+				span.Generation = 1 // The first span of the cluster replaces that of assignRemainingKeys.
+			}
+		}
 		if c.updateDirectory(upload.Page); upload.Page.GetIsComplete() {
+			if upload.Settings.GetRevision() > c.settings.GetRevision() { // The surviving stores have missed a change.
+				c.commitSettings(upload.Settings.CloneVT())
+			}
 			return true
 		}
 	}
@@ -148,14 +172,20 @@ func (c *rootController) handleUpload(r request, upload *wire.DirectoryUpload) (
 	return false
 }
 
-// findAwaitedCell returns a cell whose copy of the directory a rebuilt root still needs, or rootCell. A cell has a founder once it has sent that.
+// hasUploaded reports whether a rebuilt root has the copy of cell. A cell gets a founder with the last page.
+func (c *rootController) hasUploaded(cell uint32) bool {
+	_, hasFounder := c.founders[cell]
+	return hasFounder
+}
+
+// findAwaitedCell returns a cell whose copy of the directory and the settings a rebuilt root still needs, or rootCell.
 func (c *rootController) findAwaitedCell() uint32 {
 	isLost := func(id uint32) bool {
 		return slices.ContainsFunc(c.directory.Cells(), func(other *wire.Cell) bool { return slices.Contains(c.summaries[other.Id].lostCells, id) })
 	}
 	if c.getEpoch() > 0 {
 		for _, cell := range c.directory.listCells() {
-			if _, hasUploaded := c.founders[cell.Id]; !hasUploaded && !isLost(cell.Id) {
+			if !c.hasUploaded(cell.Id) && !isLost(cell.Id) {
 				return cell.Id
 			}
 		}
@@ -163,12 +193,59 @@ func (c *rootController) findAwaitedCell() uint32 {
 	return rootCell
 }
 
-func (c *rootController) isRebuilding() bool {
-	if c.getEpoch() == 0 {
-		return false
+// checkUploads returns a failure while a rebuilt root awaits a cell, or nil.
+func (c *rootController) checkUploads() *wire.Message {
+	if cell := c.findAwaitedCell(); cell != rootCell {
+		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, `the rebuilt root range waits for cell %d; start it, or run "zephyr remove --cell %[1]d"`, cell)
 	}
-	c.hasAllSpans = c.hasAllSpans || c.directory.hasAllKeys([]byte(keys.UserStart), []byte(keys.UserEnd))
-	return !c.hasAllSpans || c.findAwaitedCell() != rootCell
+	return nil
+}
+
+func (c *rootController) isRebuilding() bool {
+	return c.getEpoch() > 0 && (!c.directory.hasAllSpans() || c.findAwaitedCell() != rootCell)
+}
+
+// assignRemainingKeys ends a rebuild. The keys that no copy of the directory had go to a lost cell, whose restore then
+// covers them, or else to the cell of the root range, which then counts them as missing. The span has generation 0, so
+// that any range which is reported later replaces it.
+func (c *rootController) assignRemainingKeys() {
+	owner := c.term.Range.GetDescriptor().Cell
+	if c.getEpoch() == 0 || c.directory.hasAllSpans() || c.findAwaitedCell() != rootCell || !c.hasUploaded(owner) {
+		return
+	}
+	for _, cell := range c.directory.listCells() {
+		if !c.hasUploaded(cell.Id) {
+			owner = cell.Id
+		}
+	}
+	c.updateDirectory(&wire.RoutingUpdate{Spans: []*wire.Span{{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd), Cell: owner}}})
+}
+
+// checkClusterCells returns why the keys of d may be in a cell that the directory lacks, or nil. clusterCells is the operator's list.
+//
+// A rebuilt root knows only the cells of which its survivors had heard, and a rebuilt cell has lost the log of its
+// migrations. A survivor cannot tell whether it has missed a new cell, so only the operator can.
+func (c *cellController) checkClusterCells(d *wire.Descriptor, clusterCells []uint32) *wire.Message {
+	for _, cell := range clusterCells {
+		if c.directory.GetCell(cell) == nil {
+			return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION, "cell %d may have the keys of range %d, and cell %d does not know it; "+
+				"restart its stores with %s in their --join", cell, d.RangeId, c.term.Cell, c.term.Host.Address)
+		}
+	}
+	// A rebuild revokes all witnesses, and only a majority can replace them.
+	hasServedSinceRebuild := slices.ContainsFunc(d.Witnesses, func(witness *wire.Member) bool { return c.members.find(witness.Id) != nil })
+	hasOriginalRoot := c.directory.header.Version > 0 && c.directory.getRootEpoch() == 0
+	if c.getEpoch() == 0 || hasServedSinceRebuild || hasOriginalRoot || len(clusterCells) > 0 {
+		return nil
+	}
+	return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION, "the stores that survived the rebuild may have missed a new cell, to which range %d "+
+		"may have migrated; list the number of every cell of the cluster in --cluster-cells", d.RangeId)
+}
+
+// hasAllSpans reports whether every user key has a span. Only a rebuild leaves keys without one.
+func (d *directory) hasAllSpans() bool {
+	d.isKnownComplete = d.isKnownComplete || d.hasAllKeys([]byte(keys.UserStart), []byte(keys.UserEnd))
+	return d.isKnownComplete
 }
 
 // hasAllKeys reports whether every key from start to end has a span.

@@ -23,6 +23,10 @@ func handleRecover(c *cellController, r request, query *zephyrv1.RecoverRequest)
 		answerRecover(c, r, query, earlier.RecoveryRecord)
 	default:
 		d := record.route.Range
+		if failure := c.checkClusterCells(d, query.ClusterCells); failure != nil && !routing.IsSystem(d) {
+			r.send(failure)
+			return
+		}
 		findDestroyedReplicas(c, d, func(destroyed []*wire.Replica) {
 			planRecovery(c, r, d, destroyed, func(plan *wire.RecoveryRecord) {
 				if c.recoveries.find(record.id) != earlier || record.index < 0 || record.route.Range.Generation != d.Generation ||

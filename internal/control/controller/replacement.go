@@ -57,7 +57,7 @@ func (c *rootController) handleReplaceCell(r request, order *wire.ReplaceCell) {
 	if lost.Replacement == nil {
 		c.logger.Warn("replacing a lost cell", "cell", lost.Id, "target_cell", target.Id, "span_count", len(spans))
 		lost = &wire.Cell{Id: lost.Id, Version: lost.Version | lastCellVersionBits, State: wire.CellState_CELL_STATE_REMOVED, Replacement: &wire.CellReplacement{
-			TargetCell: target.Id, TargetEpoch: getCellEpoch(target), Generation: maxGeneration + replacementGenerationGap,
+			TargetCell: target.Id, TargetEpoch: GetCellEpoch(target), Generation: maxGeneration + replacementGenerationGap,
 			RestoreVersion: max(order.RestoreVersion, lost.RestoreVersion), // The remaining cells may all be younger than the restore.
 		}}
 		c.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{lost}})
@@ -116,6 +116,7 @@ func (s *replacementSet) queryOwnRecord(other *wire.Cell, done func()) {
 			}
 		}
 		done()
+		c.learnEpochs(reply.GetControlResponse().GetListCells())
 	})
 }
 

@@ -33,9 +33,6 @@ type rootController struct {
 	// founders identifies the cell that first reported each cell number.
 	founders map[uint32]uint64
 
-	// hasAllSpans means that the directory is known to have a span for every key.
-	hasAllSpans bool
-
 	startedAt time.Duration
 	summaries map[uint32]cellSummary
 	pairedAt  time.Duration
@@ -99,10 +96,10 @@ func (c *rootController) handleRequest(r request, control *wire.Control) {
 	case *wire.Control_ReplaceCell:
 		c.handleReplaceCell(r, body.ReplaceCell)
 	case *wire.Control_ListCells:
-		if cell := c.findAwaitedCell(); cell != rootCell { // "zephyr init" could take the number of a cell that is not listed yet.
-			r.fail(wire.Code_CODE_UNAVAILABLE, `the rebuilt root range waits for cell %d; start it, or run "zephyr remove --cell %[1]d"`, cell)
+		if failure := c.checkUploads(); failure != nil { // "zephyr init" could take the number of a cell that is not listed yet.
+			r.send(failure)
 		} else {
-			c.directory.handleListCells(r, body.ListCells)
+			c.directory.handleListCells(r, body.ListCells, false)
 		}
 	default:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "the root controller does not accept %T", body)
@@ -119,7 +116,7 @@ func (c *rootController) stop() {
 func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	cell := report.GetCell().GetId()
 	founder, isKnown := c.founders[cell]
-	isRebuilt := getCellEpoch(report.GetCell()) > getCellEpoch(c.directory.GetCell(cell))
+	isRebuilt := GetCellEpoch(report.GetCell()) > GetCellEpoch(c.directory.GetCell(cell))
 	switch {
 	case report.GetClusterId() != c.term.Bootstrap.ClusterId:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell %d belongs to cluster %016x, not %016x",
@@ -128,7 +125,7 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	case cell == rootCell || cell > routing.MaxCell:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell number %d is not between 1 and %d", cell, routing.MaxCell)
 		return
-	case isKnown && founder != report.FounderIncarnation && !isRebuilt || getCellEpoch(report.Cell) < getCellEpoch(c.directory.GetCell(cell)):
+	case isKnown && founder != report.FounderIncarnation && !isRebuilt || GetCellEpoch(report.Cell) < GetCellEpoch(c.directory.GetCell(cell)):
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "the cluster already has another cell with number %d", cell)
 		return
 	case report.DirectoryVersion > c.directory.header.Version:
@@ -145,6 +142,7 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	}
 	c.updateDirectory(update)
 	c.summaries[cell] = cellSummary{usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now(), lostCells: report.LostCells}
+	c.assignRemainingKeys()
 	c.pairCells()
 
 	c.outrankRevision(report.SettingsRevision)

@@ -56,7 +56,9 @@ type rootClient struct {
 	clusterVersion clusterversion.Version
 
 	lastChangeAt time.Duration
-	lastFailure  string
+	// Until reachableUntil, the root counts as running because of its last response.
+	reachableUntil time.Duration
+	lastFailure    string
 	// timerID identifies the only timer that may still send a report.
 	timerID              uint64
 	isInFlight, isUrgent bool
@@ -120,7 +122,7 @@ func (u *rootClient) sendReport() {
 		Spans:            slices.Clone(u.unconfirmedSpans[:min(len(u.unconfirmedSpans), routing.SpansPerUpdate)]),
 		DirectoryVersion: c.directory.header.Version, SettingsRevision: c.settings.GetRevision(), LimitUsages: c.caches.sumLimitUsages(),
 	}
-	report.Upload, report.LostCells = u.upload.getPage(c.directory), slices.Clone(c.members.record.LostCells)
+	report.Upload, report.LostCells = u.upload.getPage(c.directory, c.settings), slices.Clone(c.members.record.LostCells)
 	if u.isRootRebuilding && len(report.Spans) == 0 {
 		report.Spans = c.listMissingSpans()
 	}
@@ -144,6 +146,11 @@ func (u *rootClient) callRoot(report *wire.CellReport) {
 		u.limitUsages = response.GetLimitUsages()
 		u.isRootRebuilding = response.GetIsRebuilding() && response.Update.GetIsComplete()
 		u.isDirectoryCurrent = response.GetUpdate().GetIsComplete() && !response.IsRebuilding
+		if response != nil {
+			u.reachableUntil = c.loop.Now() + reportTimeout/2
+		} else if reply.GetError().GetCode() == wire.Code_CODE_FAILED_PRECONDITION { // The root's record of the cell may have a later epoch.
+			c.replacements.queryOwnRecord(&wire.Cell{Id: rootCell}, func() {})
+		}
 		if response.GetUploadEpoch() != 0 {
 			u.upload.advance(response.UploadEpoch, report.Upload)
 			u.listingKey, u.isUrgent = nil, true
@@ -158,6 +165,9 @@ func (u *rootClient) callRoot(report *wire.CellReport) {
 		c.storage.runAfterCommits(u.finishReport)
 	})
 }
+
+// reachesRoot reports whether the root has answered one of the last reports.
+func (u *rootClient) reachesRoot() bool { return u.cell.loop.Now() < u.reachableUntil }
 
 func (u *rootClient) finishReport() {
 	u.isInFlight = false

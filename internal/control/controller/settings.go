@@ -41,8 +41,8 @@ func (c *cellController) adoptSettings(received *wire.Settings) {
 	}
 }
 
-// outrankRevision makes the root's settings replace those of a cell with reportedRevision. That is ahead only if
-// a recovery of the root range has lost writes.
+// outrankRevision makes the root's settings replace those of a cell with reportedRevision. That is ahead only if the
+// root range has been rebuilt, and the cell has uploaded its directory without its settings, as version 5 does.
 func (c *rootController) outrankRevision(reportedRevision uint64) {
 	if reportedRevision > c.settings.GetRevision() {
 		c.commitSettings(&wire.Settings{Revision: reportedRevision + 1, Values: c.settings.GetValues(), Limits: c.settings.GetLimits()})
@@ -74,7 +74,10 @@ func (c *rootController) finishChange(r request, command string, expectedRevisio
 		r.send(rpc.WrapError(refusal))
 		return
 	}
-	switch {
+	switch failure := c.checkUploads(); {
+	case failure != nil: // The awaited cell may have later settings.
+		r.send(failure)
+		return
 	case err != nil:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return
@@ -84,6 +87,8 @@ func (c *rootController) finishChange(r request, command string, expectedRevisio
 			c.settings.GetRevision(), expectedRevision)
 		return
 	default:
+		// The upload of a cell that returns after its removal, or that the rebuild has missed, must not revert the change.
+		next.Revision = max(next.Revision, uint64(c.getEpoch())<<counterEpochShift)
 		c.commitSettings(next)
 	}
 	c.replyWithSettings(r)

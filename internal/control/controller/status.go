@@ -24,7 +24,7 @@ func handleGetStatus(c *cellController, r request) {
 	status.Maintenances = c.maintenance.describe()
 	status.OutdatedRangeCount = c.countOutdatedRanges()
 	status.StoreFaults = append(c.liveness.describeStoreFaults(), c.caches.describeFaults()...)
-	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete()
+	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete() || c.coverage.lacksKeys()
 	c.ranges.backlogs.addToStatus(status, c.loop.WallTime())
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
 		GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}},
@@ -202,7 +202,7 @@ func publishMetrics(c *cellController) {
 	m.ranges.Set(float64(assessment.RangeCount))
 	m.underReplicated.Set(float64(assessment.UnderReplicatedCount))
 	unavailableCount := assessment.UnavailableCount
-	if len(c.coverage.missing) > 0 {
+	if c.coverage.lacksKeys() {
 		unavailableCount++ // The keys that no store reports are at least one range.
 	}
 	m.unavailable.Set(float64(unavailableCount))

@@ -1,6 +1,10 @@
 package controller
 
-import wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+import (
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
 
 // handleStoreHeartbeat passes the report of the member n to each part of the controller, and collects their answers.
 func (c *cellController) handleStoreHeartbeat(r request, n *node, report *wire.StoreReport) {
@@ -24,6 +28,10 @@ func (c *cellController) handleStoreHeartbeat(r request, n *node, report *wire.S
 		WitnessAddresses: c.holders.listWitnessAddresses(recoveryWitnesses), RecoveryWitnesses: recoveryWitnesses, RestoreVersion: c.restores.publishedVersion,
 	}
 	response.PositionHolders, response.RetiredHolderIds = c.holders.getPositionHolderChange(n, report), c.holders.listRetiredIDs(report.SilentHolderIds)
+	if c.getClusterVersion() >= clusterversion.V6 { // The store saves it.
+		rootKey, _ := keys.GetSystemSpan(rootCell)
+		response.RootRange = c.ranges.routes.Find(rootKey).GetRange()
+	}
 	response.LacksRepairSpace = c.scheduler.isAssessmentComplete() && c.scheduler.assessment.Nodes[n.Id].LacksRepairSpace
 	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
 		// The retirement ends the full replication, so a second damaged store has to wait for the repair.

@@ -127,6 +127,6 @@ func (l *Link) getSeedsWithFallback() []string {
 func (l *Link) NewRedirect() *wire.Message {
 	return rpc.WrapError(&wire.Error{
 		Code: wire.Code_CODE_UNAVAILABLE, Message: l.config.Node.Address + " is a " + FormatRole(l.config.Node.Role) + ", not a store",
-		RedirectAddresses: l.GetControllerAddresses(), ReachesController: l.search == nil,
+		RedirectAddresses: l.GetControllerAddresses(), ReachesController: l.ReachesController(),
 	})
 }

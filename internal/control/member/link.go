@@ -136,6 +136,9 @@ func (l *Link) GetControllerAddresses() []string {
 	return l.getIdentity().ControllerAddresses
 }
 
+// ReachesController reports whether the controller has answered the last heartbeat.
+func (l *Link) ReachesController() bool { return l.search == nil }
+
 // ForgetController makes the identity's addresses those of the cell's system range again, after a rebuild has changed them.
 func (l *Link) ForgetController() { l.controllerAddresses = nil }
 
@@ -337,6 +340,9 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 			identity.Settings = response.Settings
 		}
 		identity.SystemEpochs = routing.MergeEpochs(l.config.Node.Cell, identity.SystemEpochs, response.SystemEpochs)
+		if response.RootRange.GetGeneration() > identity.RootRange.GetGeneration() {
+			identity.RootRange = response.RootRange
+		}
 		if identity.Incarnation == incarnation {
 			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
 			identity.WitnessAddresses, identity.DrainRosterVersion = witnessAddresses, drainRosterVersion
@@ -353,6 +359,7 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) &&
 		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil && identity.DrainRosterVersion == drainRosterVersion &&
 		identity.FormatVersion >= formatVersion && identity.Settings.GetRevision() >= response.Settings.GetRevision() &&
+		identity.RootRange.GetGeneration() >= response.RootRange.GetGeneration() &&
 		routing.MergeEpochs(l.config.Node.Cell, identity.SystemEpochs, response.SystemEpochs) == identity.SystemEpochs {
 		done()
 		return

@@ -35,7 +35,8 @@ func (p *Plan) Execute(loop event.Loop, done func(error)) {
 		assignments = append(assignments, storeCall{store, &wire.StoreRequest{Operation: &wire.StoreRequest_AssignIdentity{AssignIdentity: assignment}}})
 		lateFences = append(lateFences, storeCall{store, fence})
 	}
-	steps := [][]storeCall{fences, assignments, lateFences, losses}
+	// A store refuses the loss of a live peer, and takes a loss back if the peer returns. A fence is final.
+	steps := [][]storeCall{losses, fences, assignments, lateFences}
 	for _, creation := range p.listCreations() {
 		steps = append(steps, []storeCall{{p.voters[0], &wire.StoreRequest{Operation: &wire.StoreRequest_CreateSystemRange{CreateSystemRange: creation}}}})
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/controller"
-	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
@@ -33,7 +32,7 @@ var ErrNotLost = errors.New("nothing to rebuild")
 // Options names the cell of a rebuild.
 type Options struct {
 	Cell uint32
-	// Addresses are native addresses of stores: at least one that has survived, and the empty ones that may become voters.
+	// Addresses are native addresses of stores: all that have survived, and the empty ones that may become voters.
 	Addresses []string
 	// HasRoot puts a lost root range in the cell. It is not needed if an answering store knows that the range was there.
 	HasRoot bool
@@ -50,40 +49,22 @@ type Plan struct {
 	members       []*wire.StoreDescription
 	lostStores    []*wire.Member
 	lostWitnesses []string
-	// isRootHere means that the root range is or will be in the cell.
-	isRootHere bool
 }
 
 // MakePlan calls done with a plan, or with the reason why there is none. loop must have the ID of the cluster.
 func MakePlan(loop event.Loop, options Options, done func(*Plan, error)) {
 	startStateCollector(loop, options.Cell, options.Addresses, func(s *stateCollector) {
-		seeds := slices.Concat(s.rootAddresses, options.Addresses)
-		for _, cell := range s.cells.Cells() {
-			seeds = append(seeds, cell.ControllerAddresses...)
+		p := &Plan{stateCollector: s, clusterID: loop.GetIdentity().ClusterID}
+		p.fence = &wire.EpochFence{
+			Epoch:        max(s.epoch, controller.GetCellEpoch(s.cells.GetCell(s.cell))) + 1,
+			IncludesCell: !s.hasController && !s.hasMajority(s.cell),
+			IncludesRoot: !s.hasRoot && (options.HasRoot || s.showsRoot()) && !s.hasMajority(rootCell),
 		}
-		controllers := member.NewCaller(loop, func(uint32) []string { return slices.Clone(seeds) })
-		askController := func(control *wire.Control, done func(hasAnswered bool)) {
-			controllers.Call(control, probeTimeout, func(reply *wire.Message) { done(reply.GetError() == nil) })
+		if err := p.complete(); err != nil {
+			done(nil, err)
+		} else {
+			done(p, nil)
 		}
-		// Only a controller that confirms its leadership answers these.
-		cellQuery, rootQuery := &wire.ListRecoveries{}, &wire.Control_GetSettings{GetSettings: &wire.GetSettings{}}
-		for _, store := range s.listStores() {
-			cellQuery.StoreId = cmp.Or(cellQuery.StoreId, store.Store.Id)
-		}
-		askController(&wire.Control{Cell: options.Cell, Body: &wire.Control_ListRecoveries{ListRecoveries: cellQuery}}, func(hasController bool) {
-			askController(&wire.Control{Cell: rootCell, Body: rootQuery}, func(hasRoot bool) {
-				controllers.Close()
-				p := &Plan{stateCollector: s, clusterID: loop.GetIdentity().ClusterID, isRootHere: options.HasRoot || s.showsRoot()}
-				p.fence = &wire.EpochFence{
-					Epoch: s.epoch + 1, IncludesCell: !hasController && !s.hasMajority(s.cell), IncludesRoot: !hasRoot && p.isRootHere && !s.hasMajority(rootCell),
-				}
-				if err := p.complete(); err != nil {
-					done(nil, err)
-				} else {
-					done(p, nil)
-				}
-			})
-		})
 	})
 }
 
@@ -93,14 +74,16 @@ func (s *stateCollector) findSystemRange(cell uint32) *wire.Descriptor {
 	return s.routes.Find(start).GetRange()
 }
 
-// hasMajority reports whether a quorum of the system range of cell has answered with a replica that no fence has replaced.
+// hasMajority reports whether a quorum of the system range of cell has answered with a working replica that no fence has replaced.
 func (s *stateCollector) hasMajority(cell uint32) bool {
 	d := s.findSystemRange(cell)
-	if d == nil || slices.ContainsFunc(s.listStores(), func(store *wire.StoreDescription) bool { return routing.IsOfEarlierEpoch(d, store.SystemEpochs) }) {
+	if d == nil || slices.ContainsFunc(s.listAnsweringStores(), func(store *wire.StoreDescription) bool { return routing.IsOfEarlierEpoch(d, store.SystemEpochs) }) {
 		return false
 	}
 	return routing.HasQuorum(d, func(replica *wire.Replica) bool {
-		return slices.ContainsFunc(s.findStore(replica.Store).GetReplicas(), func(route *wire.Route) bool { return route.Range.RangeId == d.RangeId })
+		store := s.findStore(replica.Store)
+		return slices.ContainsFunc(store.GetReplicas(), func(route *wire.Route) bool { return route.Range.RangeId == d.RangeId }) &&
+			!slices.Contains(store.StoppedRangeIds, d.RangeId)
 	})
 }
 
@@ -117,20 +100,23 @@ func (p *Plan) complete() error {
 	s := p.stateCollector
 	p.members = slices.DeleteFunc(s.listStores(), func(store *wire.StoreDescription) bool { return store.Store.Id == 0 })
 	refusal := clusterversion.Require(clusterversion.Decode(s.clusterVersion), clusterversion.V5, `"zephyr rebuild"`)
+	gapEndID := s.lastIssuedID + idGap + 2*idGap*s.countMissedRebuilds()
 	switch {
 	case len(p.members) == 0:
 		return fmt.Errorf("no store of cell %d that has data answers", s.cell)
 	case refusal != nil:
 		return errors.New(`a rebuild needs a cluster that is finalized at version 5; use "zephyr salvage"`)
+	case s.cells.GetCell(s.cell).GetState() == wire.CellState_CELL_STATE_REMOVED:
+		return fmt.Errorf("cell %d has left the cluster, and other cells have its keys", s.cell)
 	case !p.fence.IncludesCell && !p.fence.IncludesRoot:
 		return fmt.Errorf("%w: the system range of cell %d has a majority of its voters, and the root range has one too or is not known to be in that cell", ErrNotLost, s.cell)
-	case p.fence.Epoch > controller.MaxEpoch || s.lastIssuedID+2*idGap > routing.NewNodeID(s.cell, routing.MaxSerial):
+	case p.fence.Epoch > controller.MaxEpoch || gapEndID+idGap > routing.NewNodeID(s.cell, routing.MaxSerial):
 		return fmt.Errorf("cell %d has used up its epochs or its node IDs", s.cell)
 	}
-	if err := p.chooseVoters(); err != nil || !p.fence.IncludesCell {
+	if err := cmp.Or(p.checkAnswers(), p.chooseVoters()); err != nil || !p.fence.IncludesCell {
 		return err
 	}
-	p.fence.LastIssuedId = s.lastIssuedID + idGap
+	p.fence.LastIssuedId = gapEndID
 	for _, store := range p.emptyVoters {
 		p.fence.LastIssuedId++
 		store.Store.Id = p.fence.LastIssuedId
@@ -142,6 +128,39 @@ func (p *Plan) complete() error {
 		}
 	}
 	p.lostWitnesses = slices.DeleteFunc(slices.Sorted(maps.Keys(s.isWitnessUp)), func(address string) bool { return s.isWitnessUp[address] })
+	return nil
+}
+
+// countMissedRebuilds returns at least how many rebuilds of the cell its answering stores took no part in. Each has left a
+// gap of IDs, and has issued IDs after that.
+func (s *stateCollector) countMissedRebuilds() uint32 {
+	joinedEpoch, lastEpoch := routing.GetEpoch(s.findSystemRange(s.cell)), controller.GetCellEpoch(s.cells.GetCell(s.cell))
+	for _, store := range s.listStores() {
+		joinedEpoch, lastEpoch = max(joinedEpoch, store.EpochFence.GetEpoch()), max(lastEpoch, store.SystemEpochs.GetCellEpoch())
+	}
+	return max(lastEpoch, joinedEpoch) - joinedEpoch
+}
+
+// checkAnswers returns an error if an answer is incomplete, or shows contact with a store or controller that the plan would
+// give up. The command's own host may be the one that is cut off.
+func (p *Plan) checkAnswers() error {
+	const advice = "; run the command on a host that reaches all stores, or stop the lost ones"
+	s := p.stateCollector
+	for _, store := range s.listAnsweringStores() {
+		if store.IsReplaying {
+			return fmt.Errorf("store %s is still replaying its log; repeat the command when it has finished", store.Store.Address)
+		}
+		if p.fence.IncludesCell && store.Cell == s.cell && store.ReachesController {
+			return fmt.Errorf("the system range of cell %d is not lost: its controller answers %s"+advice, s.cell, store.Store.Address)
+		}
+		for _, peer := range store.LivePeers {
+			isGivenUp := p.fence.IncludesCell && routing.GetIssuingCell(peer.Id) == s.cell ||
+				p.fence.IncludesRoot && slices.ContainsFunc(s.findSystemRange(rootCell).GetReplicas(), func(replica *wire.Replica) bool { return replica.Store.Id == peer.Id })
+			if isGivenUp && s.findStore(peer) == nil {
+				return fmt.Errorf("store %s is not lost: %s exchanges heartbeats with it"+advice, peer.Address, store.Store.Address)
+			}
+		}
+	}
 	return nil
 }
 
@@ -197,32 +216,6 @@ func listAddresses(stores []*wire.StoreDescription) (addresses []string) {
 	return addresses
 }
 
-// String describes all that an operator has to confirm, in sentences.
-func (p *Plan) String() string {
-	var ranges, sentences []string
-	if p.fence.IncludesCell {
-		ranges = append(ranges, fmt.Sprintf("the system range of cell %d", p.stateCollector.cell))
-	}
-	if p.fence.IncludesRoot {
-		ranges = append(ranges, "the root range")
-	}
-	sentences = append(sentences, fmt.Sprintf("This rebuilds %s under epoch %d, on %s.", strings.Join(ranges, " and "), p.fence.Epoch, strings.Join(listAddresses(p.voters), ", ")))
-	if !p.fence.IncludesCell {
-		sentences = append(sentences, "The stores that had the majority of the old root range must be stopped. That range holds no objects, so no write is lost.")
-	}
-	var stores []string
-	for _, store := range p.lostStores {
-		stores = append(stores, fmt.Sprintf("%s (ID %d)", store.Address, store.Id))
-	}
-	if stores != nil {
-		sentences = append(sentences, fmt.Sprintf("These stores must be stopped, and writes that only they have are lost: %s.", strings.Join(stores, ", ")))
-	}
-	if len(p.lostWitnesses) > 0 {
-		sentences = append(sentences, fmt.Sprintf("Restarted stores no longer wait for the witnesses %s.", strings.Join(p.lostWitnesses, ", ")))
-	}
-	return strings.Join(sentences, " ")
-}
-
 // listCreations returns the requests that create the new ranges.
 func (p *Plan) listCreations() (creations []*wire.CreateSystemRange) {
 	s := p.stateCollector
@@ -242,9 +235,12 @@ func (p *Plan) listCreations() (creations []*wire.CreateSystemRange) {
 	}
 	if p.fence.IncludesCell {
 		rootAddresses := slices.Compact(slices.Sorted(slices.Values(s.rootAddresses)))
-		if p.fence.IncludesRoot {
+		if root := s.findSystemRange(rootCell); p.fence.IncludesRoot {
 			rootAddresses = listAddresses(p.voters)
-		} else if !p.isRootHere {
+		} else if root != nil {
+			rootAddresses = listReplicaAddresses(root)
+		}
+		if !p.fence.IncludesRoot && !s.showsRoot() {
 			bootstrap.JoinAddresses = s.listForeignAddresses()
 		}
 		addCreation(s.cell, state.EncodeCellRecords(p.newMembership(), rootAddresses))
@@ -266,6 +262,7 @@ func (p *Plan) newMembership() *wire.MembershipRecord {
 	s := p.stateCollector
 	// A lost replica may have merged with a range that was recovered once more than any known one.
 	record := &wire.MembershipRecord{LastIssuedId: p.fence.LastIssuedId, MaxMergedGeneration: s.maxGeneration + routing.RecoveryGenerationGap}
+	record.RestoreVersion = s.cells.GetCell(s.cell).GetRestoreVersion()
 	for _, surviving := range s.memberships {
 		record.MaxMergedGeneration = max(record.MaxMergedGeneration, surviving.MaxMergedGeneration)
 		record.RestoreVersion = max(record.RestoreVersion, surviving.RestoreVersion)
@@ -277,6 +274,11 @@ func (p *Plan) newMembership() *wire.MembershipRecord {
 		}})
 	}
 	slices.SortFunc(record.Members, func(a, b *wire.MemberRecord) int { return int(a.Id) - int(b.Id) })
+	for _, store := range p.lostStores {
+		record.DepartedMembers = append(record.DepartedMembers, &wire.MemberRecord{Id: store.Id, Node: &wire.Node{
+			Role: wire.NodeRole_NODE_ROLE_STORE, Cell: s.cell, Address: store.Address,
+		}})
+	}
 	record.ForeignRecoveries = s.listRecoveries()
 	return record
 }

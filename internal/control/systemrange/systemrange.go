@@ -47,6 +47,8 @@ type Term struct {
 	Range Range
 	// IsAfterBoot means that no controller has answered the host since it started, so the whole cell may have been down.
 	IsAfterBoot bool
+	// LearnEpochs passes epochs to the host, which at once stops the controllers of earlier ones.
+	LearnEpochs func(epochs *wire.SystemEpochs)
 	// JoinAddresses are those of the host. They lead to the root when all remembered addresses are outdated.
 	JoinAddresses []string
 	// Bootstrap is the record that founded the cell, or the first cell for the root controller.

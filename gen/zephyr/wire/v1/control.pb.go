@@ -1449,7 +1449,9 @@ type Identity struct {
 	Settings     *Settings     `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	SystemEpochs *SystemEpochs `protobuf:"bytes,210,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
 	// On a store: the last that it has accepted.
-	EpochFence    *EpochFence `protobuf:"bytes,211,opt,name=epoch_fence,json=epochFence,proto3" json:"epoch_fence,omitempty"`
+	EpochFence *EpochFence `protobuf:"bytes,211,opt,name=epoch_fence,json=epochFence,proto3" json:"epoch_fence,omitempty"`
+	// On a store: the newest HeartbeatResponse.root_range. It tells a rebuild where the root range was.
+	RootRange     *Descriptor `protobuf:"bytes,220,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,6 +1601,13 @@ func (x *Identity) GetSystemEpochs() *SystemEpochs {
 func (x *Identity) GetEpochFence() *EpochFence {
 	if x != nil {
 		return x.EpochFence
+	}
+	return nil
+}
+
+func (x *Identity) GetRootRange() *Descriptor {
+	if x != nil {
+		return x.RootRange
 	}
 	return nil
 }
@@ -1837,7 +1846,9 @@ type HeartbeatResponse struct {
 	// The controller's wall clock, from version 5 on.
 	UnixNanoseconds int64         `protobuf:"varint,211,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	SystemEpochs    *SystemEpochs `protobuf:"bytes,210,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
-	ClusterVersion  uint32        `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// For a store, from version 6 on: the newest descriptor of the root range that the controller knows.
+	RootRange      *Descriptor `protobuf:"bytes,220,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
+	ClusterVersion uint32      `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if Heartbeat.settings_revision is older.
 	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For a cache of the cell: the sums over the cluster, or over the cell while the root is down.
@@ -2047,6 +2058,13 @@ func (x *HeartbeatResponse) GetUnixNanoseconds() int64 {
 func (x *HeartbeatResponse) GetSystemEpochs() *SystemEpochs {
 	if x != nil {
 		return x.SystemEpochs
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetRootRange() *Descriptor {
+	if x != nil {
+		return x.RootRange
 	}
 	return nil
 }
@@ -3185,7 +3203,11 @@ type ListCellsResponse struct {
 	Cells     []uint32 `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	CellOfKey uint32   `protobuf:"varint,2,opt,name=cell_of_key,json=cellOfKey,proto3" json:"cell_of_key,omitempty"`
 	// The records of all cells.
-	Records       []*Cell `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*Cell `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// The epoch of the root range that has issued the directory.
+	RootEpoch uint32 `protobuf:"varint,220,opt,name=root_epoch,json=rootEpoch,proto3" json:"root_epoch,omitempty"`
+	// From a cell: the root controller answers its reports.
+	ReachesRoot   bool `protobuf:"varint,221,opt,name=reaches_root,json=reachesRoot,proto3" json:"reaches_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3239,6 +3261,20 @@ func (x *ListCellsResponse) GetRecords() []*Cell {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *ListCellsResponse) GetRootEpoch() uint32 {
+	if x != nil {
+		return x.RootEpoch
+	}
+	return 0
+}
+
+func (x *ListCellsResponse) GetReachesRoot() bool {
+	if x != nil {
+		return x.ReachesRoot
+	}
+	return false
 }
 
 // ListRanges reads one page of a cell's ranges, system ranges first.
@@ -3712,7 +3748,9 @@ type DirectoryUpload struct {
 	// The CellReportResponse.upload_epoch that the upload answers.
 	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// is_complete marks the last page.
-	Page          *RoutingUpdate `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	Page *RoutingUpdate `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	// On the last page: those of the cell, if it has any.
+	Settings      *Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3757,6 +3795,13 @@ func (x *DirectoryUpload) GetEpoch() uint32 {
 func (x *DirectoryUpload) GetPage() *RoutingUpdate {
 	if x != nil {
 		return x.Page
+	}
+	return nil
+}
+
+func (x *DirectoryUpload) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -5051,7 +5096,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fport_binding\x18\xc8\x01 \x01(\v2\x1b.zephyr.wire.v1.PortBindingR\vportBinding\"\\\n" +
 	"\vPortBinding\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\fR\x06portId\x124\n" +
-	"\x16since_boot_nanoseconds\x18\x02 \x01(\x03R\x14sinceBootNanoseconds\"\xb4\x06\n" +
+	"\x16since_boot_nanoseconds\x18\x02 \x01(\x03R\x14sinceBootNanoseconds\"\xf0\x06\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -5072,7 +5117,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12B\n" +
 	"\rsystem_epochs\x18\xd2\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12<\n" +
 	"\vepoch_fence\x18\xd3\x01 \x01(\v2\x1a.zephyr.wire.v1.EpochFenceR\n" +
-	"epochFence\"\xe9\x04\n" +
+	"epochFence\x12:\n" +
+	"\n" +
+	"root_range\x18\xdc\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\"\xe9\x04\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -5088,8 +5135,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x125\n" +
 	"\x06health\x18\xd3\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
-	"\fRosterChange\"\xfe\n" +
-	"\n" +
+	"\fRosterChange\"\xba\v\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -5119,7 +5165,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10position_holders\x18\xaa\x01 \x01(\v2\x1f.zephyr.wire.v1.PositionHoldersR\x0fpositionHolders\x12-\n" +
 	"\x12retired_holder_ids\x18\xab\x01 \x03(\rR\x10retiredHolderIds\x12*\n" +
 	"\x10unix_nanoseconds\x18\xd3\x01 \x01(\x03R\x0funixNanoseconds\x12B\n" +
-	"\rsystem_epochs\x18\xd2\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12'\n" +
+	"\rsystem_epochs\x18\xd2\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12:\n" +
+	"\n" +
+	"root_range\x18\xdc\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12>\n" +
 	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\bP\x10Q\"+\n" +
@@ -5222,11 +5270,14 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\tListCells\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
 	"\x0ebrief_for_cell\x18d \x01(\rH\x00R\fbriefForCell\x88\x01\x01B\x11\n" +
-	"\x0f_brief_for_cell\"y\n" +
+	"\x0f_brief_for_cell\"\xbd\x01\n" +
 	"\x11ListCellsResponse\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\rR\x05cells\x12\x1e\n" +
 	"\vcell_of_key\x18\x02 \x01(\rR\tcellOfKey\x12.\n" +
-	"\arecords\x18\x03 \x03(\v2\x14.zephyr.wire.v1.CellR\arecords\"d\n" +
+	"\arecords\x18\x03 \x03(\v2\x14.zephyr.wire.v1.CellR\arecords\x12\x1e\n" +
+	"\n" +
+	"root_epoch\x18\xdc\x01 \x01(\rR\trootEpoch\x12\"\n" +
+	"\freaches_root\x18\xdd\x01 \x01(\bR\vreachesRoot\"d\n" +
 	"\n" +
 	"ListRanges\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x1b\n" +
@@ -5265,10 +5316,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsages\x128\n" +
 	"\x06upload\x18\xd2\x01 \x01(\v2\x1f.zephyr.wire.v1.DirectoryUploadR\x06upload\x12\x1e\n" +
 	"\n" +
-	"lost_cells\x18\xd3\x01 \x03(\rR\tlostCellsJ\x04\b\x14\x10\x15\"Z\n" +
+	"lost_cells\x18\xd3\x01 \x03(\rR\tlostCellsJ\x04\b\x14\x10\x15\"\x90\x01\n" +
 	"\x0fDirectoryUpload\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x121\n" +
-	"\x04page\x18\x02 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x04page\"\xa1\x05\n" +
+	"\x04page\x18\x02 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x04page\x124\n" +
+	"\bsettings\x18\x03 \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"\xa1\x05\n" +
 	"\x12CellReportResponse\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
@@ -5492,15 +5544,15 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*Bootstrap)(nil),               // 72: zephyr.wire.v1.Bootstrap
 	(*StoreDurablePosition)(nil),    // 73: zephyr.wire.v1.StoreDurablePosition
 	(*EpochFence)(nil),              // 74: zephyr.wire.v1.EpochFence
-	(*Roster)(nil),                  // 75: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 76: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 77: zephyr.wire.v1.PositionHolders
-	(*LimitUsage)(nil),              // 78: zephyr.wire.v1.LimitUsage
-	(*v1.KeySpan)(nil),              // 79: zephyr.v1.KeySpan
-	(*v1.NamedLoad)(nil),            // 80: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 81: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 82: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),              // 83: zephyr.wire.v1.Descriptor
+	(*Descriptor)(nil),              // 75: zephyr.wire.v1.Descriptor
+	(*Roster)(nil),                  // 76: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 77: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 78: zephyr.wire.v1.PositionHolders
+	(*LimitUsage)(nil),              // 79: zephyr.wire.v1.LimitUsage
+	(*v1.KeySpan)(nil),              // 80: zephyr.v1.KeySpan
+	(*v1.NamedLoad)(nil),            // 81: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 82: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 83: zephyr.v1.RangeStatus
 	(CellState)(0),                  // 84: zephyr.wire.v1.CellState
 	(*Recover)(nil),                 // 85: zephyr.wire.v1.Recover
 }
@@ -5559,75 +5611,78 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	69,  // 51: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
 	50,  // 52: zephyr.wire.v1.Identity.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
 	74,  // 53: zephyr.wire.v1.Identity.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
-	9,   // 54: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	18,  // 55: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	26,  // 56: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	19,  // 57: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
-	75,  // 58: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	38,  // 59: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	17,  // 60: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	9,   // 61: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	41,  // 62: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	76,  // 63: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	77,  // 64: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	50,  // 65: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	69,  // 66: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	78,  // 67: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	56,  // 68: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	67,  // 69: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	21,  // 70: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	19,  // 71: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	20,  // 72: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,   // 73: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,   // 74: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	22,  // 75: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
-	79,  // 76: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
-	25,  // 77: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
-	80,  // 78: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	80,  // 79: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	80,  // 80: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
-	78,  // 81: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	81,  // 82: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	82,  // 83: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	83,  // 84: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	81,  // 85: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	38,  // 86: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	56,  // 87: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	78,  // 88: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	36,  // 89: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
-	68,  // 90: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
-	68,  // 91: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	38,  // 92: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	38,  // 93: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	83,  // 94: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	38,  // 95: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	69,  // 96: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	78,  // 97: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	21,  // 98: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	38,  // 99: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	38,  // 100: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	48,  // 101: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	47,  // 102: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	46,  // 103: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	84,  // 104: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	41,  // 105: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	48,  // 106: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	56,  // 107: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	83,  // 108: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	85,  // 109: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	65,  // 110: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	83,  // 111: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	44,  // 112: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	59,  // 113: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	45,  // 114: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	76,  // 115: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	10,  // 116: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	9,   // 117: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	118, // [118:118] is the sub-list for method output_type
-	118, // [118:118] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	75,  // 54: zephyr.wire.v1.Identity.root_range:type_name -> zephyr.wire.v1.Descriptor
+	9,   // 55: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	18,  // 56: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	26,  // 57: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	19,  // 58: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
+	76,  // 59: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	38,  // 60: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	17,  // 61: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	9,   // 62: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	41,  // 63: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	77,  // 64: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	78,  // 65: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	50,  // 66: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	75,  // 67: zephyr.wire.v1.HeartbeatResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	69,  // 68: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	79,  // 69: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	56,  // 70: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	67,  // 71: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	21,  // 72: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	19,  // 73: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	20,  // 74: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 75: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 76: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	22,  // 77: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	80,  // 78: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	25,  // 79: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	81,  // 80: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	81,  // 81: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	81,  // 82: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
+	79,  // 83: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	82,  // 84: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	83,  // 85: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	75,  // 86: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	82,  // 87: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	38,  // 88: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	56,  // 89: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	79,  // 90: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	36,  // 91: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
+	68,  // 92: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
+	69,  // 93: zephyr.wire.v1.DirectoryUpload.settings:type_name -> zephyr.wire.v1.Settings
+	68,  // 94: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	38,  // 95: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	38,  // 96: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	75,  // 97: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	38,  // 98: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	69,  // 99: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	79,  // 100: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	21,  // 101: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	38,  // 102: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	38,  // 103: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	48,  // 104: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	47,  // 105: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	46,  // 106: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	84,  // 107: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	41,  // 108: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	48,  // 109: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	56,  // 110: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	75,  // 111: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	85,  // 112: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	65,  // 113: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	75,  // 114: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	44,  // 115: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	59,  // 116: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	45,  // 117: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	77,  // 118: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	10,  // 119: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	9,   // 120: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	121, // [121:121] is the sub-list for method output_type
+	121, // [121:121] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

@@ -374,6 +374,9 @@ func (m *Identity) CheckKnownFields() error {
 	if err := m.GetEpochFence().CheckKnownFields(); err != nil {
 		return err
 	}
+	if err := m.GetRootRange().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 
@@ -451,6 +454,9 @@ func (m *HeartbeatResponse) CheckKnownFields() error {
 		return err
 	}
 	if err := m.GetSystemEpochs().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetRootRange().CheckKnownFields(); err != nil {
 		return err
 	}
 	if err := m.GetSettings().CheckKnownFields(); err != nil {
@@ -846,6 +852,9 @@ func (m *DirectoryUpload) CheckKnownFields() error {
 		}
 	}
 	if err := m.GetPage().CheckKnownFields(); err != nil {
+		return err
+	}
+	if err := m.GetSettings().CheckKnownFields(); err != nil {
 		return err
 	}
 	return nil

@@ -104,7 +104,17 @@ type StoreDescription struct {
 	PositionHolders  []*Member `protobuf:"bytes,16,rep,name=position_holders,json=positionHolders,proto3" json:"position_holders,omitempty"`
 	WitnessAddresses []string  `protobuf:"bytes,17,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	// The stores with which this one exchanges heartbeats. A store of version 5 lists none.
-	LivePeers     []*Member `protobuf:"bytes,18,rep,name=live_peers,json=livePeers,proto3" json:"live_peers,omitempty"`
+	LivePeers []*Member `protobuf:"bytes,18,rep,name=live_peers,json=livePeers,proto3" json:"live_peers,omitempty"`
+	// The controller has answered the store's last heartbeat.
+	ReachesController bool `protobuf:"varint,19,opt,name=reaches_controller,json=reachesController,proto3" json:"reaches_controller,omitempty"`
+	// Those of the store's configuration.
+	JoinAddresses []string `protobuf:"bytes,20,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
+	// As in Identity.
+	RootRange *Descriptor `protobuf:"bytes,21,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
+	// As in StoreReport, for the replicas of this page.
+	StoppedRangeIds []uint64 `protobuf:"fixed64,22,rep,packed,name=stopped_range_ids,json=stoppedRangeIds,proto3" json:"stopped_range_ids,omitempty"`
+	// The store has yet to apply its log after a boot, so the replicas and records are older than its disk.
+	IsReplaying   bool `protobuf:"varint,23,opt,name=is_replaying,json=isReplaying,proto3" json:"is_replaying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +275,41 @@ func (x *StoreDescription) GetLivePeers() []*Member {
 	return nil
 }
 
+func (x *StoreDescription) GetReachesController() bool {
+	if x != nil {
+		return x.ReachesController
+	}
+	return false
+}
+
+func (x *StoreDescription) GetJoinAddresses() []string {
+	if x != nil {
+		return x.JoinAddresses
+	}
+	return nil
+}
+
+func (x *StoreDescription) GetRootRange() *Descriptor {
+	if x != nil {
+		return x.RootRange
+	}
+	return nil
+}
+
+func (x *StoreDescription) GetStoppedRangeIds() []uint64 {
+	if x != nil {
+		return x.StoppedRangeIds
+	}
+	return nil
+}
+
+func (x *StoreDescription) GetIsReplaying() bool {
+	if x != nil {
+		return x.IsReplaying
+	}
+	return false
+}
+
 var File_zephyr_wire_v1_describe_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
@@ -272,7 +317,7 @@ const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"\x1dzephyr/wire/v1/describe.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/settings.proto\"P\n" +
 	"\bDescribe\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12'\n" +
-	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\x9d\x06\n" +
+	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\xfd\a\n" +
 	"\x10StoreDescription\x12,\n" +
 	"\x05store\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -294,7 +339,13 @@ const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"\x10position_holders\x18\x10 \x03(\v2\x16.zephyr.wire.v1.MemberR\x0fpositionHolders\x12+\n" +
 	"\x11witness_addresses\x18\x11 \x03(\tR\x10witnessAddresses\x125\n" +
 	"\n" +
-	"live_peers\x18\x12 \x03(\v2\x16.zephyr.wire.v1.MemberR\tlivePeersB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"live_peers\x18\x12 \x03(\v2\x16.zephyr.wire.v1.MemberR\tlivePeers\x12-\n" +
+	"\x12reaches_controller\x18\x13 \x01(\bR\x11reachesController\x12%\n" +
+	"\x0ejoin_addresses\x18\x14 \x03(\tR\rjoinAddresses\x129\n" +
+	"\n" +
+	"root_range\x18\x15 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12*\n" +
+	"\x11stopped_range_ids\x18\x16 \x03(\x06R\x0fstoppedRangeIds\x12!\n" +
+	"\fis_replaying\x18\x17 \x01(\bR\visReplayingB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_describe_proto_rawDescOnce sync.Once
@@ -318,6 +369,7 @@ var file_zephyr_wire_v1_describe_proto_goTypes = []any{
 	(*Settings)(nil),         // 5: zephyr.wire.v1.Settings
 	(*SystemEpochs)(nil),     // 6: zephyr.wire.v1.SystemEpochs
 	(*EpochFence)(nil),       // 7: zephyr.wire.v1.EpochFence
+	(*Descriptor)(nil),       // 8: zephyr.wire.v1.Descriptor
 }
 var file_zephyr_wire_v1_describe_proto_depIdxs = []int32{
 	2, // 0: zephyr.wire.v1.StoreDescription.store:type_name -> zephyr.wire.v1.Member
@@ -328,11 +380,12 @@ var file_zephyr_wire_v1_describe_proto_depIdxs = []int32{
 	7, // 5: zephyr.wire.v1.StoreDescription.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
 	2, // 6: zephyr.wire.v1.StoreDescription.position_holders:type_name -> zephyr.wire.v1.Member
 	2, // 7: zephyr.wire.v1.StoreDescription.live_peers:type_name -> zephyr.wire.v1.Member
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 8: zephyr.wire.v1.StoreDescription.root_range:type_name -> zephyr.wire.v1.Descriptor
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_describe_proto_init() }

@@ -61,5 +61,8 @@ func (m *StoreDescription) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetRootRange().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
