@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -34,4 +36,32 @@ func TestRecoverPlansWithTheAppliedStateOfASurvivorThatLacksImportedFiles(t *tes
 	reply := s.Call(func(done func(*wire.Message)) { caller.Call(control, callTimeout, done) })
 	require.Nil(t, reply.GetError())
 	require.Contains(t, reply.GetControlResponse().GetRecover().Description, survivor.Name+" at position "+routing.Position(applied).String()+";")
+}
+
+func TestRunChangesNoRangeThatWasRecoveredSinceItsStart(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 6})
+	s.finishChange(s.startMove(leftKey, s.getSpareStores(leftKey)...))
+	s.RunFor(settleDelay)
+	leader, follower, survivor := s.getReplicas(leftKey)
+	survivor.Kill()
+	i, run := s.NewImporter(throughLog), &wire.ImportRun{InputId: []byte("input"), Sequence: 1}
+	loader, storageKeys := i.Loader.WithRecoveryCounts(importer.RecoveryCounts{{Count: 0}}), encodeImportedKeys()
+	startStream := func(storageKeys [][]byte) {
+		i.Start(func(ctx context.Context) error {
+			return loader.Load(ctx, importer.Stream{Source: newImportSource(1, storageKeys...), Run: run, StartKey: encodeKey(firstImportedKey)})
+		})
+	}
+	startStream(storageKeys[:1])
+	s.waitForImport(i)
+	leader.Kill()
+	follower.Kill()
+	survivor.Start()
+	startStream(storageKeys[1:])
+	s.RunFor(member.DefaultDeadTimeout + 5*time.Second)
+	s.recoverRange(leftKey)
+	s.waitUntil("the import ends", func() bool { return !i.IsRunning })
+	require.ErrorIs(t, i.Err, importer.ErrRecovered)
+
+	s.waitForImport(startRun(i, 2))
+	s.requireImported(importedKeys...)
 }

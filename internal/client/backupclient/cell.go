@@ -23,6 +23,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
+// emptyInputID is that of a restore without a backup.
+const emptyInputID = "empty"
+
 // CellResult describes the restore of a lost cell.
 type CellResult struct {
 	// Number is that of the backup, or 0.
@@ -68,12 +71,15 @@ func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint
 		}
 		if files == nil {
 			err = bulkjob.ForEach(ctx, spans, loader.getConcurrency(), func(ctx context.Context, span storage.Span) error {
-				return options.Loader.OpenRanges(ctx, span.Start, span.End, lostCell, nil)
+				return openEmptyRanges(ctx, options.Loader, span, lostCell)
 			})
 		} else {
 			err = loader.restoreClosedSpans(ctx, spans, lostCell)
 		}
-		if err != nil {
+		if errors.Is(err, importer.ErrRecovered) {
+			fmt.Fprintf(options.Progress, "loading again, because of %v\n", err)
+			continue
+		} else if err != nil {
 			return result, err
 		}
 		for _, span := range spans {
@@ -227,7 +233,7 @@ func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCe
 			}
 			closed = append(closed, target)
 			for _, loaded := range target.ImportHistory.GetSpans() {
-				if !bytes.Equal(loaded.Run.InputId, inputID) { // The range would keep objects that the newer backup lacks.
+				if id := loaded.Run.InputId; !bytes.Equal(id, inputID) && string(id) != emptyInputID { // The range would keep objects that the newer backup lacks.
 					return fmt.Errorf("range %d has records of another backup; repeat the command with --number %s", target.Range.RangeId, getBackupNumber(loaded.Run.InputId))
 				}
 			}
@@ -248,21 +254,43 @@ func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCe
 				parts, update.MaxVersion = append(parts, backup.NarrowPart(part, encodeBounds(span))), max(update.MaxVersion, part.LastVersion+versionGap/2)
 			}
 		}
-		err := l.Loader.UpdateRanges(ctx, span.Start, span.End, update)
+		loader := l.Loader.WithRecoveryCounts(importer.RecoveryCounts{}.Append(nil, target))
+		err := loader.UpdateRanges(ctx, span.Start, span.End, update)
 		if err == nil { // A run for another backup may have loaded records before the fence.
 			err = readClosedRanges()
 		}
 		if err == nil {
-			err = l.loadStream(ctx, stream{span: span, parts: parts}, run, recordCount)
+			err = l.loadStream(ctx, loader, stream{span: span, parts: parts}, run, recordCount)
 		}
 		if err == nil {
-			err = l.Loader.OpenRanges(ctx, span.Start, span.End, lostCell, run)
+			err = openRanges(ctx, loader, span, run)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// openRanges opens the ranges of span that are closed for run. Their histories keep the record that run has replaced all their keys.
+func openRanges(ctx context.Context, loader *importer.Loader, span storage.Span, run *wire.ImportRun) error {
+	err := loader.UpdateRanges(ctx, span.Start, span.End, &wire.Import{Run: run, MarkedSpan: importhistory.NewSpan(nil, importhistory.Loaded, span)})
+	if err != nil {
+		return err
+	}
+	return loader.OpenRanges(ctx, span.Start, span.End, run.RestoringCell, run)
+}
+
+// openEmptyRanges opens the closed ranges of span with what they have.
+func openEmptyRanges(ctx context.Context, loader *importer.Loader, span storage.Span, lostCell uint32) error {
+	return loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
+		if target.Range.RestoringCell != lostCell {
+			return nil
+		}
+		run := clusterState{target}.newRun([]byte(emptyInputID))
+		run.RestoringCell = lostCell
+		return openRanges(ctx, loader, storage.Span{Start: target.Range.StartKey, End: target.Range.EndKey}, run)
+	})
 }
 
 // AbandonRestore ends an unfinished restore of a whole cluster, so that its ranges take every write. It returns their number.

@@ -12,6 +12,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
@@ -33,12 +34,19 @@ type rangeClass struct {
 	marker                     string
 	versionsAboveMarker        uint64 // up to 2
 	isEmpty, hasIssuedVersions bool
+	isRecovered                bool
 }
 
 func classifyRange(target *wire.ImportTarget) rangeClass {
 	marker := target.ImportHistory.GetRestore()
 	encoded, _ := marker.MarshalVT() // It cannot fail.
-	return rangeClass{string(encoded), min(target.LastVersion-marker.GetVersion(), 2), bytes.Equal(target.GapEnd, target.SpanEnd), hasIssuedVersions(target)}
+	return rangeClass{
+		string(encoded), min(target.LastVersion-marker.GetVersion(), 2), bytes.Equal(target.GapEnd, target.SpanEnd), hasIssuedVersions(target), isRecovered(target),
+	}
+}
+
+func isRecovered(target *wire.ImportTarget) bool {
+	return routing.CountRecoveries(target.Range.Generation) > 0
 }
 
 func readClusterState(ctx context.Context, loader *importer.Loader) (state clusterState, err error) {
@@ -93,6 +101,9 @@ func (s clusterState) checkRestoreTarget(markerVersion uint64) error {
 	for _, target := range s {
 		if target.ImportHistory.GetRestore().GetIsAbandoned() {
 			return errors.New("an earlier restore into the cluster was abandoned; restore into a new cluster")
+		}
+		if isRecovered(target) { // It may have lost the record of a client's delete, and takes every write despite its marker.
+			return fmt.Errorf("range %d has been recovered; restore into a new cluster", target.Range.RangeId)
 		}
 		if hasIssuedVersions(target) && target.ImportHistory.GetRestore().GetVersion() != markerVersion {
 			return errors.New("the cluster has had objects, whose versions the backup may repeat; restore into a new cluster")

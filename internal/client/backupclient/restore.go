@@ -100,7 +100,10 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 	if options.IsVerificationOnly {
 		return r.summary, r.verifyFiles(ctx)
 	}
-	return r.summary, r.restore(ctx, state)
+	if err = r.restore(ctx, state); errors.Is(err, importer.ErrRecovered) {
+		err = fmt.Errorf("%w; restore into a new cluster", err)
+	}
+	return r.summary, err
 }
 
 // restore marks the cluster with the ranges' version counters. They equal the marker's version until a
@@ -109,6 +112,7 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	if err := r.checkCluster(ctx, state); err != nil {
 		return err
 	}
+	r.Loader = r.Loader.WithRecoveryCounts(importer.RecoveryCounts{{Count: 0}}) // checkCluster has found no recovered range.
 	fmt.Fprintf(r.Progress, "restoring backup %d\n", r.manifest.Number)
 	if err := r.scatterStreams(ctx, userSpan, r.summary.TotalBytes, r.cells); err != nil {
 		return err
@@ -191,16 +195,11 @@ func (r *restorer) updateAllRanges(ctx context.Context, update *wire.Import) err
 }
 
 func (r *restorer) verifyFiles(ctx context.Context) error {
-	var byteCount atomic.Uint64
-	formatProgress := func() string {
-		return fmt.Sprintf("verified %d of %d MiB", byteCount.Load()>>20, r.summary.TotalBytes>>20)
-	}
-	return bulkjob.ReportProgress(r.Progress, formatProgress, func() error {
-		return r.runStreams(ctx, r.visitAllStreams, func(ctx context.Context, s stream) error {
-			err := r.loadStream(ctx, s, nil, &atomic.Int64{})
-			byteCount.Add(s.byteCount)
-			return err
-		})
+	return r.verifyStreams(ctx, r.visitAllStreams, r.summary.TotalBytes, func(s stream) []byte {
+		if r.IsVerificationOnly {
+			return nil
+		}
+		return s.span.Start
 	})
 }
 
@@ -211,6 +210,6 @@ func (r *restorer) loadParts(ctx context.Context) error {
 		return fmt.Sprintf("loaded %d of %d records", recordCount.Load(), s.ObjectCount+s.GarbageCount+s.HistoryCount+s.ChangeCount+s.AttachmentRecordCount)
 	}
 	return bulkjob.ReportProgress(r.Progress, formatProgress, func() error {
-		return r.runStreams(ctx, r.visitAllStreams, func(ctx context.Context, s stream) error { return r.loadStream(ctx, s, r.run, &recordCount) })
+		return r.runStreams(ctx, r.visitAllStreams, func(ctx context.Context, s stream) error { return r.loadStream(ctx, r.Loader, s, r.run, &recordCount) })
 	})
 }

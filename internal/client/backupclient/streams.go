@@ -16,6 +16,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/bulkjob"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -40,6 +41,9 @@ type stream struct {
 	parts     []*zephyrv1.BackupPart
 	byteCount uint64
 }
+
+// streamVisitor calls visit for each of some streams, until that fails.
+type streamVisitor func(ctx context.Context, visit func(stream) error) error
 
 // streamLoader divides a backup into streams, and has the stores load them. It holds only the running ones.
 type streamLoader struct {
@@ -91,7 +95,7 @@ func (l *streamLoader) visitStreams(ctx context.Context, span storage.Span, stre
 }
 
 // runStreams calls work for each stream that visitAll yields, several for each cell at a time, until a call fails.
-func (l *streamLoader) runStreams(ctx context.Context, visitAll func(context.Context, func(stream) error) error, work func(context.Context, stream) error) error {
+func (l *streamLoader) runStreams(ctx context.Context, visitAll streamVisitor, work func(context.Context, stream) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.getConcurrency())
 	err := visitAll(ctx, func(s stream) error {
@@ -145,19 +149,11 @@ func (l *streamLoader) scatterStreams(ctx context.Context, span storage.Span, to
 	return scatterUntil(userEnd) // A split at span.End would need the next range, which may be in another lost cell.
 }
 
-// loadStream only verifies the files of s if run is nil.
-func (l *streamLoader) loadStream(ctx context.Context, s stream, run *wire.ImportRun, recordCount *atomic.Int64) error {
+// loadStream loads s through loader, which must know the recoveries that run has seen.
+func (l *streamLoader) loadStream(ctx context.Context, loader *importer.Loader, s stream, run *wire.ImportRun, recordCount *atomic.Int64) error {
 	for parts := range slices.Chunk(s.parts, maxPartsPerRequest) {
-		err := importer.ErrNotDelegated
-		if l.Location != nil && l.Loader != nil && !l.IsVerificationOnly {
-			firstKey, _ := backup.DecodeBound(parts[0].StartBound)
-			if err = l.Loader.Delegate(ctx, firstKey, &wire.LoadParts{Location: l.Location, Parts: parts, Run: run}, recordCount); errors.Is(err, importer.ErrNotDelegated) {
-				l.notice.Do(func() { fmt.Fprintf(l.Progress, "reading files in this command, because %v\n", err) })
-			}
-		}
-		if errors.Is(err, importer.ErrNotDelegated) {
-			err = l.loadLocally(ctx, parts, run, recordCount)
-		}
+		firstKey, _ := backup.DecodeBound(parts[0].StartBound)
+		err := l.executeRequest(ctx, loader, firstKey, &wire.LoadParts{Parts: parts, Run: run, StreamStartKey: s.span.Start}, recordCount)
 		if err != nil {
 			return err
 		}
@@ -165,17 +161,43 @@ func (l *streamLoader) loadStream(ctx context.Context, s stream, run *wire.Impor
 	return nil
 }
 
-func (l *streamLoader) loadLocally(ctx context.Context, parts []*zephyrv1.BackupPart, run *wire.ImportRun, recordCount *atomic.Int64) (err error) {
+// verifyStreams reads all files of the streams of visitAll, which have totalBytes. The leader of the user key that
+// chooseKey returns for a stream does that if it can.
+func (l *streamLoader) verifyStreams(ctx context.Context, visitAll streamVisitor, totalBytes uint64, chooseKey func(stream) []byte) error {
+	var byteCount atomic.Uint64
+	formatProgress := func() string { return fmt.Sprintf("verified %d of %d MiB", byteCount.Load()>>20, totalBytes>>20) }
+	return bulkjob.ReportProgress(l.Progress, formatProgress, func() error {
+		return l.runStreams(ctx, visitAll, func(ctx context.Context, s stream) error {
+			for parts := range slices.Chunk(s.parts, maxPartsPerRequest) {
+				if err := l.executeRequest(ctx, l.Loader, chooseKey(s), &wire.LoadParts{Parts: parts}, &atomic.Int64{}); err != nil {
+					return err
+				}
+			}
+			byteCount.Add(s.byteCount)
+			return nil
+		})
+	})
+}
+
+// executeRequest delegates request to the leader of firstKey. The command executes it if that fails, or if firstKey is nil.
+func (l *streamLoader) executeRequest(ctx context.Context, loader *importer.Loader, firstKey []byte, request *wire.LoadParts, recordCount *atomic.Int64) (err error) {
+	if request.Location = l.Location; l.Location != nil && firstKey != nil {
+		if err := loader.Delegate(ctx, firstKey, request, recordCount); errors.Is(err, importer.ErrNotDelegated) {
+			l.notice.Do(func() { fmt.Fprintf(l.Progress, "reading files in this command, because %v\n", err) })
+		} else {
+			return err
+		}
+	}
 	l.localSlots <- struct{}{}
 	defer func() { <-l.localSlots }()
-	if run == nil {
-		for index := 0; index < len(parts) && err == nil; index++ {
-			err = backup.VerifyPart(ctx, l.files, parts[index])
+	if request.Run == nil {
+		for index := 0; index < len(request.Parts) && err == nil; index++ {
+			err = backup.VerifyPart(ctx, l.files, request.Parts[index])
 		}
 		return err
 	}
 	source := func(start []byte, visit func(key, value []byte) error) error {
-		return backup.VisitParts(ctx, l.files, parts, start, visit)
+		return backup.VisitParts(ctx, l.files, request.Parts, start, visit)
 	}
-	return l.Loader.Load(ctx, importer.Stream{Source: source, Run: run, KeepsVersions: true, LoadedCount: recordCount})
+	return loader.Load(ctx, importer.Stream{Source: source, Run: request.Run, StartKey: request.StreamStartKey, KeepsVersions: true, LoadedCount: recordCount})
 }

@@ -8,6 +8,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // ErrNotDelegated means that a store cannot load some parts, whereas the caller may be able to.
@@ -22,10 +23,16 @@ func (l *Loader) Delegate(ctx context.Context, firstKey []byte, request *wire.Lo
 			if err != nil {
 				return err
 			}
-			if version := clusterversion.GetRangeVersion(target.Range); version < clusterversion.V5 {
+			next := &wire.LoadParts{Location: request.Location, Parts: request.Parts, Run: request.Run, ResumeKey: resumeKey}
+			minVersion := clusterversion.V5
+			if request.Run != nil {
+				minVersion = clusterversion.V6
+				next.StreamStartKey, next.MaxRecoveryCount = request.StreamStartKey, new(routing.CountRecoveries(target.Range.Generation))
+			}
+			if version := clusterversion.GetRangeVersion(target.Range); version < minVersion {
 				return fmt.Errorf("%w: range %d has version %d", ErrNotDelegated, target.Range.RangeId, version)
 			}
-			leader, next := target.Stores[0], &wire.LoadParts{Location: request.Location, Parts: request.Parts, Run: request.Run, ResumeKey: resumeKey}
+			leader := target.Stores[0]
 			reply, err := convertReply(leader, l.StartCall(leader, &wire.StoreRequest{Operation: &wire.StoreRequest_LoadParts{LoadParts: next}})())
 			switch getCode(err) {
 			case wire.Code_CODE_UNSPECIFIED:

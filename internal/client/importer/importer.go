@@ -104,6 +104,13 @@ func importRecords(ctx context.Context, config Config, inputs []Input, readInput
 	for _, span := range sorted.divide(streamsPerCell*len(cells), minStreamBytes) {
 		parts = append(parts, &bucketCheck{loader: config.Loader, inputs: inputs, progress: earlier, span: span})
 	}
+	// The checks also read ranges without a key of the input, whose recoveries are not known.
+	config.Loader = config.Loader.WithRecoveryCounts(earlier.recoveryCounts)
+	defer func() {
+		if errors.Is(err, ErrRecovered) {
+			err = fmt.Errorf("%w; repeat the command", err)
+		}
+	}()
 	parts[0].isFirst, parts[len(parts)-1].isLast = true, true
 	err = ReportProgress(config.Progress, "checked", result.ObjectCount, func(count *atomic.Int64) error {
 		return bulkjob.ForEach(ctx, parts, maxConcurrentStreams, func(ctx context.Context, part *bucketCheck) error { return part.run(ctx, sorted, count) })

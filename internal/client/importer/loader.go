@@ -82,8 +82,13 @@ type Loader struct {
 	// MaxUploadBytes of pages is the most that a failure repeats. 0 selects the default.
 	MinUploadBytes, MaxUploadBytes int
 
-	outages outageTracker
+	// sharedOutages, unless it is nil, replaces outages.
+	outages        outageTracker
+	sharedOutages  *outageTracker
+	recoveryCounts RecoveryCounts
 }
+
+func (l *Loader) getOutages() *outageTracker { return cmp.Or(l.sharedOutages, &l.outages) }
 
 func (l *Loader) getMinUploadBytes() int { return cmp.Or(l.MinUploadBytes, 8<<20) }
 func (l *Loader) getMaxUploadBytes() int { return cmp.Or(l.MaxUploadBytes, 128<<20) }
@@ -212,7 +217,10 @@ func (l *Loader) prepareImport(ctx context.Context, prepare *wire.PrepareImport,
 		return nil, err
 	}
 	reply, err := convertReply(leader, l.StartCall(leader, request)())
-	return reply.GetImportTarget(), err
+	if err != nil {
+		return nil, err
+	}
+	return reply.GetImportTarget(), l.recoveryCounts.checkRange(key, reply.GetImportTarget().GetRange())
 }
 
 // sendImport returns the range's descriptor after load.

@@ -23,5 +23,5 @@ func (o *outageTracker) recordSuccess(storeID uint32) { o.startTimes.Delete(stor
 // tryOmitFollower reports whether an upload may continue without a follower that has not answered since
 // silentSince. That follower then needs a snapshot of the whole range.
 func (l *Loader) tryOmitFollower(storeID uint32, silentSince time.Time) bool {
-	return l.Now().Sub(l.outages.recordFailure(storeID, silentSince)) >= min(reconnectTimeout, l.Timeout/2)
+	return l.Now().Sub(l.getOutages().recordFailure(storeID, silentSince)) >= min(reconnectTimeout, l.Timeout/2)
 }

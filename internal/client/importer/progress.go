@@ -33,6 +33,8 @@ type progress struct {
 	run *wire.ImportRun
 	// rangeSpans has, for each range with a key of the input, the span from the first of those to its end.
 	rangeSpans []storage.Span
+	// recoveryCounts are those of rangeSpans.
+	recoveryCounts RecoveryCounts
 	// loaded has the keys that run must skip.
 	loaded importhistory.SpanSet
 	// isInterrupted means that an earlier run has begun, and that loaded lacks a key of the input.
@@ -51,7 +53,7 @@ func readProgress(ctx context.Context, loader *Loader, sorted *sortedRuns) (p pr
 	var histories []*wire.ImportHistory
 	_, err = sorted.seekKeys(func(key []byte) (spanEnd []byte, err error) {
 		err = loader.VisitRanges(ctx, key, append(bytes.Clone(key), 0), func(target *wire.ImportTarget) error {
-			spanEnd = target.SpanEnd
+			spanEnd, p.recoveryCounts = target.SpanEnd, p.recoveryCounts.Append(bytes.Clone(key), target)
 			histories, p.rangeSpans = append(histories, target.ImportHistory), append(p.rangeSpans, storage.Span{Start: key, End: spanEnd})
 			return nil
 		})

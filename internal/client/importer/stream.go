@@ -44,6 +44,9 @@ type Stream struct {
 	Source Source
 	// Run, unless it is nil, keeps the stream from creating a key that the same import has loaded before.
 	Run *wire.ImportRun
+	// StartKey, unless it is empty, is a user key from which Run has loaded all of its input that precedes Source in each keyspace.
+	// The history of a range then joins the spans of consecutive streams.
+	StartKey []byte
 	// Without KeepsVersions, a value's version says how far it lies at least above all earlier versions
 	// of its range. It is never 0.
 	KeepsVersions bool
@@ -237,10 +240,13 @@ func (s *streamLoader) sendRecords() (err error) {
 	return nil
 }
 
-// getStartKey returns the StartKey of an import that ends at lastKey. It is nil for the first records of the
-// stream in a keyspace, because those of other streams lie between them and loadedEnd.
+// getStartKey returns the StartKey of an import that ends at lastKey. That of the stream's first records in a
+// keyspace is not loadedEnd, because those of other streams lie in between.
 func (s *streamLoader) getStartKey(lastKey []byte) []byte {
-	if keys.FindKeyspace(lastKey) != keys.FindKeyspace(s.loadedEnd) {
+	switch keyspace := keys.FindKeyspace(lastKey); {
+	case len(s.StartKey) > 0:
+		return keyspace.GetBound(s.StartKey)
+	case keyspace != keys.FindKeyspace(s.loadedEnd):
 		return nil
 	}
 	return s.loadedEnd

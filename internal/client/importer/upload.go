@@ -77,7 +77,7 @@ func (u *upload) finish() (*wire.Import, error) {
 	}
 	for _, replica := range u.replicas {
 		u.load.Files.StoreIds = append(u.load.Files.StoreIds, replica.store.Id)
-		u.loader.outages.recordSuccess(replica.store.Id)
+		u.loader.getOutages().recordSuccess(replica.store.Id)
 	}
 	u.isFinished = true
 	return u.load, nil

@@ -172,7 +172,11 @@ func importRecords(ctx context.Context, loader *importer.Loader, files repositor
 		return err
 	}
 	var recordCount atomic.Int64
-	resumeKey, err := loader.LoadFrom(ctx, importer.Stream{Source: source, Run: request.Run, KeepsVersions: true, LoadedCount: &recordCount}, request.ResumeKey)
+	stream := importer.Stream{Source: source, Run: request.Run, StartKey: request.StreamStartKey, KeepsVersions: true, LoadedCount: &recordCount}
+	if request.MaxRecoveryCount != nil {
+		loader = loader.WithRecoveryCounts(importer.RecoveryCounts{{Count: *request.MaxRecoveryCount}})
+	}
+	resumeKey, err := loader.LoadFrom(ctx, stream, request.ResumeKey)
 	response.RecordCount = uint64(recordCount.Load())
 	if notLeader, isNotLeader := errors.AsType[notLeaderError](err); isNotLeader {
 		response.NextKey, response.ResumeKey = notLeader.key, resumeKey
