@@ -46,9 +46,12 @@ type Change struct {
 	// Revision rises strictly with each change of the key. The revisions of different keys cannot be compared.
 	Revision uint64
 	Kind     ChangeKind
-	// Object is what the write has stored, or nil. Previous is what it has replaced or removed, or nil.
+	// Object is what the write has stored, or nil. Previous is what it has replaced, removed or made noncurrent, or nil.
 	Object, Previous *Object
-	ChangeLabel      string
+	// RemovedNullVersion is set if a write with VersioningSuspended has removed a noncurrent null version besides
+	// making Previous noncurrent.
+	RemovedNullVersion *Object
+	ChangeLabel        string
 	// CommittedAt is by the clock of the range's leader, so it need not rise with Revision.
 	CommittedAt time.Time
 }
@@ -138,6 +141,9 @@ func (c *Change) decode(encoded []byte) (err error) {
 		case keys.ChangePreviousField:
 			c.Previous = &Object{}
 			err = c.Previous.decode(reader.Data)
+		case keys.ChangeRemovedNullField:
+			c.RemovedNullVersion = &Object{}
+			err = c.RemovedNullVersion.decode(reader.Data)
 		case keys.ChangeLabelField:
 			c.ChangeLabel = aliasString(reader.Data)
 		case keys.ChangeCommittedAtField:

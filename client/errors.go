@@ -45,6 +45,8 @@ const (
 	ReasonMismatch Reason = "mismatch"
 	// ReasonLatestMismatch means that the key's latest version differs from IfLatestVersion.
 	ReasonLatestMismatch Reason = "latest_mismatch"
+	// ReasonLocationEnqueued means that the write stores a Location that an Update of the object has put into the garbage queue.
+	ReasonLocationEnqueued Reason = "location_enqueued"
 	// ReasonVersionExists means that the key already has a version with the write's SourceVersion.
 	ReasonVersionExists Reason = "version_exists"
 	// ReasonHasVersions means that a Put or Delete lacks Versioning, and the key has a version history.

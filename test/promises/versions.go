@@ -51,6 +51,7 @@ func (l *versionLane) runRounds(ctx context.Context, random *rand.Rand) {
 			keys = append(keys, prefix+suffix)
 		}
 		round := versioncheck.NewRecorder(versionedBucket, keys)
+		round.StartsBeforeVersion6 = !l.hasVersion(clusterversion.V6)
 		round.HasAttachments = number%2 == 1
 		l.mutex.Lock()
 		l.rounds = append(l.rounds, round)

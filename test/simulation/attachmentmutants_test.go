@@ -20,7 +20,9 @@ var attachmentMutants = []mutant{
 	{"attachments-are-written-during-restore", scenariosPackage, replace("store/writeop", "c.ReadsHistory || c.ReadsAttachments", "c.ReadsHistory")},
 
 	{"scans-ignore-range-end", simulationPackage, replace("store/apply", "(selection.EndKey), rangeEnd)", "(selection.EndKey), []byte(keys.UserEnd))")},
-	{"scans-forget-the-noncurrent-time", statePackage, replace("store/apply", "len(suffix) == versionSuffixBytes+1+8", "false")},
+	{"scans-forget-the-noncurrent-time", statePackage, replace("store/apply", "len(suffix) == versionSuffixBytes+1+8+8", "len(suffix) < 0")},
+	{"scans-keep-the-time-across-a-promotion", statePackage, replace("store/apply", "{Version: survivor})) > 0", "{Version: survivor})) >= 0")},
+	{"scans-resume-before-a-promoted-object", statePackage, replace("store/apply", "passedVersion == 0 || nextVersion < passedVersion", "true")},
 
 	{"unversioned-write-replaces-only-version", simulationPackage, replace("store/writeop", " || keys.DecodeVersionFields(e.Previous).IsVersioned", "")},
 	{"unversioned-write-ignores-head", simulationPackage, replace("store/writeop", "len(e.HistoryHead) > 0 || ", "")},

@@ -10,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/test/versioncheck"
@@ -35,9 +36,10 @@ func startVersionWorkload(w *workload) *versionWorkload {
 		return nil
 	}
 	v := &versionWorkload{Recorder: versioncheck.NewRecorder(versionedBucket, w.keys), workload: w, random: w.cluster.Rand()}
-	v.HasAttachments = w.cluster.options.HasAttachments
+	v.HasAttachments, v.StartsBeforeVersion6 = w.cluster.options.HasAttachments, w.cluster.options.InitialVersion < clusterversion.V6
 	if history := w.cluster.History; history.garbage == nil && history.changes == nil { // Their checks expect no other records.
 		v.queues = versioncheck.NewQueues()
+		v.queues.StartsBeforeVersion6 = v.StartsBeforeVersion6
 	}
 	for _, client := range w.clients {
 		w.activeCount++

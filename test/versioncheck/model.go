@@ -70,7 +70,7 @@ type output struct {
 	// versions has the returned versions, newest first. That of an add is the object that was current.
 	versions []version
 	isLatest bool
-	// revision is that of the current object if the output has that, and otherwise 0.
+	// revision is that of the latest version if the output has that, and otherwise 0.
 	revision uint64
 	// attachments has those that the input reads.
 	attachments attachmentIDs

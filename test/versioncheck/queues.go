@@ -11,6 +11,9 @@ import (
 // Queues checks the change queue and the garbage queue of keys whose writes all have change_label and
 // enqueue_previous. It is not safe for concurrent use.
 type Queues struct {
+	// StartsBeforeVersion6 accepts a change that lacks the noncurrent null version which its write has removed.
+	StartsBeforeVersion6 bool
+
 	writes  []*Write
 	byLabel map[string]*Write
 }
@@ -55,8 +58,8 @@ func (q *Queues) Check(changes []*zephyrv1.Change, versions []*zephyrv1.VersionE
 		}
 		delete(unmatched, change.ChangeLabel)
 		previous := states[w.Key]
-		next, isValid := replayChange(previous, w, change)
-		if !isValid {
+		next, isValid := q.replayWrite(previous, w, change)
+		if !isValid || !q.StartsBeforeVersion6 && !slices.Equal(next.versions, replayChange(previous.versions, change)) {
 			return fmt.Errorf("%v on the versions %+v has the result %v and the change %v", w.Request, previous.versions, w.result, change)
 		}
 		states[w.Key] = next
@@ -96,8 +99,28 @@ func (q *Queues) Check(changes []*zephyrv1.Change, versions []*zephyrv1.VersionE
 	return nil
 }
 
-// replayChange applies w to s, and reports whether that has an effect which change and the result of w describe.
-func replayChange(s state, w *Write, change *zephyrv1.Change) (next state, isValid bool) {
+// replayChange returns versions after change, as a consumer derives them that does not know the write.
+func replayChange(versions []version, change *zephyrv1.Change) []version {
+	object, previous := describeObject(change.Object), describeObject(change.Previous)
+	isAdded := change.Kind == zephyrv1.ChangeKind_CHANGE_KIND_PUT || change.Kind == zephyrv1.ChangeKind_CHANGE_KIND_DELETE_MARKER
+	var next []version
+	if isAdded {
+		next = append(next, object)
+	}
+	for _, v := range versions {
+		switch {
+		case v == previous && change.Kind == zephyrv1.ChangeKind_CHANGE_KIND_UPDATE:
+			next = append(next, object)
+		case v == previous && (!isAdded || v.isNull && object.isNull), v == describeObject(change.RemovedNullVersion):
+		default:
+			next = append(next, v)
+		}
+	}
+	return next
+}
+
+// replayWrite applies w to s, and reports whether that has an effect which change and the result of w describe.
+func (q *Queues) replayWrite(s state, w *Write, change *zephyrv1.Change) (next state, isValid bool) {
 	in := w.operation.Input.(input)
 	next, expected := s.executeOnVersions(in) // The changes do not tell the attachments.
 	index := s.findVersion(in.selector)
@@ -118,7 +141,12 @@ func replayChange(s state, w *Write, change *zephyrv1.Change) (next state, isVal
 	actual := w.operation.Output.(*output)
 	hasEffect := !expected.isRefused && len(objects)+len(replaced) > 0
 	matchesResult := actual == nil || !actual.isRefused && slices.Equal(actual.versions, expected.versions)
-	matchesChange := change.Kind == kind && slices.Equal(listObject(change.Object), objects) && slices.Equal(listObject(change.Previous), replaced)
+	affected := slices.Concat(listObject(change.Previous), listObject(change.RemovedNullVersion))
+	if nullIndex := s.findVersion(selector{isNull: true}); in.kind == kindAdd && in.added.isNull && nullIndex >= len(replaced) &&
+		(!q.StartsBeforeVersion6 || len(affected) > len(replaced)) {
+		replaced = slices.Concat(replaced, s.listVersion(nullIndex))
+	}
+	matchesChange := change.Kind == kind && slices.Equal(listObject(change.Object), objects) && slices.Equal(affected, replaced)
 	return next, hasEffect && matchesResult && matchesChange
 }
 

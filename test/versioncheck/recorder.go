@@ -34,6 +34,8 @@ type Recorder struct {
 	Keys []string
 	// HasAttachments gives attachments to some writes, and takes versioning from some.
 	HasAttachments bool
+	// StartsBeforeVersion6 accepts that a promoted delete marker keeps its revision.
+	StartsBeforeVersion6 bool
 
 	mutex      sync.Mutex
 	operations map[string][]*porcupine.Operation
@@ -62,6 +64,7 @@ func (r *Recorder) Clone() *Recorder {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	clone := NewRecorder(r.Bucket, r.Keys)
+	clone.StartsBeforeVersion6 = r.StartsBeforeVersion6
 	for _, key := range r.Keys {
 		clone.operations[key] = slices.Clone(r.operations[key])
 	}
@@ -244,7 +247,7 @@ func (r *Recorder) describeEntries(key string, entries []*zephyrv1.VersionEntry)
 		if entry.Object.Key != key || entry.IsDeleteMarker != entry.Object.IsDeleteMarker || index > 0 && (entry.IsLatest || entry.Object.Version >= entries[index-1].Object.Version) {
 			r.errs = append(r.errs, fmt.Errorf("the entry at index %d is wrong among the versions of %q: %v", index, key, entries))
 		}
-		if out.isLatest = out.isLatest || entry.IsLatest; entry.IsLatest && !entry.IsDeleteMarker {
+		if out.isLatest = out.isLatest || entry.IsLatest; entry.IsLatest && (!entry.IsDeleteMarker || !r.StartsBeforeVersion6) {
 			out.revision = entry.Object.Revision
 		}
 	}

@@ -1648,7 +1648,7 @@ type BatchError struct {
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// Of failed_precondition: "absent", "exists", "mismatch", "latest_mismatch", "version_exists", "has_versions",
-	// "attachment_absent", "attachment_exists" or "attachment_mismatch".
+	// "location_enqueued", "attachment_absent", "attachment_exists" or "attachment_mismatch".
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3076,9 +3076,11 @@ type Change struct {
 	Kind     ChangeKind `protobuf:"varint,4,opt,name=kind,proto3,enum=zephyr.v1.ChangeKind" json:"kind,omitempty"`
 	// The object that the write has stored. Unset after a delete.
 	Object *Object `protobuf:"bytes,5,opt,name=object,proto3" json:"object,omitempty"`
-	// The object that the write has replaced or removed. Unset if there was none.
+	// The version that the write has replaced, removed or made noncurrent. Unset if there was none.
 	Previous    *Object `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
 	ChangeLabel string  `protobuf:"bytes,7,opt,name=change_label,json=changeLabel,proto3" json:"change_label,omitempty"`
+	// Set if a write with VERSIONING_SUSPENDED has removed a noncurrent null version besides making previous noncurrent.
+	RemovedNullVersion *Object `protobuf:"bytes,9,opt,name=removed_null_version,json=removedNullVersion,proto3" json:"removed_null_version,omitempty"`
 	// By the clock of the range's leader, so it need not rise with revision.
 	CommittedAt   *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3162,6 +3164,13 @@ func (x *Change) GetChangeLabel() string {
 		return x.ChangeLabel
 	}
 	return ""
+}
+
+func (x *Change) GetRemovedNullVersion() *Object {
+	if x != nil {
+		return x.RemovedNullVersion
+	}
+	return nil
 }
 
 func (x *Change) GetCommittedAt() *timestamppb.Timestamp {
@@ -4405,7 +4414,7 @@ var File_zephyr_v1_metadata_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe7\x04\n" +
+	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -4428,7 +4437,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
-	"\a_bucketJ\x04\b\x0f\x10\x10\"u\n" +
+	"\a_bucketJ\x04\b\x0f\x10\x10J\x04\b\x11\x10\x12\"u\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
@@ -4722,7 +4731,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\ris_background\x18( \x01(\bR\fisBackground\"j\n" +
 	"\x13ListChangesResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.zephyr.v1.ChangeR\achanges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xc1\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x86\x03\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x10\n" +
@@ -4730,7 +4739,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\x0e2\x15.zephyr.v1.ChangeKindR\x04kind\x12)\n" +
 	"\x06object\x18\x05 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12-\n" +
 	"\bprevious\x18\x06 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\x12!\n" +
-	"\fchange_label\x18\a \x01(\tR\vchangeLabel\x12=\n" +
+	"\fchange_label\x18\a \x01(\tR\vchangeLabel\x12C\n" +
+	"\x14removed_null_version\x18\t \x01(\v2\x11.zephyr.v1.ObjectR\x12removedNullVersion\x12=\n" +
 	"\fcommitted_at\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAtJ\x04\b\b\x10\tJ\x04\b\x0f\x10\x10\"\x87\x01\n" +
 	"\x11AckChangesRequest\x123\n" +
@@ -5013,64 +5023,65 @@ var file_zephyr_v1_metadata_proto_depIdxs = []int32{
 	1,  // 46: zephyr.v1.Change.kind:type_name -> zephyr.v1.ChangeKind
 	3,  // 47: zephyr.v1.Change.object:type_name -> zephyr.v1.Object
 	3,  // 48: zephyr.v1.Change.previous:type_name -> zephyr.v1.Object
-	55, // 49: zephyr.v1.Change.committed_at:type_name -> google.protobuf.Timestamp
-	37, // 50: zephyr.v1.AckChangesRequest.entries:type_name -> zephyr.v1.ObjectRevision
-	32, // 51: zephyr.v1.ListSpansRequest.span:type_name -> zephyr.v1.KeySpan
-	32, // 52: zephyr.v1.ListSpansResponse.spans:type_name -> zephyr.v1.KeySpan
-	55, // 53: zephyr.v1.Attachment.modified_at:type_name -> google.protobuf.Timestamp
-	2,  // 54: zephyr.v1.AttachmentWrite.action:type_name -> zephyr.v1.AttachmentAction
-	42, // 55: zephyr.v1.WriteAttachmentsRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
-	55, // 56: zephyr.v1.WriteAttachmentsRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	55, // 57: zephyr.v1.WriteAttachmentsResponse.modified_at:type_name -> google.protobuf.Timestamp
-	32, // 58: zephyr.v1.ListAttachmentsRequest.span:type_name -> zephyr.v1.KeySpan
-	55, // 59: zephyr.v1.ListAttachmentsRequest.modified_before:type_name -> google.protobuf.Timestamp
-	41, // 60: zephyr.v1.ListAttachmentsResponse.attachments:type_name -> zephyr.v1.Attachment
-	32, // 61: zephyr.v1.ScanRequest.span:type_name -> zephyr.v1.KeySpan
-	48, // 62: zephyr.v1.ScanRequest.filter:type_name -> zephyr.v1.ScanFilter
-	55, // 63: zephyr.v1.ScanFilter.modified_before:type_name -> google.protobuf.Timestamp
-	55, // 64: zephyr.v1.ScanFilter.noncurrent_before:type_name -> google.protobuf.Timestamp
-	54, // 65: zephyr.v1.ScanFilter.metadata_equals:type_name -> zephyr.v1.ScanFilter.MetadataEqualsEntry
-	3,  // 66: zephyr.v1.ScanResponse.objects:type_name -> zephyr.v1.Object
-	50, // 67: zephyr.v1.ScanResponse.usage:type_name -> zephyr.v1.Usage
-	4,  // 68: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
-	6,  // 69: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
-	8,  // 70: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
-	10, // 71: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
-	12, // 72: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
-	17, // 73: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
-	19, // 74: zephyr.v1.MetadataService.GetVersion:input_type -> zephyr.v1.GetVersionRequest
-	21, // 75: zephyr.v1.MetadataService.DeleteVersion:input_type -> zephyr.v1.DeleteVersionRequest
-	23, // 76: zephyr.v1.MetadataService.ListVersions:input_type -> zephyr.v1.ListVersionsRequest
-	26, // 77: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
-	29, // 78: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
-	33, // 79: zephyr.v1.MetadataService.ListChanges:input_type -> zephyr.v1.ListChangesRequest
-	36, // 80: zephyr.v1.MetadataService.AckChanges:input_type -> zephyr.v1.AckChangesRequest
-	39, // 81: zephyr.v1.MetadataService.ListSpans:input_type -> zephyr.v1.ListSpansRequest
-	43, // 82: zephyr.v1.MetadataService.WriteAttachments:input_type -> zephyr.v1.WriteAttachmentsRequest
-	45, // 83: zephyr.v1.MetadataService.ListAttachments:input_type -> zephyr.v1.ListAttachmentsRequest
-	47, // 84: zephyr.v1.MetadataService.Scan:input_type -> zephyr.v1.ScanRequest
-	5,  // 85: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
-	7,  // 86: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
-	9,  // 87: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
-	11, // 88: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
-	14, // 89: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
-	18, // 90: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
-	20, // 91: zephyr.v1.MetadataService.GetVersion:output_type -> zephyr.v1.GetVersionResponse
-	22, // 92: zephyr.v1.MetadataService.DeleteVersion:output_type -> zephyr.v1.DeleteVersionResponse
-	24, // 93: zephyr.v1.MetadataService.ListVersions:output_type -> zephyr.v1.ListVersionsResponse
-	27, // 94: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
-	31, // 95: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
-	34, // 96: zephyr.v1.MetadataService.ListChanges:output_type -> zephyr.v1.ListChangesResponse
-	38, // 97: zephyr.v1.MetadataService.AckChanges:output_type -> zephyr.v1.AckChangesResponse
-	40, // 98: zephyr.v1.MetadataService.ListSpans:output_type -> zephyr.v1.ListSpansResponse
-	44, // 99: zephyr.v1.MetadataService.WriteAttachments:output_type -> zephyr.v1.WriteAttachmentsResponse
-	46, // 100: zephyr.v1.MetadataService.ListAttachments:output_type -> zephyr.v1.ListAttachmentsResponse
-	49, // 101: zephyr.v1.MetadataService.Scan:output_type -> zephyr.v1.ScanResponse
-	85, // [85:102] is the sub-list for method output_type
-	68, // [68:85] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	3,  // 49: zephyr.v1.Change.removed_null_version:type_name -> zephyr.v1.Object
+	55, // 50: zephyr.v1.Change.committed_at:type_name -> google.protobuf.Timestamp
+	37, // 51: zephyr.v1.AckChangesRequest.entries:type_name -> zephyr.v1.ObjectRevision
+	32, // 52: zephyr.v1.ListSpansRequest.span:type_name -> zephyr.v1.KeySpan
+	32, // 53: zephyr.v1.ListSpansResponse.spans:type_name -> zephyr.v1.KeySpan
+	55, // 54: zephyr.v1.Attachment.modified_at:type_name -> google.protobuf.Timestamp
+	2,  // 55: zephyr.v1.AttachmentWrite.action:type_name -> zephyr.v1.AttachmentAction
+	42, // 56: zephyr.v1.WriteAttachmentsRequest.attachments:type_name -> zephyr.v1.AttachmentWrite
+	55, // 57: zephyr.v1.WriteAttachmentsRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	55, // 58: zephyr.v1.WriteAttachmentsResponse.modified_at:type_name -> google.protobuf.Timestamp
+	32, // 59: zephyr.v1.ListAttachmentsRequest.span:type_name -> zephyr.v1.KeySpan
+	55, // 60: zephyr.v1.ListAttachmentsRequest.modified_before:type_name -> google.protobuf.Timestamp
+	41, // 61: zephyr.v1.ListAttachmentsResponse.attachments:type_name -> zephyr.v1.Attachment
+	32, // 62: zephyr.v1.ScanRequest.span:type_name -> zephyr.v1.KeySpan
+	48, // 63: zephyr.v1.ScanRequest.filter:type_name -> zephyr.v1.ScanFilter
+	55, // 64: zephyr.v1.ScanFilter.modified_before:type_name -> google.protobuf.Timestamp
+	55, // 65: zephyr.v1.ScanFilter.noncurrent_before:type_name -> google.protobuf.Timestamp
+	54, // 66: zephyr.v1.ScanFilter.metadata_equals:type_name -> zephyr.v1.ScanFilter.MetadataEqualsEntry
+	3,  // 67: zephyr.v1.ScanResponse.objects:type_name -> zephyr.v1.Object
+	50, // 68: zephyr.v1.ScanResponse.usage:type_name -> zephyr.v1.Usage
+	4,  // 69: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
+	6,  // 70: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
+	8,  // 71: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
+	10, // 72: zephyr.v1.MetadataService.Update:input_type -> zephyr.v1.UpdateRequest
+	12, // 73: zephyr.v1.MetadataService.Batch:input_type -> zephyr.v1.BatchRequest
+	17, // 74: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
+	19, // 75: zephyr.v1.MetadataService.GetVersion:input_type -> zephyr.v1.GetVersionRequest
+	21, // 76: zephyr.v1.MetadataService.DeleteVersion:input_type -> zephyr.v1.DeleteVersionRequest
+	23, // 77: zephyr.v1.MetadataService.ListVersions:input_type -> zephyr.v1.ListVersionsRequest
+	26, // 78: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
+	29, // 79: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
+	33, // 80: zephyr.v1.MetadataService.ListChanges:input_type -> zephyr.v1.ListChangesRequest
+	36, // 81: zephyr.v1.MetadataService.AckChanges:input_type -> zephyr.v1.AckChangesRequest
+	39, // 82: zephyr.v1.MetadataService.ListSpans:input_type -> zephyr.v1.ListSpansRequest
+	43, // 83: zephyr.v1.MetadataService.WriteAttachments:input_type -> zephyr.v1.WriteAttachmentsRequest
+	45, // 84: zephyr.v1.MetadataService.ListAttachments:input_type -> zephyr.v1.ListAttachmentsRequest
+	47, // 85: zephyr.v1.MetadataService.Scan:input_type -> zephyr.v1.ScanRequest
+	5,  // 86: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
+	7,  // 87: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
+	9,  // 88: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
+	11, // 89: zephyr.v1.MetadataService.Update:output_type -> zephyr.v1.UpdateResponse
+	14, // 90: zephyr.v1.MetadataService.Batch:output_type -> zephyr.v1.BatchResponse
+	18, // 91: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
+	20, // 92: zephyr.v1.MetadataService.GetVersion:output_type -> zephyr.v1.GetVersionResponse
+	22, // 93: zephyr.v1.MetadataService.DeleteVersion:output_type -> zephyr.v1.DeleteVersionResponse
+	24, // 94: zephyr.v1.MetadataService.ListVersions:output_type -> zephyr.v1.ListVersionsResponse
+	27, // 95: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
+	31, // 96: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
+	34, // 97: zephyr.v1.MetadataService.ListChanges:output_type -> zephyr.v1.ListChangesResponse
+	38, // 98: zephyr.v1.MetadataService.AckChanges:output_type -> zephyr.v1.AckChangesResponse
+	40, // 99: zephyr.v1.MetadataService.ListSpans:output_type -> zephyr.v1.ListSpansResponse
+	44, // 100: zephyr.v1.MetadataService.WriteAttachments:output_type -> zephyr.v1.WriteAttachmentsResponse
+	46, // 101: zephyr.v1.MetadataService.ListAttachments:output_type -> zephyr.v1.ListAttachmentsResponse
+	49, // 102: zephyr.v1.MetadataService.Scan:output_type -> zephyr.v1.ScanResponse
+	86, // [86:103] is the sub-list for method output_type
+	69, // [69:86] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_metadata_proto_init() }

@@ -586,6 +586,9 @@ func (m *Change) CheckKnownFields() error {
 	if err := m.GetPrevious().CheckKnownFields(); err != nil {
 		return err
 	}
+	if err := m.GetRemovedNullVersion().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 

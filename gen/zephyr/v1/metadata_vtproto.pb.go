@@ -1046,6 +1046,7 @@ func (m *Change) CloneVT() *Change {
 	r.Object = m.Object.CloneVT()
 	r.Previous = m.Previous.CloneVT()
 	r.ChangeLabel = m.ChangeLabel
+	r.RemovedNullVersion = m.RemovedNullVersion.CloneVT()
 	r.CommittedAt = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.CommittedAt).CloneVT())
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2994,6 +2995,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		return false
 	}
 	if this.ChangeLabel != that.ChangeLabel {
+		return false
+	}
+	if !this.RemovedNullVersion.EqualVT(that.RemovedNullVersion) {
 		return false
 	}
 	if !(*timestamppb1.Timestamp)(this.CommittedAt).EqualVT((*timestamppb1.Timestamp)(that.CommittedAt)) {
@@ -6413,6 +6417,16 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
+	if m.RemovedNullVersion != nil {
+		size, err := m.RemovedNullVersion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.ChangeLabel) > 0 {
 		i -= len(m.ChangeLabel)
 		copy(dAtA[i:], m.ChangeLabel)
@@ -8793,6 +8807,10 @@ func (m *Change) SizeVT() (n int) {
 	}
 	l = len(m.ChangeLabel)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemovedNullVersion != nil {
+		l = m.RemovedNullVersion.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CommittedAt != nil {
@@ -16962,6 +16980,42 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ChangeLabel = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedNullVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RemovedNullVersion == nil {
+				m.RemovedNullVersion = &Object{}
+			}
+			if err := m.RemovedNullVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
@@ -28135,6 +28189,42 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.ChangeLabel = stringValue
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedNullVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RemovedNullVersion == nil {
+				m.RemovedNullVersion = &Object{}
+			}
+			if err := m.RemovedNullVersion.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {

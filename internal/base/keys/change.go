@@ -21,19 +21,20 @@ const (
 	ChangeObjectField      = 5
 	ChangePreviousField    = 6
 	ChangeLabelField       = 7
+	ChangeRemovedNullField = 9
 	ChangeCommittedAtField = 10
 )
 
 // MaxChangeBytes bounds the value of every record of Changes.
-const MaxChangeBytes = 2*MaxValueBytes + MaxChangeLabelBytes + 64
+const MaxChangeBytes = 3*MaxValueBytes + MaxChangeLabelBytes + 64
 
 // Change is the decoded value of a record of Changes, without its time.
 type Change struct {
 	Revision uint64
 	Kind     zephyrv1.ChangeKind
-	// Object and Previous are stored values, or empty.
-	Object, Previous []byte
-	Label            []byte
+	// These are stored values, or empty. RemovedNullVersion needs version 6.
+	Object, Previous, RemovedNullVersion []byte
+	Label                                []byte
 }
 
 // AppendChangeKey appends the key of the record for the given revision of objectKey to buffer.
@@ -48,6 +49,9 @@ func (c *Change) AppendValue(buffer []byte, committedUnixNanoseconds int64) []by
 	buffer = protowire.AppendBytes(protowire.AppendTag(buffer, ChangeObjectField, protowire.BytesType), c.Object)
 	buffer = protowire.AppendBytes(protowire.AppendTag(buffer, ChangePreviousField, protowire.BytesType), c.Previous)
 	buffer = protowire.AppendBytes(protowire.AppendTag(buffer, ChangeLabelField, protowire.BytesType), c.Label)
+	if len(c.RemovedNullVersion) > 0 {
+		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, ChangeRemovedNullField, protowire.BytesType), c.RemovedNullVersion)
+	}
 	return appendEnqueuedAt(buffer, committedUnixNanoseconds)
 }
 
@@ -63,6 +67,8 @@ func DecodeChange(value []byte) (c Change) {
 			c.Object = fields.Data
 		case ChangePreviousField:
 			c.Previous = fields.Data
+		case ChangeRemovedNullField:
+			c.RemovedNullVersion = fields.Data
 		case ChangeLabelField:
 			c.Label = fields.Data
 		}
@@ -72,8 +78,11 @@ func DecodeChange(value []byte) (c Change) {
 
 // GetOldestRevision returns the lowest revision among the objects of c.
 func (c *Change) GetOldestRevision() uint64 {
-	if len(c.Previous) > 0 {
-		return GetRevision(c.Previous)
+	revision := c.Revision
+	for _, value := range [...][]byte{c.Previous, c.RemovedNullVersion} {
+		if len(value) > 0 {
+			revision = min(revision, GetRevision(value))
+		}
 	}
-	return c.Revision
+	return revision
 }

@@ -87,6 +87,9 @@ func (w *jsonWriter) writeChange(change []byte) {
 		case keys.ChangePreviousField:
 			w.beginElement(`"previous":`)
 			w.writeObject(reader.Data)
+		case keys.ChangeRemovedNullField:
+			w.beginElement(`"removedNullVersion":`)
+			w.writeObject(reader.Data)
 		case keys.ChangeLabelField:
 			w.beginElement(`"changeLabel":`)
 			w.writeString(reader.Data)

@@ -256,6 +256,7 @@ func TestAttachmentsMatchTheirModel(t *testing.T) {
 				require.NoError(t, s.Flush())
 			}
 			request := m.drawListing(now)
+			s.drawPageLimits(m.random)
 			expected, expectedPrefixes := m.listAttachments(request)
 			actual, actualPrefixes, _ := s.listAttachments(request, pickElement(m.random, nil, []string{"a\x00", "a/2", "b/c"})...)
 			require.Equal(t, [][]string{expected, expectedPrefixes}, [][]string{actual, actualPrefixes}, "seed %d: %v", seed, request)

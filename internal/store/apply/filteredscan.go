@@ -48,7 +48,10 @@ func (m *StateMachine) scanFiltered(scan *wire.Scan, rangeEnd, buffer []byte) (*
 		return nil, err
 	}
 	s, versionCount := &filteredScanner{scan: scan, filter: newObjectFilter(selection.Filter), items: buffer[:0]}, 0
-	for ; c.advance() && s.itemCount < maxItems && len(s.items) < maxPageBytes && versionCount < maxPageSteps && c.readBytes < maxPageReadBytes; versionCount++ {
+	isFull := func() bool {
+		return s.itemCount >= maxItems || len(s.items) >= c.limits.maxBytes || versionCount >= c.limits.maxSteps || versionCount > 0 && c.readBytes >= c.limits.maxReadBytes
+	}
+	for c.resumeSuccessor(selection.StartKey); c.advance() && !isFull(); versionCount++ {
 		switch size, attributes, isSelected := s.filter.evaluate(c); {
 		case !isSelected:
 		case selection.Aggregate:

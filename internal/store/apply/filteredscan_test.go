@@ -21,10 +21,22 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
-// scanAllPages follows the pages of request through ranges that end at boundaries, and calls betweenPages unless it is nil.
+// scanAllPages merges the pages of visitPages, and calls betweenPages unless it is nil.
 func (s *testStore) scanAllPages(request *zephyrv1.ScanRequest, betweenPages func(), boundaries ...string) *zephyrv1.ScanResponse {
+	response := &zephyrv1.ScanResponse{}
+	s.visitPages(request, boundaries, func(page *zephyrv1.ScanResponse) {
+		response.Objects, response.Usage = append(response.Objects, page.Objects...), append(response.Usage, page.Usage...)
+		if page.NextPageToken != "" && betweenPages != nil {
+			betweenPages()
+		}
+	})
+	return response
+}
+
+// visitPages follows the pages of request through ranges that end at boundaries.
+func (s *testStore) visitPages(request *zephyrv1.ScanRequest, boundaries []string, visit func(*zephyrv1.ScanResponse)) {
 	require.NoError(s.t, keys.ValidateScan(request))
-	records, response := pagetoken.Records{Keyspace: keys.Objects, Bucket: request.Bucket, Prefix: request.Prefix}, &zephyrv1.ScanResponse{}
+	records := pagetoken.Records{Keyspace: keys.Objects, Bucket: request.Bucket, Prefix: request.Prefix}
 	if request.IncludesHistory {
 		records.Keyspace = keys.History
 	}
@@ -34,15 +46,16 @@ func (s *testStore) scanAllPages(request *zephyrv1.ScanRequest, betweenPages fun
 		selection := &wire.FilteredScan{StartKey: start, EndKey: end, Filter: request.Filter, Aggregate: request.Aggregate}
 		page, err := s.Scan(&wire.Scan{MaxItems: uint32(request.MaxKeys), SummaryOnly: request.SummaryOnly, Filtered: selection}, findRangeEnd(start, boundaries), nil, nil)
 		require.NoError(s.t, err)
-		itemCount := len(response.Objects) + len(response.Usage)
+		response := &zephyrv1.ScanResponse{}
 		require.NoError(s.t, response.UnmarshalVT(page.Items))
-		require.Equal(s.t, itemCount+int(page.ItemCount), len(response.Objects)+len(response.Usage))
+		require.Equal(s.t, int(page.ItemCount), len(response.Objects)+len(response.Usage))
 		require.LessOrEqual(s.t, page.ItemCount, uint32(request.MaxKeys))
-		if require.Positive(s.t, bytes.Compare(page.ResumeKey, start)); bytes.Compare(page.ResumeKey, end) >= 0 {
-			return response
+		if require.Positive(s.t, bytes.Compare(page.ResumeKey, start)); bytes.Compare(page.ResumeKey, end) < 0 {
+			response.NextPageToken = records.Encode(1, page.ResumeKey)
 		}
-		if token = records.Encode(1, page.ResumeKey); betweenPages != nil {
-			betweenPages()
+		visit(response)
+		if token = response.NextPageToken; token == "" {
+			return
 		}
 	}
 }
@@ -148,6 +161,7 @@ func TestFilteredScanMatchesModel(t *testing.T) {
 			}
 			request, boundaries := m.drawRequest(), pickElement(m.random, nil, []string{"a\x00", "a/2", "b/d"})
 			expected := m.selectObjects(request)
+			s.drawPageLimits(m.random)
 			require.Equal(t, describeScannedObjects(expected), describeScannedObjects(s.scanAllPages(request, nil, boundaries...).Objects), "seed %d: %v", seed, request)
 
 			expectedUsage, actualUsage := map[string][2]uint64{}, map[string][2]uint64{}
@@ -201,6 +215,7 @@ func TestScanHasEachVersionOnceWhileOthersAreWritten(t *testing.T) {
 		for range 100 {
 			m.writeRandomly(s)
 		}
+		s.drawPageLimits(m.random)
 		request, counts := &zephyrv1.ScanRequest{IncludesHistory: seed%2 == 0, MaxKeys: 1}, map[string]int{}
 		getName := func(object *zephyrv1.Object) string {
 			return fmt.Sprintf("%s/%q %d", object.GetBucket(), object.Key, object.Version*(1-seed%2))
@@ -222,6 +237,56 @@ func TestScanHasEachVersionOnceWhileOthersAreWritten(t *testing.T) {
 		for name := range isLasting {
 			require.Equal(t, 1, counts[name], name)
 		}
+	}
+}
+
+func TestScanKeepsTheNoncurrentTimeWhileItsCallerRemovesVersions(t *testing.T) {
+	s, noncurrentSeconds := newVersionedStore(t), []int64{}
+	for seconds := range int64(4) {
+		s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Versioning: enabled, ModifiedAt: &timestamppb.Timestamp{Seconds: seconds}}))
+	}
+	request := &zephyrv1.ScanRequest{IncludesHistory: true, MaxKeys: 1, Filter: &zephyrv1.ScanFilter{NoncurrentBefore: timestamppb.New(testTime)}}
+	s.visitPages(request, nil, func(page *zephyrv1.ScanResponse) {
+		noncurrentSeconds = append(noncurrentSeconds, page.Objects[0].NoncurrentAt.Seconds)
+		s.applyWrites(1, newVersionDeletion("k", page.Objects[0].Version), newVersionedPut("k"))
+	})
+	require.Equal(t, []int64{3, 2, 1}, noncurrentSeconds)
+}
+
+// Between the pages, one key is rolled back and overwritten. Each version's modified_at is its number in seconds.
+func TestNoncurrentTimeLiesBetweenTheReplacementAndTheNextVersion(t *testing.T) {
+	for seed := range uint64(300) {
+		s, random := newVersionedStore(t), rand.New(rand.NewPCG(seed, 2))
+		// replacedAt has, for each noncurrent version, the time at which it last ceased to be the latest.
+		var versions []uint64
+		replacedAt := map[uint64]int64{}
+		writeRandomly := func(count int) {
+			for range count {
+				if modifiedAt := (&timestamppb.Timestamp{Seconds: int64(s.states[1].LastVersion + 1)}); len(versions) == 0 || random.IntN(5) < 3 {
+					write := pickElement(random, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Versioning: enabled, ModifiedAt: modifiedAt}),
+						encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{Versioning: enabled, ModifiedAt: modifiedAt}))
+					if versions = slices.Insert(versions, 0, s.applyWrites(1, write)[0].Version); len(versions) > 1 {
+						replacedAt[versions[1]] = modifiedAt.Seconds
+					}
+				} else {
+					for index := pickElement(random, 0, random.IntN(len(versions))); index < len(versions) && random.IntN(4) > 0; {
+						s.applyWrites(1, newVersionDeletion("k", versions[index]))
+						versions = slices.Delete(versions, index, index+1)
+					}
+				}
+			}
+		}
+		writeRandomly(15)
+		s.drawPageLimits(random)
+		s.visitPages(&zephyrv1.ScanRequest{IncludesHistory: true, MaxKeys: 1 + random.Int32N(2)}, nil, func(page *zephyrv1.ScanResponse) {
+			for _, object := range page.Objects {
+				if require.Equal(t, object.Version == versions[0], object.NoncurrentAt == nil); object.NoncurrentAt != nil {
+					require.GreaterOrEqual(t, object.NoncurrentAt.Seconds, replacedAt[object.Version], "seed %d", seed)
+					require.LessOrEqual(t, object.NoncurrentAt.Seconds, int64(versions[slices.Index(versions, object.Version)-1]), "seed %d", seed)
+				}
+			}
+			writeRandomly(random.IntN(4))
+		})
 	}
 }
 

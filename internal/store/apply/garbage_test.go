@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"testing"
@@ -33,17 +34,26 @@ func newGarbageScan() *wire.Scan {
 	}}
 }
 
-// listGarbage returns KEY@VERSION=LOCATION for each entry of the first page.
-func (s *testStore) listGarbage() (entries []string) {
-	page, err := s.Scan(newGarbageScan(), []byte(keys.UserEnd), nil, nil)
-	require.NoError(s.t, err)
-	var response zephyrv1.ListGarbageResponse
-	require.NoError(s.t, response.UnmarshalVT(page.Items))
-	for _, entry := range response.Entries {
-		require.Equal(s.t, testTime.UTC(), entry.ReplacedAt.AsTime())
-		entries = append(entries, fmt.Sprintf("%s@%d=%s", entry.Object.Key, entry.Object.Version, entry.Object.Location))
-	}
+// listGarbage returns KEY@VERSION=LOCATION for each entry.
+func (s *testStore) listGarbage() []string {
+	entries, _ := s.listGarbagePages()
 	return entries
+}
+
+func (s *testStore) listGarbagePages() (entries []string, pageCount int) {
+	for scan := newGarbageScan(); bytes.Compare(scan.Queue.StartKey, keys.Garbage.GetBound([]byte(keys.UserEnd))) < 0; pageCount++ {
+		page, err := s.Scan(scan, []byte(keys.UserEnd), nil, nil)
+		require.NoError(s.t, err)
+		var response zephyrv1.ListGarbageResponse
+		require.NoError(s.t, response.UnmarshalVT(page.Items))
+		for _, entry := range response.Entries {
+			require.Equal(s.t, testTime.UTC(), entry.ReplacedAt.AsTime())
+			entries = append(entries, fmt.Sprintf("%s@%d=%s", entry.Object.Key, entry.Object.Version, entry.Object.Location))
+		}
+		require.Positive(s.t, bytes.Compare(page.ResumeKey, scan.Queue.StartKey))
+		scan.Queue.StartKey = page.ResumeKey
+	}
+	return entries, pageCount
 }
 
 func TestWriteEnqueuesOnlyWhatItMakesUnreachable(t *testing.T) {

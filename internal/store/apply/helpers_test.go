@@ -66,6 +66,14 @@ func newStore(t *testing.T) *testStore {
 	return s
 }
 
+// drawPageLimits makes each limit of a page either its default, or so low that a few records reach it.
+func (s *testStore) drawPageLimits(random *rand.Rand) {
+	s.pageLimits = pageLimits{
+		maxSteps: pickElement(random, 2, 3, 5, maxPageSteps), maxBytes: pickElement(random, 1, 200, maxPageBytes, maxPageBytes),
+		maxReadBytes: pickElement(random, 1, 200, maxPageReadBytes, maxPageReadBytes),
+	}
+}
+
 // openAfterCrash opens a copy of the store's synced data.
 func (s *testStore) openAfterCrash(t *testing.T) *testStore {
 	return openMemoryStore(t, s.fs.CrashClone(vfs.CrashCloneCfg{}))

@@ -183,7 +183,7 @@ func (m *historyModel) drawWriteOfKey(key string) (*wire.Write, wire.Code) {
 	write := encodeWrite(key, writeop.EncodeDeleteVersion, &zephyrv1.DeleteVersionRequest{EnqueuePrevious: true})
 	if write.Arguments.DeleteVersion = selector; index >= 0 {
 		m.removeVersion(key, index)
-		if rest := m.versions[key]; index == 0 && len(rest) > 0 && !rest[0].IsDeleteMarker {
+		if rest := m.versions[key]; index == 0 && len(rest) > 0 {
 			m.lastVersion++
 			rest[0].Revision = m.lastVersion
 		}
@@ -239,6 +239,7 @@ func TestHistoryMatchesModel(t *testing.T) {
 		s, random := newVersionedStore(t), rand.New(rand.NewPCG(seed, 0))
 		m := &historyModel{random: random, versions: map[string][]*zephyrv1.Object{}}
 		for range 60 {
+			s.drawPageLimits(random)
 			batch := s.NewBatch()
 			for range 1 + random.IntN(3) {
 				var writes []*wire.Write

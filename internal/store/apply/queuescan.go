@@ -2,7 +2,9 @@ package apply
 
 import (
 	"bytes"
+	"errors"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -41,7 +43,10 @@ func (e *changeEncoder) appendChange(items, changeKey, value []byte) (_ []byte, 
 	if len(change.Previous) > 0 {
 		e.entry = keys.AppendObject(e.entry, keys.ChangePreviousField, key, change.Previous)
 	}
-	e.entry = keys.AppendTimestamp(appendBytesField(e.entry, keys.ChangeLabelField, change.Label), keys.ChangeCommittedAtField, keys.GetEnqueuedAt(value))
+	if e.entry = appendBytesField(e.entry, keys.ChangeLabelField, change.Label); len(change.RemovedNullVersion) > 0 {
+		e.entry = keys.AppendObject(e.entry, keys.ChangeRemovedNullField, key, change.RemovedNullVersion)
+	}
+	e.entry = keys.AppendTimestamp(e.entry, keys.ChangeCommittedAtField, keys.GetEnqueuedAt(value))
 	return appendBytesField(items, entriesField, e.entry), keys.GetAckBytes(len(bucket) + len(key))
 }
 
@@ -52,7 +57,9 @@ type garbageEncoder struct {
 	// retainedRevision is the result of findRetainedRevision for owner, the last key with an entry.
 	owner            []byte
 	retainedRevision uint64
-	entry, object    []byte
+	// liveLocations is the result of findLiveLocations for owner, or nil before an entry has needed it.
+	liveLocations map[string]bool
+	entry, object []byte
 }
 
 func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ []byte, ackBytes int) {
@@ -61,11 +68,21 @@ func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ 
 		return items, 0
 	}
 	if owner := keys.GetOwnerKey(garbageKey); !bytes.Equal(owner, e.owner) {
-		e.owner, e.retainedRevision = owner, e.findRetainedRevision(owner)
+		e.owner, e.retainedRevision, e.liveLocations = owner, e.findRetainedRevision(owner), nil
+		e.scan.extraReadEnd = keys.Garbage.GetBound(slices.Concat(owner, []byte{0}))
 	}
 	version, revision := keys.GetVersion(value), keys.GetRevision(value)
-	if revision >= e.retainedRevision {
+	if revision >= e.retainedRevision { // The later entries of the key have higher revisions.
+		e.scan.skipUntil = e.scan.extraReadEnd
 		return items, 0
+	}
+	if location := keys.GetLocation(value); len(location) > 0 {
+		if e.liveLocations == nil {
+			e.liveLocations = e.findLiveLocations(e.owner)
+		}
+		if e.liveLocations[string(location)] {
+			return items, 0
+		}
 	}
 	bucket, key := keys.Decode(e.owner)
 	// A collector acknowledges the version of the listed object, so that must be the revision in garbageKey.
@@ -104,6 +121,31 @@ func (e *garbageEncoder) findRetainedRevision(owner []byte) uint64 {
 	}
 	e.scan.extraReadBytes, e.scan.err = e.scan.extraReadBytes+readBytes, changes.Close()
 	return revision
+}
+
+// findLiveLocations returns the locations of the object, the versions and the attachments of owner. They are of one view,
+// because a write can pass a location between them. It reads up to maxPageReadBytes of each kind.
+func (e *garbageEncoder) findLiveLocations(owner []byte) map[string]bool {
+	end, locations := slices.Concat(owner, []byte{0}), map[string]bool{}
+	spans := []storage.Span{
+		{Start: owner, End: end},
+		{Start: keys.History.GetBound(owner), End: append(keys.History.AppendKeyPrefix(nil, owner), keys.HistorySourceKind)},
+		{Start: keys.Attachments.GetBound(owner), End: keys.Attachments.GetBound(end)},
+	}
+	view, err := e.engine.NewView(spans...)
+	if err != nil {
+		e.scan.err = err
+		return locations
+	}
+	defer view.Close()
+	for _, span := range spans {
+		records, readBytes := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: 1}), 0
+		for key, value := records.Seek(span.Start); value != nil && readBytes < maxPageReadBytes; key, value = records.Next() {
+			locations[string(keys.GetLocation(value))], readBytes = true, readBytes+len(key)+len(value)
+		}
+		e.scan.extraReadBytes, e.scan.err = e.scan.extraReadBytes+readBytes, errors.Join(e.scan.err, records.Close())
+	}
+	return locations
 }
 
 func appendBytesField(buffer []byte, number protowire.Number, data []byte) []byte {

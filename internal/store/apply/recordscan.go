@@ -18,7 +18,9 @@ type recordScan struct {
 	// appendItem appends the item of a record to items. It returns items unchanged to leave the record out.
 	appendItem func(items, key, value []byte) (_ []byte, decodedBytes int)
 	// appendItem adds the bytes of any other records that it reads to extraReadBytes, and sets err if that fails.
+	// Those reads serve all records below extraReadEnd, so they do not end the page before that key.
 	extraReadBytes int
+	extraReadEnd   []byte
 	err            error
 	// appendItem may raise skipUntil, to leave out all records below that key.
 	skipUntil []byte
@@ -48,13 +50,14 @@ func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buf
 	defer view.Close()
 	items := buffer[:0]
 	var itemCount, omittedCount, decodedBytes, readBytes int
-	isFull := func() bool {
-		return itemCount >= maxItems || len(items) >= maxPageBytes || decodedBytes >= scan.maxDecodedBytes ||
-			omittedCount >= maxPageSteps || readBytes+scan.extraReadBytes >= maxPageReadBytes || scan.err != nil
+	isFull := func(nextKey []byte) bool {
+		return itemCount >= maxItems || len(items) >= m.pageLimits.maxBytes || decodedBytes >= scan.maxDecodedBytes ||
+			omittedCount >= m.pageLimits.maxSteps || readBytes >= m.pageLimits.maxReadBytes || scan.err != nil ||
+			readBytes+scan.extraReadBytes >= m.pageLimits.maxReadBytes && bytes.Compare(nextKey, scan.extraReadEnd) >= 0
 	}
-	records := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps})
+	records := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: m.pageLimits.maxSteps})
 	key, value := records.Seek(span.Start)
-	for value != nil && !isFull() {
+	for value != nil && !isFull(key) {
 		extended, itemBytes := scan.appendItem(items, key, value)
 		if len(extended) > len(items) {
 			itemCount++
@@ -71,7 +74,7 @@ func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buf
 	if key == nil {
 		key = span.End
 	} else if value == nil { // The iterator has passed its limit of deleted keys.
-		omittedCount += maxPageSteps
+		omittedCount += m.pageLimits.maxSteps
 	}
 	page := &wire.ScanPage{
 		Items: items, ItemCount: uint32(itemCount), DecodedBytes: uint32(decodedBytes), ResumeKey: bytes.Clone(storage.GetMaxKey(key, scan.skipUntil)),

@@ -28,6 +28,14 @@ const (
 	maxLoopCopyBytes = 32 << 10
 )
 
+// pageLimits bound the work of one page of any listing. Only tests use others than the default, to reach them with little data.
+type pageLimits struct {
+	// maxSteps is at least 2.
+	maxSteps, maxBytes, maxReadBytes int
+}
+
+var defaultPageLimits = pageLimits{maxSteps: maxPageSteps, maxBytes: maxPageBytes, maxReadBytes: maxPageReadBytes}
+
 // The work of a scan is measured in point lookups.
 const (
 	scanBaseCost          = 4
@@ -48,8 +56,9 @@ type scanner struct {
 }
 
 type scanProgress struct {
-	scan  *wire.Scan
-	query listing.Query
+	scan   *wire.Scan
+	query  listing.Query
+	limits pageLimits
 	// keyOffset is the length of the bucket and its terminator in a storage key.
 	keyOffset int
 	// cached, unless it is nil, takes the page.
@@ -109,10 +118,10 @@ func isInBucket(prefix []byte) bool {
 
 func (m *StateMachine) acquireScanner(scan *wire.Scan, rangeEnd, buffer []byte) *scanner {
 	s, prefixEnd := scanners.Take(), keys.GetPrefixEnd(scan.Prefix)
-	s.scanProgress = scanProgress{scan: scan, keyOffset: bytes.IndexByte(scan.Prefix, 0) + 1, query: listing.Query{
+	s.scanProgress = scanProgress{scan: scan, limits: m.pageLimits, keyOffset: bytes.IndexByte(scan.Prefix, 0) + 1, query: listing.Query{
 		Watches: m.engine.GetPrefixWatches(), Prefix: scan.Prefix, PrefixEnd: prefixEnd, Delimiter: scan.Delimiter, IsSummary: scan.SummaryOnly,
 		Start: storage.GetMaxKey(scan.StartKey, scan.Prefix), End: storage.GetMinKey(prefixEnd, rangeEnd),
-		MaxItems: getMaxItems(scan), MaxDecodedBytes: maxPageBytes,
+		MaxItems: getMaxItems(scan), MaxDecodedBytes: m.pageLimits.maxBytes,
 	}}
 	s.Progress = listing.Progress{NextKey: append(s.NextKey[:0], s.query.Start...)}
 	s.writer.Reset(buffer)
@@ -166,10 +175,10 @@ func (s *scanner) addPage(engine storage.Engine, cache *listing.PageCache) error
 // addItems continues the page with the items of span, which starts at s.NextKey.
 func (s *scanner) addItems(view storage.View, span storage.Span) error {
 	maxItems := s.query.MaxItems
-	iterator := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: max(maxItems-s.ItemCount, 1), MaxSkipCount: maxPageSteps})
+	iterator := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: max(maxItems-s.ItemCount, 1), MaxSkipCount: s.limits.maxSteps})
 	pages, _ := iterator.(storage.PageIterator)
 	key, value := iterator.Seek(span.Start)
-	for value != nil && s.ItemCount < maxItems && s.DecodedBytes < maxPageBytes && s.readBytes < maxPageReadBytes && s.prefixCount < maxPagePrefixes {
+	for value != nil && s.ItemCount < maxItems && s.DecodedBytes < s.limits.maxBytes && s.readBytes < s.limits.maxReadBytes && s.prefixCount < maxPagePrefixes {
 		if commonPrefix := findCommonPrefix(key, s.scan); commonPrefix != nil {
 			s.readBytes += len(value)
 			key, value = iterator.Seek(s.addCommonPrefix(commonPrefix))
@@ -202,7 +211,7 @@ func (s *scanner) findResumeKey(key, value []byte) []byte {
 	case key == nil && (!isFull || bytes.Equal(s.query.End, s.query.PrefixEnd)):
 		return s.query.End
 	case key != nil && value == nil && !isFull:
-		s.skippedKeyCount = maxPageSteps
+		s.skippedKeyCount = s.limits.maxSteps
 		return bytes.Clone(key)
 	default:
 		return nil
@@ -230,7 +239,7 @@ func (s *scanner) addObject(storageKey, value []byte) {
 func (s *scanner) tryCopyPage(encodedPage []byte, maxItems int) bool {
 	records := &s.records
 	if encodedPage == nil || records.ResetLazily(encodedPage) != nil ||
-		s.ItemCount+records.Len() > maxItems || s.DecodedBytes+records.GetDecodedBytes() > maxPageBytes {
+		s.ItemCount+records.Len() > maxItems || s.DecodedBytes+records.GetDecodedBytes() > s.limits.maxBytes {
 		return false
 	}
 	if !s.passObjects(records) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -67,6 +68,7 @@ func TestScanMatchesModel(t *testing.T) {
 			}
 		}
 		for range 20 {
+			s.drawPageLimits(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "limitSeed"), 0)))
 			prefix, delimiter := generateText(t, 0, 1), generateText(t, 0, 2)
 			start := prefix + generateText(t, 0, 2)
 			var expectedKeys, expectedPrefixes []string

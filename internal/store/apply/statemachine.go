@@ -26,13 +26,14 @@ type StateMachine struct {
 	generation    generationCounter
 	lastLogTailID atomic.Uint64
 	uploads       uploadSet
+	pageLimits    pageLimits
 	// receivedRequestBytes is the sum of receivedRequests.byteCount.
 	receivedRequestBytes atomic.Int64
 }
 
 // New loads the state machine in engine, which stays the caller's to flush and to close.
 func New(engine storage.Engine) (*StateMachine, error) {
-	m := &StateMachine{engine: engine}
+	m := &StateMachine{engine: engine, pageLimits: defaultPageLimits}
 	reader, err := m.NewReader(storage.AllKeys)
 	if err != nil {
 		return nil, err

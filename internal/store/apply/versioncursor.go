@@ -19,7 +19,8 @@ const versionSuffixBytes = 1 + 8
 //
 // A position is a key of keys.History, where an object has that of its version. A version therefore keeps its position
 // when it becomes noncurrent or is promoted between two pages. A position between two versions of a key may end with a
-// zero byte and the modified_at of the newer one. A cursor without the history has the keys of objects as its positions.
+// zero byte, the modified_at of the newer one and the key's latest version. A cursor without the history has the keys of objects
+// as its positions.
 type versionCursor struct {
 	// key and value are the current version, until the next move. noncurrentUnixNanoseconds is set unless isLatest is.
 	key, value                []byte
@@ -28,6 +29,7 @@ type versionCursor struct {
 	// stepCount is the work of passing other records, in deleted keys. readBytes counts all values.
 	stepCount, readBytes int
 
+	limits  pageLimits
 	records viewReader
 	end     []byte
 	objects lookahead
@@ -65,32 +67,68 @@ func (m *StateMachine) openVersionCursor(start, end []byte, options storage.Iter
 	if err != nil {
 		return nil, err
 	}
-	c := &versionCursor{records: viewReader{Reader: reader}, end: end}
-	options.MaxSkipCount = maxPageSteps
+	c := &versionCursor{limits: m.pageLimits, records: viewReader{Reader: reader}, end: end}
+	options.MaxSkipCount = c.limits.maxSteps
 	c.objects.Iterator = reader.view.NewIterator(owners, options)
 	if c.objects.key, c.objects.value = c.objects.Seek(owner); keyspace != keys.History {
 		return c, nil
 	}
 	c.history.Iterator = reader.view.NewIterator(storage.Span{Start: start, End: keys.History.GetBound(end)}, options)
 	if c.setRecord(c.history.Seek(start)); len(suffix) > 0 {
-		c.resumeOwner(start, owner, suffix)
+		c.resumeOwner(start, owner)
 	}
 	return c, nil
 }
 
-// resumeOwner sets c.owner for a start among the records of owner. Without a time in start, the versions above it have been
-// written since the previous page, and the latest one stands for them.
-func (c *versionCursor) resumeOwner(start, owner, suffix []byte) {
+// resumeOwner sets c.owner for a start among the records of owner, and passes an object that precedes start.
+func (c *versionCursor) resumeOwner(start, owner []byte) {
 	history := c.records.openHistory(owner)
 	c.owner = ownerState{key: bytes.Clone(owner), latestVersion: history.GetLatestVersion()}
-	if latest := history.FindVersion(&wire.VersionSelector{}); len(latest) > 0 {
-		c.owner.setSuccessor(latest)
-	}
-	if len(suffix) == versionSuffixBytes+1+8 {
-		c.owner.successorUnixNanoseconds, c.owner.hasSuccessor = int64(binary.BigEndian.Uint64(suffix[versionSuffixBytes+1:])), true
-	}
-	if len(history.Current) > 0 && c.objects.value != nil && bytes.Compare(keys.AppendVersionKey(nil, owner, c.owner.latestVersion), start) < 0 {
+	if len(history.Current) > 0 && c.objects.value != nil && c.precedesPosition(c.owner.latestVersion, start) {
 		c.source = &c.objects
+	}
+}
+
+// precedesPosition reports whether version, of c.owner, precedes position.
+func (c *versionCursor) precedesPosition(version uint64, position []byte) bool {
+	return bytes.Compare(keys.AppendVersionKey(nil, c.owner.key, version), position) < 0
+}
+
+// resumeSuccessor makes noncurrentUnixNanoseconds valid for the first version of a cursor that has been opened at start.
+//
+// The time in start outlives the version that had it, because a lifecycle rule removes that version before it asks for the
+// next page. That time is void if the next version has been promoted since, which requires the removal of all that were above it.
+func (c *versionCursor) resumeSuccessor(start []byte) {
+	if c.owner.latestVersion == 0 || !c.precedesPosition(c.owner.latestVersion, start) {
+		return
+	}
+	history := c.records.openHistory(c.owner.key)
+	if _, suffix := keys.History.DecodeKey(start); len(suffix) == versionSuffixBytes+1+8+8 {
+		earlierLatest := binary.BigEndian.Uint64(suffix[versionSuffixBytes+1+8:])
+		if survivor := min(earlierLatest, c.owner.latestVersion); survivor != 0 && c.precedesPosition(survivor, start) &&
+			len(history.FindVersion(&wire.VersionSelector{Version: survivor})) > 0 {
+			c.owner.successorUnixNanoseconds, c.owner.hasSuccessor = int64(binary.BigEndian.Uint64(suffix[versionSuffixBytes+1:])), true
+			return
+		}
+	}
+	c.owner.setSuccessor(history.FindVersion(&wire.VersionSelector{}))
+	c.findSuccessor(storage.Span{Start: keys.AppendVersionKey(nil, c.owner.key, c.owner.latestVersion), End: start})
+}
+
+// findSuccessor makes the oldest version in span the successor. If span has more than a page may read, the latest version
+// remains the successor, which only delays an expiry.
+func (c *versionCursor) findSuccessor(span storage.Span) {
+	if end := append(keys.History.AppendKeyPrefix(nil, c.owner.key), keys.HistorySourceKind); bytes.Compare(span.End, end) >= 0 {
+		return
+	}
+	versions, found := c.records.view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: 1, MaxSkipCount: maxPageSteps}), c.owner
+	key, value := versions.Seek(span.Start)
+	for readBytes := 0; value != nil && readBytes < maxPageReadBytes; key, value = versions.Next() {
+		found.setSuccessor(value)
+		readBytes += len(key) + len(value)
+	}
+	if c.records.err = errors.Join(c.records.err, versions.Close()); key == nil {
+		c.owner = found
 	}
 }
 
@@ -124,7 +162,7 @@ func (c *versionCursor) advance() bool {
 		c.setRecord(c.history.Next())
 	}
 	for c.source = nil; !c.isObjectNext(); {
-		if c.history.value == nil || c.stepCount >= maxPageSteps {
+		if c.history.value == nil || c.stepCount >= c.limits.maxSteps {
 			return false
 		} else if c.readRecord() {
 			return true
@@ -199,22 +237,31 @@ func (c *versionCursor) getResumePosition() []byte {
 	return keys.History.GetBound(nextKey)
 }
 
+// getHistoryPosition returns a position after all versions that the cursor has passed.
 func (c *versionCursor) getHistoryPosition() []byte {
-	passedVersion := c.owner.objectVersion // The iterator may have stopped at a deleted head, which precedes the object.
-	if len(c.historySuffix) == versionSuffixBytes {
-		passedVersion = ^binary.BigEndian.Uint64(c.historySuffix[1:]) + 1
-	}
-	if !bytes.Equal(c.historyOwner, c.owner.key) || !c.owner.hasSuccessor || passedVersion == 0 || c.historySuffix[0] == keys.HistorySourceKind {
+	if !bytes.Equal(c.historyOwner, c.owner.key) || c.historySuffix[0] >= keys.HistorySourceKind {
 		return bytes.Clone(c.history.key)
 	}
-	return binary.BigEndian.AppendUint64(append(keys.AppendVersionKey(nil, c.owner.key, passedVersion), 0), uint64(c.owner.successorUnixNanoseconds))
+	// The iterator may have stopped at a deleted head, or at a deleted version above a promoted object. Both precede that object.
+	passedVersion := c.owner.objectVersion
+	if len(c.historySuffix) == versionSuffixBytes {
+		nextVersion := ^binary.BigEndian.Uint64(c.historySuffix[1:])
+		if passedVersion == 0 || nextVersion < passedVersion {
+			passedVersion = nextVersion + 1
+		}
+	}
+	if !c.owner.hasSuccessor || passedVersion == 0 {
+		return bytes.Clone(c.history.key)
+	}
+	position := append(keys.AppendVersionKey(nil, c.owner.key, passedVersion), 0)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(position, uint64(c.owner.successorUnixNanoseconds)), c.owner.latestVersion)
 }
 
 // getCost returns the work so far in point lookups, if that for the versions has been itemCost.
 func (c *versionCursor) getCost(itemCost int) uint32 {
 	stepCount := c.stepCount
 	if c.objects.key != nil && c.objects.value == nil || c.history.key != nil && c.history.value == nil {
-		stepCount += maxPageSteps
+		stepCount += c.limits.maxSteps
 	}
 	return uint32(scanBaseCost + max(itemCost+stepCount/skippedKeysPerCost, c.readBytes/readBytesPerCost))
 }

@@ -36,9 +36,9 @@ func (m *StateMachine) scanVersions(scan *wire.Scan, rangeEnd, buffer []byte) (*
 	var entry, summary []byte
 	for ; ; itemCount++ {
 		if !c.advance() {
-			next = storage.GetMaxKey(next, c.getResumePosition())
+			next = storage.GetMaxKey(next, c.getResumePosition()) // The cursor may have stopped within a common prefix.
 			break
-		} else if itemCount == maxItems || len(items) >= maxPageBytes || c.readBytes >= maxPageReadBytes || prefixCount == maxPagePrefixes {
+		} else if itemCount == maxItems || len(items) >= c.limits.maxBytes || itemCount > 0 && c.readBytes >= c.limits.maxReadBytes || prefixCount == maxPagePrefixes {
 			break
 		}
 		if commonPrefix := findCommonPrefix(c.key, scan); commonPrefix != nil {

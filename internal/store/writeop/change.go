@@ -3,6 +3,7 @@ package writeop
 import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
@@ -28,6 +29,13 @@ func (e *Evaluation) recordChange(write *wire.Write, kind zephyrv1.ChangeKind, o
 		return e.mutations
 	}
 	change := keys.Change{Kind: kind, Previous: previous, Label: write.Arguments.ChangeLabel}
+	if e.RangeVersion >= clusterversion.V6 {
+		if len(previous) == 0 {
+			change.Previous = e.removedNullVersion
+		} else {
+			change.RemovedNullVersion = e.removedNullVersion
+		}
+	}
 	if object == nil {
 		change.Revision = e.takeVersion()
 	} else {

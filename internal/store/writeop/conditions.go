@@ -89,6 +89,8 @@ func describeFailedCondition(write *wire.Write, result *wire.WriteResult) string
 		text = "the key has a version history, which a write without versioning would damage; set versioning, or use DeleteVersion"
 	case reason == wire.Reason_REASON_LATEST_MISMATCH:
 		text = "if_latest_version does not match the key's latest version, which may be a delete marker"
+	case reason == wire.Reason_REASON_LOCATION_ENQUEUED:
+		text = "an Update of the object may have put the write's location into the garbage queue; read the object again, and set if_revision"
 	case write.IfAbsent:
 		text = "if_absent is set and the key exists"
 	case reason == wire.Reason_REASON_ABSENT:

@@ -5,6 +5,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
@@ -68,15 +69,23 @@ func (d *versionDeletion) Evaluate(e *Evaluation, result *wire.WriteResult) []Mu
 }
 
 // promotePredecessor makes the newest version below version the latest, and returns the next state of the anchor's object.
+// The promoted version takes a new revision, so a write fails whose if_revision is from when that version was noncurrent.
 func (h *History) promotePredecessor(e *Evaluation, version uint64) Mutation {
 	promoted := h.findPredecessor(version)
 	if len(promoted) == 0 || keys.DecodeVersionFields(promoted).IsDeleteMarker {
-		h.Head.LatestMarker = keys.GetVersion(promoted)
+		if h.Head.LatestMarker = keys.GetVersion(promoted); len(promoted) > 0 && e.RangeVersion >= clusterversion.V6 {
+			e.addMutation(moveToHistory(e, e.reviseValue(promoted)))
+		}
 		return Mutation{Keyspace: keys.Objects, IsDelete: true}
 	}
 	h.removeRecord(e, keys.GetVersion(promoted))
-	object := Mutation{Keyspace: keys.Objects, Version: keys.GetVersion(promoted), Revision: e.takeVersion()}
-	object.ModifiedUnixNanoseconds, object.Body = keys.SplitValue(promoted)
+	return e.reviseValue(promoted)
+}
+
+// reviseValue returns a stored value as the anchor's object, with a new revision.
+func (e *Evaluation) reviseValue(value []byte) Mutation {
+	object := Mutation{Keyspace: keys.Objects, Version: keys.GetVersion(value), Revision: e.takeVersion()}
+	object.ModifiedUnixNanoseconds, object.Body = keys.SplitValue(value)
 	return object
 }
 

@@ -31,6 +31,8 @@ type Evaluation struct {
 	// mutations is the result of Evaluate so far, and arena has their suffixes and some of their bodies.
 	mutations []Mutation
 	arena     []byte
+	// removedNullVersion is the stored value of the noncurrent null version that the operation has removed, or empty.
+	removedNullVersion []byte
 }
 
 // RecordReader reads dependent records by their whole keys. Its results stay valid, and are empty if there is no
@@ -44,7 +46,7 @@ type RecordReader interface {
 // Reset prepares e for the next operation, and invalidates the mutations of the last one.
 func (e *Evaluation) Reset() {
 	clear(e.mutations)
-	e.mutations, e.arena = e.mutations[:0], e.arena[:0]
+	e.mutations, e.arena, e.removedNullVersion = e.mutations[:0], e.arena[:0], nil
 }
 
 // TakeMemory returns an empty Evaluation with the buffers of e.

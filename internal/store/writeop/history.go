@@ -114,6 +114,7 @@ func extendHistory(write *wire.Write, e *Evaluation, result *wire.WriteResult) (
 	removedVersion, currentVersion, addedVersion := keys.GetVersion(removed), keys.GetVersion(h.Current), e.LastVersion+1
 	if removedVersion != 0 && removedVersion != currentVersion {
 		h.removeRecord(e, removedVersion)
+		e.removedNullVersion = removed
 	}
 	if currentVersion != 0 && currentVersion != removedVersion {
 		h.countRecord(currentVersion, keys.DecodeVersionFields(h.Current))

@@ -159,6 +159,11 @@ func evaluateReplacement(write *wire.Write, e *Evaluation, result *wire.WriteRes
 	if !isAccepted {
 		return false
 	}
+	// A write that needs no read has e.Previous only in a bucket with versions, which must not change its result.
+	if len(e.Previous) > 0 && getObjectCost(write).ReadsPrevious && !e.checkLocations(write, e.Previous, write.Body, result) {
+		e.Reset()
+		return false
+	}
 	if write.EnqueuePrevious && !attachesLocation(write, keys.GetLocation(removed)) {
 		e.enqueueGarbage(removed, write.Body)
 	}

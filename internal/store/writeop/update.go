@@ -76,9 +76,13 @@ func (u *update) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 		result.Code, result.Reason = wire.Code_CODE_INVALID_ARGUMENT, wire.Reason_REASON_METADATA_LIMIT
 		return nil
 	}
+	body := e.appendEnqueuedLocations(keys.AppendBody(nil, merged), target, u.EnqueuePrevious)
+	if !e.checkLocations((*wire.Write)(u), target, body, result) {
+		return nil
+	}
 	next := Mutation{
 		Keyspace: keys.Objects, Version: current.Version, Revision: e.takeVersion(),
-		ModifiedUnixNanoseconds: current.ModifiedAt.AsTime().UnixNano(), Body: keys.AppendBody(nil, merged),
+		ModifiedUnixNanoseconds: current.ModifiedAt.AsTime().UnixNano(), Body: body,
 	}
 	if u.EnqueuePrevious && len(current.Location) > 0 { // Unlike a Put, an Update of an object without a location replaces no bytes.
 		e.enqueueGarbage(target, next.Body)

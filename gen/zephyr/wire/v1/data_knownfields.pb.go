@@ -278,7 +278,7 @@ func (m *WriteResult) CheckKnownFields() error {
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.code", int32(value))
 	}
 	switch value := m.GetReason(); value {
-	case 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13:
+	case 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 30:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.reason", int32(value))
 	}

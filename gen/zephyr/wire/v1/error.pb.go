@@ -131,6 +131,8 @@ const (
 	Reason_REASON_HAS_VERSIONS Reason = 12
 	// FAILED_PRECONDITION: the key's latest version differs from if_latest_version.
 	Reason_REASON_LATEST_MISMATCH Reason = 13
+	// FAILED_PRECONDITION: the write stores a location that an Update of the object has put into the garbage queue.
+	Reason_REASON_LOCATION_ENQUEUED Reason = 30
 )
 
 // Enum value maps for Reason.
@@ -150,6 +152,7 @@ var (
 		11: "REASON_ATTACHMENT_LIMIT",
 		12: "REASON_HAS_VERSIONS",
 		13: "REASON_LATEST_MISMATCH",
+		30: "REASON_LOCATION_ENQUEUED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -166,6 +169,7 @@ var (
 		"REASON_ATTACHMENT_LIMIT":    11,
 		"REASON_HAS_VERSIONS":        12,
 		"REASON_LATEST_MISMATCH":     13,
+		"REASON_LOCATION_ENQUEUED":   30,
 	}
 )
 
@@ -347,7 +351,7 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x0fCODE_NOT_LEADER\x10\b\x12\x17\n" +
 	"\x13CODE_RANGE_MISMATCH\x10\t\x12\x1a\n" +
 	"\x16CODE_REPOSITORY_FAILED\x10\n" +
-	"*\xf8\x02\n" +
+	"*\x96\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_ABSENT\x10\x01\x12\x11\n" +
@@ -363,7 +367,8 @@ const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\x12\x1b\n" +
 	"\x17REASON_ATTACHMENT_LIMIT\x10\v\x12\x17\n" +
 	"\x13REASON_HAS_VERSIONS\x10\f\x12\x1a\n" +
-	"\x16REASON_LATEST_MISMATCH\x10\rB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x16REASON_LATEST_MISMATCH\x10\r\x12\x1c\n" +
+	"\x18REASON_LOCATION_ENQUEUED\x10\x1eB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_error_proto_rawDescOnce sync.Once

@@ -27,7 +27,7 @@ func (m *Error) CheckKnownFields() error {
 		}
 	}
 	switch value := m.GetReason(); value {
-	case 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13:
+	case 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 30:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.Error.reason", int32(value))
 	}

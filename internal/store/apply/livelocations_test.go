@@ -1,0 +1,137 @@
+package apply
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/store/writeop"
+)
+
+func formatLocation(number int) []byte { return fmt.Append(nil, "location", number) }
+
+func newRelocation(location []byte) *wire.Write {
+	return encodeWrite("k", writeop.EncodeUpdate, &zephyrv1.UpdateRequest{Location: location, EnqueuePrevious: true})
+}
+
+// newRelocatedStore has the object "k" with version 1 and size 7, at formatLocation(relocationCount) after all lower ones.
+func newRelocatedStore(t *testing.T, version clusterversion.Version, relocationCount int) *testStore {
+	s := newStore(t)
+	s.states[1].Range.StateMachineVersion = uint32(version)
+	s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Size: 7, Location: formatLocation(0)}))
+	for number := range relocationCount {
+		require.Zero(t, s.applyWrites(1, newRelocation(formatLocation(number+1)))[0].Code)
+	}
+	s.applyWrites(1, encodeWrite("k", writeop.EncodeUpdate, &zephyrv1.UpdateRequest{Attributes: []byte("cold")}))
+	return s
+}
+
+func TestWriteStoresNoLocationThatAnUpdateHasEnqueued(t *testing.T) {
+	version, newLocation := new(uint64(1)), []byte("new")
+	for _, relocationCount := range []int{1, 2, keys.MaxEnqueuedLocations, 3 * keys.MaxEnqueuedLocations} {
+		s, lastEnqueued := newRelocatedStore(t, clusterversion.V6, relocationCount), formatLocation(relocationCount-1)
+		refused := []*wire.Write{newRelocation(lastEnqueued), encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{
+			IfVersion: version, Attachments: []*zephyrv1.AttachmentWrite{{Name: "n", Action: putAction, Location: lastEnqueued}},
+		})}
+		for number := range relocationCount {
+			for _, put := range []*zephyrv1.PutRequest{{IfVersion: version}, {IfExists: true}, {IfLatestVersion: version}, {EnqueuePrevious: true}, {Versioning: enabled}} {
+				put.Size, put.Location = 7, formatLocation(number)
+				refused = append(refused, encodeWrite("k", writeop.EncodePut, put))
+			}
+		}
+		for index, result := range s.applyWrites(1, refused...) {
+			require.Equal(t, wire.Reason_REASON_LOCATION_ENQUEUED, result.Reason, refused[index])
+		}
+		versions, _ := s.listVersions("", "", 10)
+		require.Len(t, versions, 1)
+
+		accepted := []*zephyrv1.PutRequest{
+			{Size: 7, Location: formatLocation(relocationCount)}, {Size: 8, Location: newLocation}, {Size: 7, Checksum: []byte{1}, Location: newLocation},
+			{Size: 7, Location: newLocation, IfLocation: formatLocation(relocationCount)},
+		}
+		if relocationCount < keys.MaxEnqueuedLocations {
+			accepted = append(accepted, &zephyrv1.PutRequest{Size: 7, Location: newLocation})
+		}
+		for _, put := range accepted {
+			put.IfVersion = version
+			require.Zero(t, newRelocatedStore(t, clusterversion.V6, relocationCount).applyWrites(1, encodeWrite("k", writeop.EncodePut, put))[0].Code, put)
+		}
+	}
+}
+
+func TestRangeOfVersion5KeepsTheEffectsOfItsRelease(t *testing.T) {
+	s := newRelocatedStore(t, clusterversion.V5, 1)
+	require.Empty(t, keys.GetEnqueuedLocations(s.getValue(keys.Encode("bucket", "k"))))
+	nullVersion := s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{IfVersion: new(uint64(1)), Location: formatLocation(0)}))[0].Version
+	s.applyWrites(1, encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{Versioning: enabled}), newVersionedPut("k"), newVersionDeletion("k", nullVersion+2))
+	require.Contains(t, s.getVersion("k", &wire.VersionSelector{}), fmt.Sprintf("%d/%d", nullVersion+1, nullVersion+1))
+	s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Versioning: suspended, ChangeLabel: "label"}))
+	change := keys.DecodeChange(s.getValue(keys.AppendChangeKey(nil, keys.Encode("bucket", "k"), nullVersion+3)))
+	require.Equal(t, []int{5, 0, 0}, []int{len(change.Label), len(change.Previous), len(change.RemovedNullVersion)})
+}
+
+// The writes share a few locations among the object, the versions and the attachments of a key.
+func TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation(t *testing.T) {
+	for seed := range uint64(20) {
+		s, random := newVersionedStore(t), rand.New(rand.NewPCG(seed, 0))
+		for range 40 {
+			key, location := pickElement(random, "a", "a\x00", "b"), formatLocation(random.IntN(4))
+			attachments := []*zephyrv1.AttachmentWrite{pickElement(random,
+				&zephyrv1.AttachmentWrite{Action: putAction, Location: location}, &zephyrv1.AttachmentWrite{Action: zephyrv1.AttachmentAction_ATTACHMENT_ACTION_DELETE})}
+			attachments[0].Name, attachments[0].EnqueuePrevious = pickElement(random, "x", "y"), random.IntN(2) == 0
+			s.applyWrites(1, pickElement(random,
+				encodeWrite(key, writeop.EncodePut, &zephyrv1.PutRequest{Location: location, Versioning: pickElement(random, 0, enabled, suspended), EnqueuePrevious: true}),
+				encodeWrite(key, writeop.EncodeUpdate, &zephyrv1.UpdateRequest{Location: location, EnqueuePrevious: true}),
+				encodeWrite(key, writeop.EncodeDeleteVersion, &zephyrv1.DeleteVersionRequest{Version: new(1 + random.Uint64N(s.states[1].LastVersion+1)), EnqueuePrevious: true}),
+				encodeWrite(key, writeop.EncodeWriteAttachments, &zephyrv1.WriteAttachmentsRequest{Attachments: attachments})))
+			isLive := map[[2]string]bool{}
+			for _, keyspace := range []*keys.Keyspace{keys.Objects, keys.History, keys.Attachments} {
+				s.visitKeyspace(keyspace, func(key string, _, value []byte) { isLive[[2]string{key, string(keys.GetLocation(value))}] = true })
+			}
+			var expected []string
+			s.visitKeyspace(keys.Garbage, func(key string, _, value []byte) {
+				if location := string(keys.GetLocation(value)); !isLive[[2]string{key, location}] {
+					expected = append(expected, fmt.Sprintf("%s@%d=%s", key, keys.GetRevision(value), location))
+				}
+			})
+			s.drawPageLimits(random)
+			require.Equal(t, expected, s.listGarbage(), "seed %d", seed)
+		}
+	}
+}
+
+func TestChangeRetainsTheNullVersionThatItsWriteHasRemoved(t *testing.T) {
+	for _, successor := range []*wire.Write{newVersionedPut("k"), encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{Versioning: enabled})} {
+		s := newVersionedStore(t)
+		s.applyWrites(1, newEnqueuingPut("k", "null"), successor,
+			encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Versioning: suspended, ChangeLabel: "label", EnqueuePrevious: true}))
+		require.Empty(t, s.listGarbage())
+		s.applyWrites(1, &wire.Write{Key: successor.Key, Arguments: &wire.WriteArguments{AcknowledgedRevisions: []uint64{3}}})
+		require.Equal(t, []string{"k@1=null"}, s.listGarbage())
+	}
+}
+
+func TestGarbagePassReadsTheOtherRecordsOfAKeyOnce(t *testing.T) {
+	const count = 2 * maxPageReadBytes / keys.MaxUserMetadataBytes
+	s, metadata := newVersionedStore(t), map[string]string{"name": strings.Repeat("x", keys.MaxUserMetadataBytes-4)}
+	var writes []*wire.Write
+	for number := range count {
+		writes = append(writes,
+			encodeWrite("changed", writeop.EncodePut, &zephyrv1.PutRequest{Location: formatLocation(number), UserMetadata: metadata, ChangeLabel: "label", EnqueuePrevious: true}),
+			encodeWrite("versioned", writeop.EncodePut, &zephyrv1.PutRequest{UserMetadata: metadata, Versioning: enabled}),
+			encodeWrite("versioned", writeop.EncodePut, &zephyrv1.PutRequest{Location: formatLocation(number), Versioning: suspended, EnqueuePrevious: true}))
+	}
+	for chunk := range slices.Chunk(writes, 100) {
+		s.applyWrites(1, chunk...)
+	}
+	entries, pageCount := s.listGarbagePages()
+	require.Equal(t, []int{count - 1, 2}, []int{len(entries), pageCount})
+}

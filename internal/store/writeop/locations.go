@@ -1,0 +1,54 @@
+package writeop
+
+import (
+	"bytes"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+// An Update keeps the version, the size and the checksum of an object. So the conditions of a write can hold although
+// the location that its caller has read has entered the garbage queue since, and its bytes may have been freed.
+
+// checkLocations reports whether write, which replaces the stored value target with nextBody, stores no location that
+// an Update of target has enqueued. If it does, checkLocations sets result.
+func (e *Evaluation) checkLocations(write *wire.Write, target, nextBody []byte, result *wire.WriteResult) bool {
+	if e.RangeVersion < clusterversion.V6 || keys.GetRevision(target) == keys.GetVersion(target) || keys.IsSystem(write.Key) {
+		return true
+	}
+	enqueued := keys.GetEnqueuedLocations(target)
+	if len(enqueued) == 0 {
+		return true
+	}
+	location := keys.GetLocation(nextBody)
+	isEnqueued := func(a *wire.AttachmentArguments) bool { return enqueued.Contains(a.Location) }
+	if enqueued.Contains(location) || slices.ContainsFunc(write.Arguments.GetAttachments(), isEnqueued) || enqueued.IsFull() && mayWriteBack(write, target, nextBody) {
+		result.Code, result.Reason = wire.Code_CODE_FAILED_PRECONDITION, wire.Reason_REASON_LOCATION_ENQUEUED
+		return false
+	}
+	return true
+}
+
+// mayWriteBack reports whether write may be a put of the fields that target had before any number of relocations.
+func mayWriteBack(write *wire.Write, target, nextBody []byte) bool {
+	arguments, location := write.Arguments, keys.GetLocation(nextBody)
+	if arguments.GetUpdate() != nil || arguments.GetIfRevision() != 0 || arguments.GetIfLocation() != nil || len(location) == 0 || bytes.Equal(location, keys.GetLocation(target)) {
+		return false
+	}
+	current, next := decodeBody(write.Key, target), decodeBody(write.Key, nextBody)
+	return current.Size == next.Size && bytes.Equal(current.Checksum, next.Checksum)
+}
+
+// appendEnqueuedLocations completes nextBody, which an Update gives to the stored value target.
+func (e *Evaluation) appendEnqueuedLocations(nextBody, target []byte, enqueuesPrevious bool) []byte {
+	if e.RangeVersion < clusterversion.V6 {
+		return nextBody
+	}
+	enqueued := keys.GetEnqueuedLocations(target)
+	if location := keys.GetLocation(target); enqueuesPrevious && len(location) > 0 && !bytes.Equal(location, keys.GetLocation(nextBody)) {
+		enqueued = enqueued.AddLocation(location)
+	}
+	return enqueued.AppendField(nextBody)
+}
