@@ -76,7 +76,7 @@ var recoveryMutants = []mutant{
 		replace("store", "s.finisher.tick()", "if s.applier.isDeadlocked() {\ns.retire(\"a merge lacks its frozen replica\")\n}\ns.finisher.tick()"))},
 	{"outdated-descriptor-retires-only-copies", cellControllerPackage, slices.Concat(
 		replace("base/routing", "|| !isWhole {", "|| !isWhole && false {"),
-		replace("control/controller", "isConfirmed() bool {", "isConfirmed() bool {\nif v.isComplete() {\nreturn true\n}"),
+		replace("control/controller", "areRoutesConfirmed() bool {", "areRoutesConfirmed() bool {\nif v.isComplete() {\nreturn true\n}"),
 		replace("store", "return !r.NeedsSnapshot()", "return false"),
 		replace("store", "h.recoveryHost.mayHaveLastCopy()", "false"))},
 	{"descriptor-names-no-pending-child", scenariosPackage, replace("store/replica", " || slices.Contains(d.PendingChildIds, child.RangeId)", "")},
