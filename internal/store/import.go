@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
@@ -56,10 +58,14 @@ func (i *importer) handlePrepareImport(c call, r *localReplica, request *wire.Pr
 			target.Stores = append(target.Stores, member.Store)
 		}
 	}
+	findsUnusedEnd := clusterversion.GetRangeVersion(d) >= clusterversion.V6 && keys.FindKeyspace(key) == keys.Objects && len(request.ReadBounds) == 0
 	i.workers.Run(func() (err error) {
 		remainder := storage.Span{Start: key, End: span.End}
 		if target.GapEnd, err = i.machine.FindGapEnd(remainder); err == nil {
 			target.ReadRecords, target.ReadEnd, err = i.machine.ReadSpans(remainder, request.ReadBounds, maxImportReadBytes)
+		}
+		if err == nil && findsUnusedEnd {
+			target.UnusedEnd, err = i.machine.FindUnusedEnd(storage.Span{Start: key, End: target.GapEnd})
 		}
 		return err
 	}, func(err error) {
@@ -97,6 +103,8 @@ func (i *importer) handleImport(c call, l *leadership, load *wire.Import) {
 	switch d := l.replica.GetDescriptor(); {
 	case load.GetGeneration() != d.Generation || d.FrozenFor != nil:
 		i.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
+	case (load.Run.GetRecordsAllDeletes() || load.Restore.GetMayHaveHistories()) && clusterversion.GetRangeVersion(d) < clusterversion.V6:
+		c.Reply(rpc.WrapError(clusterversion.RequireOfRange(d, clusterversion.V6, "this import")))
 	case load.OpensRange:
 		l.execute(l.OpenRange(c))
 	case load.MarkedSpan != nil && (load.Files != nil || len(load.Records) > 0):

@@ -74,6 +74,8 @@ func (q *requestDispatcher) dispatchStoreRequest(c call, request *wire.StoreRequ
 		q.receiver.HandleChunk(c, operation.SnapshotChunk)
 	case *wire.StoreRequest_LoadParts:
 		q.restorer.HandleRequest(c, operation.LoadParts)
+	case *wire.StoreRequest_ImportWrite:
+		q.proposer.handleRequest(c, &wire.WriteRequest{RangeId: request.RangeId, Writes: []*wire.Write{operation.ImportWrite}})
 	case *wire.StoreRequest_UploadChunk:
 		q.uploads.HandleChunk(c, request.RangeId, operation.UploadChunk)
 	default:

@@ -9,7 +9,7 @@ var importMutants = []mutant{
 		"q.awaitCurrentState(c, r, func() { q.importer.handlePrepareImport", "q.awaitLeader(c, r, func(*leadership) { q.importer.handlePrepareImport")},
 	{"import-check-of-frozen-range", scenariosPackage, replace("store", "!isFound || d.FrozenFor != nil", "!isFound")},
 	{"import-overwrites", scenariosPackage, replace("store/apply", "!bytes.Equal(existingKey, key) && ", "")},
-	{"import-creates-loaded-keys", scenariosPackage, replace("store/apply", "!loaded.Contains(key) {", "!loaded.Contains(nil) {")},
+	{"import-creates-loaded-keys", scenariosPackage, replace("store/apply", "!loaded.Contains(key) && !dependents", "!loaded.Contains(nil) && !dependents")},
 	{"import-of-files-creates-loaded-keys", scenariosPackage, replace("store/apply", "ListLoaded(load.Run, state.ImportHistory).Overlaps(span)", "ListLoaded(nil).Overlaps(span)")},
 	{"fenced-import-applies", scenariosPackage, replace("store/apply", " || importhistory.IsFenced(history, load.Run)", "")},
 	{"import-ignores-deletes", scenariosPackage, replace("store/apply", "history == state.ImportHistory", "true")},

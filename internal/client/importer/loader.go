@@ -102,6 +102,9 @@ func (l *Loader) UpdateRanges(ctx context.Context, start, end []byte, update *wi
 		if importhistory.RefusesOpenSpan(target.ImportHistory, update) {
 			return errFenced
 		}
+		if importhistory.RefusesMarker(target.ImportHistory, target.LastVersion, update) {
+			return fmt.Errorf("a client has written to range %d since the restore began; restore into a new cluster, and keep clients away until that succeeds", target.Range.RangeId)
+		}
 		_, err := l.sendImport(target, update.CloneVT())
 		return err
 	})

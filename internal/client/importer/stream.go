@@ -143,6 +143,9 @@ func (s *streamLoader) startPart(ctx context.Context, key []byte) (err error) {
 	if err := checkTarget(s.target, s.Run); err != nil {
 		return err
 	}
+	if len(s.target.UnusedEnd) > 0 && !s.KeepsVersions {
+		s.target.GapEnd = s.target.UnusedEnd
+	}
 	s.sendDeadline = s.Now().Add(s.sendDelay)
 	loaded := importhistory.ListLoaded(s.Run, s.target.ImportHistory).FindNext(key)
 	blocked := importhistory.ListBlocked(s.Run, s.target.ImportHistory).FindNext(key)

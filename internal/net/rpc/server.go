@@ -67,7 +67,7 @@ func getPermittedRoles(message *wire.Message) event.Role {
 	case *wire.Message_StoreRequest:
 		switch body.StoreRequest.GetOperation().(type) {
 		case *wire.StoreRequest_Probe, *wire.StoreRequest_Bootstrap, *wire.StoreRequest_PrepareImport, *wire.StoreRequest_UploadChunk, *wire.StoreRequest_Import, *wire.StoreRequest_LoadParts,
-			*wire.StoreRequest_Describe, *wire.StoreRequest_DeclareLost, *wire.StoreRequest_EpochFence, *wire.StoreRequest_AssignIdentity, *wire.StoreRequest_CreateSystemRange:
+			*wire.StoreRequest_ImportWrite, *wire.StoreRequest_Describe, *wire.StoreRequest_DeclareLost, *wire.StoreRequest_EpochFence, *wire.StoreRequest_AssignIdentity, *wire.StoreRequest_CreateSystemRange:
 			return event.RoleNode | event.RoleAdmin
 		}
 	case *wire.Message_Control:

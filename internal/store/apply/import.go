@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/fields"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -47,7 +48,8 @@ func refusesRecords(history *wire.ImportHistory, load *wire.Import) (isRefused b
 // applyImportedRecords creates the keys of load unless it is refused. It must be the only entry of its
 // range in the batch.
 func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) (isRefused bool, err error) {
-	if refusesRecords(state.ImportHistory, load) {
+	isVersion6 := clusterversion.GetRangeVersion(state.Range) >= clusterversion.V6
+	if refusesRecords(state.ImportHistory, load) || isVersion6 && importhistory.RefusesMarker(state.ImportHistory, state.LastVersion, load) {
 		return true, nil
 	}
 	if err := b.createImportedKeys(state, load); err != nil || load.Run == nil {
@@ -66,16 +68,6 @@ func recordImport(state *wire.RangeState, load *wire.Import) {
 		span = getInclusiveSpan(load.StartKey, load.LastKey)
 	}
 	state.ImportHistory = importhistory.AddEntry(state.ImportHistory, load, span)
-}
-
-// recordDeletes keeps the unfinished imports of a range from creating deletedKeys.
-func (b *Batch) recordDeletes(state *wire.RangeState, deletedKeys [][]byte) error {
-	history := importhistory.AddDeletes(state.ImportHistory, deletedKeys)
-	if history == state.ImportHistory {
-		return nil
-	}
-	state.ImportHistory = history
-	return b.replaceRange(state)
 }
 
 // replaceRange is putRange for a change that can occur in every entry. The batch needs only the last of these large records.
@@ -104,6 +96,12 @@ func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) er
 	defer view.Close()
 	existing := view.NewIterator(span, storage.IteratorOptions{})
 	existingKey, _ := existing.Seek(firstKey)
+	var dependents *dependentRecords
+	if checksDependentRecords(state, load) {
+		if dependents, err = b.machine.openDependentRecords(span); err != nil {
+			return errors.Join(err, existing.Close())
+		}
+	}
 
 	var next writeop.Mutation
 	loaded, versioned := importhistory.ListLoaded(load.Run, state.ImportHistory), versionedkeys.Set(state.VersionedBounds)
@@ -111,7 +109,8 @@ func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) er
 		if existingKey != nil && bytes.Compare(existingKey, key) < 0 {
 			existingKey, _ = existing.Seek(key)
 		}
-		if !bytes.Equal(existingKey, key) && !loaded.Contains(key) {
+		if !bytes.Equal(existingKey, key) && !loaded.Contains(key) && !dependents.hasHistory(key) {
+			dependents.visitGarbage(key, keys.GetLocation(value), func(garbageKey []byte) { b.writes.addWrite(garbageKey, &writeop.Mutation{IsDelete: true}) })
 			version := baseVersion + keys.GetVersion(value)
 			state.LastVersion = max(state.LastVersion, version, keys.GetRevision(value))
 			next.Body = keys.AppendWithVersion(next.Body[:0], value, version)
@@ -119,7 +118,7 @@ func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) er
 			versioned = versioned.AddRecord(key, value)
 		}
 	})
-	return errors.Join(err, existing.Close(), b.setVersionedKeys(state, versioned))
+	return errors.Join(err, existing.Close(), dependents.close(), b.setVersionedKeys(state, versioned))
 }
 
 // applyImportedFiles installs an upload unless a condition fails, durably and without waiting for the
@@ -138,6 +137,9 @@ func (b *Batch) applyImportedFiles(state *wire.RangeState, command *wire.Command
 	state.Range, state.LastVersion = command.Change.Range, max(state.LastVersion, load.MaxVersion)
 	span := getInclusiveSpan(load.Files.FirstKey, load.LastKey)
 	gapEnd, err := b.machine.FindGapEnd(span)
+	if err == nil && checksDependentRecords(state, load) {
+		gapEnd, err = b.machine.FindUnusedEnd(storage.Span{Start: span.Start, End: gapEnd})
+	}
 	if err != nil {
 		return false, err
 	}

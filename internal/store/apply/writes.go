@@ -1,9 +1,12 @@
 package apply
 
 import (
+	"cmp"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
@@ -15,10 +18,10 @@ type writeEntry struct {
 	// anchor and result belong to the current write. result is nil unless the caller has asked for it.
 	anchor []byte
 	result *wire.WriteResult
-	// deletedKeys has the keys of the deleted objects, if recordsDeletes is set.
-	deletedKeys                  [][]byte
-	recordsDeletes               bool
-	deleteCount, deletedKeyBytes int
+	// These are for importhistory.AddDeletes and AddPartialDeletes, if recordsDeletes is set.
+	deletedKeys, partlyDeletedKeys [][]byte
+	recordsDeletes                 bool
+	deleteCount, deletedKeyBytes   int
 	// readError is that of a read for an evaluation. It ends the batch.
 	readError error
 
@@ -41,7 +44,8 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 	entry.number++
 	entry.evaluation.UnixNanoseconds, entry.evaluation.LastVersion = command.UnixNanoseconds, state.LastVersion
 	entry.evaluation.RangeVersion, entry.evaluation.Records = clusterversion.GetRangeVersion(state.Range), (*batchReader)(b)
-	entry.result, entry.deletedKeys, entry.recordsDeletes, entry.deleteCount, entry.deletedKeyBytes = nil, nil, state.ImportHistory != nil, 0, 0
+	entry.deletedKeys, entry.partlyDeletedKeys = nil, nil
+	entry.result, entry.recordsDeletes, entry.deleteCount, entry.deletedKeyBytes = nil, len(state.ImportHistory.GetSpans()) > 0 || state.ImportHistory.GetRestore() != nil, 0, 0
 	if returnsResults {
 		outcome.Results = b.ResultArena.take(len(command.Writes))
 	}
@@ -52,20 +56,17 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 		} else {
 			*result = wire.WriteResult{}
 		}
-		if err := b.applyWrite(command.Writes[index:], result); err != nil {
+		if err := b.applyWrite(state, command.Writes[index:], result); err != nil {
 			return err
 		}
 		b.section.Add(write, result)
 	}
 	state.LastVersion, outcome.DeleteCount, outcome.DeletedKeyBytes = entry.evaluation.LastVersion, entry.deleteCount, entry.deletedKeyBytes
-	if len(entry.deletedKeys) > 0 {
-		return b.recordDeletes(state, entry.deletedKeys)
-	}
-	return nil
+	return b.recordDeletes(state)
 }
 
 // applyWrite applies the first of writes, and fills result. The others are the rest of its entry.
-func (b *Batch) applyWrite(writes []*wire.Write, result *wire.WriteResult) error {
+func (b *Batch) applyWrite(state *wire.RangeState, writes []*wire.Write, result *wire.WriteResult) error {
 	operation, entry := writeop.Decode(writes[0]), &b.entry
 	e, cost := &entry.evaluation, getReads(writes[0], b.conditions.versioned)
 	entry.anchor, e.Previous, e.HistoryHead, e.MayHaveHistory = writes[0].Key, nil, nil, cost.ReadsHistory
@@ -81,9 +82,24 @@ func (b *Batch) applyWrite(writes []*wire.Write, result *wire.WriteResult) error
 			e.Attachments = append(e.Attachments, b.takeConditionValue(writes))
 		}
 	}
+	imported := writes[0].Arguments.GetImport()
+	if imported.GetRun() != nil {
+		if err := b.checkImportedWrite(state, imported.Run, result); err != nil || result.Code != wire.Code_CODE_UNSPECIFIED {
+			return cmp.Or(entry.readError, err)
+		}
+	}
 	mutations := operation.Evaluate(e, result)
 	for index := range mutations {
 		b.applyMutation(&mutations[index])
+	}
+	if writes[0].AcknowledgesGarbage && e.RangeVersion >= clusterversion.V6 {
+		entry.readError = cmp.Or(entry.readError, b.setImportHistory(state, importhistory.AddCollection(state.ImportHistory, e.UnixNanoseconds)))
+	}
+	if entry.recordsDeletes {
+		entry.collectDeletes(writes[0], mutations)
+	}
+	if imported != nil && result.Code == wire.Code_CODE_UNSPECIFIED {
+		b.reclaimGarbage(imported.ReclaimedRevisions)
 	}
 	e.Reset()
 	return entry.readError
@@ -111,9 +127,6 @@ func (b *Batch) applyMutation(next *writeop.Mutation) {
 		entry.key = append(next.Keyspace.AppendKeyPrefix(entry.key[:0], entry.anchor), next.Suffix...)
 		b.storeRecord(entry.key, next)
 		return
-	}
-	if next.IsDelete && entry.recordsDeletes {
-		entry.deletedKeys = append(entry.deletedKeys, entry.anchor)
 	}
 	buffered := b.storeRecord(entry.anchor, next)
 	if entry.result != nil {

@@ -14,17 +14,7 @@ const maxDeleteBytes = maxBytes / 2
 
 // AddDeletes returns history after clients have deleted deletedKeys, or history itself if that changes nothing.
 func AddDeletes(history *wire.ImportHistory, deletedKeys [][]byte) *wire.ImportHistory {
-	var added []*wire.LoadedSpan
-	for _, open := range history.GetSpans() {
-		if open.Kind != Open {
-			continue
-		}
-		for _, key := range deletedKeys {
-			if getSpan(open).Contains(key) && mayHaveBucket(open.BucketFilter, key) && !isExcluded(history, open.Run, key) {
-				added = append(added, NewSpan(open.Run, Deleted, storage.Span{Start: bytes.Clone(key), End: slices.Concat(key, []byte{0})}))
-			}
-		}
-	}
+	added := listDeleteRecords(history, deletedKeys, false)
 	marker := history.GetRestore()
 	if marker.GetHasNoDeletes() {
 		marker = marker.CloneVT()
@@ -33,6 +23,51 @@ func AddDeletes(history *wire.ImportHistory, deletedKeys [][]byte) *wire.ImportH
 		return history
 	}
 	return Merge(history, &wire.ImportHistory{Spans: added, Restore: marker})
+}
+
+// AddPartialDeletes is AddDeletes for keys that have got a delete marker or lost an attachment.
+func AddPartialDeletes(history *wire.ImportHistory, deletedKeys [][]byte) *wire.ImportHistory {
+	if added := listDeleteRecords(history, deletedKeys, true); len(added) > 0 {
+		return Merge(history, &wire.ImportHistory{Spans: added})
+	}
+	return history
+}
+
+func listDeleteRecords(history *wire.ImportHistory, deletedKeys [][]byte, arePartial bool) (records []*wire.LoadedSpan) {
+	for _, open := range history.GetSpans() {
+		if open.Kind != Open || arePartial && !open.Run.RecordsAllDeletes {
+			continue
+		}
+		for _, key := range deletedKeys {
+			if getSpan(open).Contains(key) && mayHaveBucket(open.BucketFilter, key) && !isExcluded(history, open.Run, key) {
+				records = append(records, NewSpan(open.Run, Deleted, storage.Span{Start: bytes.Clone(key), End: slices.Concat(key, []byte{0})}))
+			}
+		}
+	}
+	return records
+}
+
+// FindRefusal returns why history keeps run from writing key, if it does.
+func FindRefusal(history *wire.ImportHistory, run *wire.ImportRun, key []byte) wire.ImportRefusal {
+	var isOpen, isBlocked bool
+	for _, record := range history.GetSpans() {
+		switch {
+		case !appliesToRun(record, run) || !getSpan(record).Contains(key):
+		case record.Kind == Open:
+			isOpen = true
+		case record.Kind == Blocked:
+			isBlocked = true
+		default:
+			return wire.ImportRefusal_IMPORT_REFUSAL_EXCLUDED
+		}
+	}
+	switch {
+	case !isOpen || IsFenced(history, run):
+		return wire.ImportRefusal_IMPORT_REFUSAL_NOT_OPEN
+	case isBlocked:
+		return wire.ImportRefusal_IMPORT_REFUSAL_BLOCKED
+	}
+	return wire.ImportRefusal_IMPORT_REFUSAL_UNSPECIFIED
 }
 
 // isExcluded reports whether history already keeps run from creating key. It searches backward, because the

@@ -136,7 +136,7 @@ func Merge(a, b *wire.ImportHistory) *wire.ImportHistory {
 	merged := &wire.ImportHistory{
 		Spans:       limitDeletes(removeCoveredSpans(joinSpans(slices.Concat(a.Spans, b.Spans)))),
 		MinSequence: max(a.MinSequence, b.MinSequence), Restore: mergeMarkers(a.Restore, b.Restore), IsTruncated: a.IsTruncated || b.IsTruncated,
-		RestoreSequence: max(a.RestoreSequence, b.RestoreSequence),
+		RestoreSequence: max(a.RestoreSequence, b.RestoreSequence), CollectedUntilUnixNanoseconds: max(a.CollectedUntilUnixNanoseconds, b.CollectedUntilUnixNanoseconds),
 	}
 	slices.SortStableFunc(merged.Spans, func(a, b *wire.LoadedSpan) int { return cmp.Compare(a.Run.Sequence, b.Run.Sequence) })
 	if slices.ContainsFunc(merged.Spans, func(record *wire.LoadedSpan) bool { return record.Run.DropsWholeInputs }) {
@@ -208,6 +208,7 @@ func Restrict(history *wire.ImportHistory, limits []storage.Span) *wire.ImportHi
 		return nil
 	}
 	restricted := &wire.ImportHistory{MinSequence: history.MinSequence, Restore: history.Restore, IsTruncated: history.IsTruncated, RestoreSequence: history.RestoreSequence}
+	restricted.CollectedUntilUnixNanoseconds = history.CollectedUntilUnixNanoseconds
 	for _, loaded := range history.Spans {
 		for _, limit := range limits {
 			if span := getSpan(loaded).Intersect(limit); !span.IsEmpty() {

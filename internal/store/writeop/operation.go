@@ -88,7 +88,7 @@ func GetMinVersion(write *wire.Write) clusterversion.Version {
 	switch {
 	case write.Arguments == nil:
 		return clusterversion.V4
-	case hasLatestCondition(write):
+	case write.Arguments.Import != nil, hasLatestCondition(write):
 		return clusterversion.V6
 	default:
 		return clusterversion.V5

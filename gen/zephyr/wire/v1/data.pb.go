@@ -970,8 +970,10 @@ type WriteArguments struct {
 	Attachments []*AttachmentArguments `protobuf:"bytes,22,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	// If set, the write is a WriteAttachments, and leaves the object of its key alone.
 	WritesOnlyAttachments bool `protobuf:"varint,23,opt,name=writes_only_attachments,json=writesOnlyAttachments,proto3" json:"writes_only_attachments,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set in the writes of a bulk command. It needs a range of version 6.
+	Import        *ImportedWrite `protobuf:"bytes,40,opt,name=import,proto3" json:"import,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteArguments) Reset() {
@@ -1093,6 +1095,13 @@ func (x *WriteArguments) GetWritesOnlyAttachments() bool {
 		return x.WritesOnlyAttachments
 	}
 	return false
+}
+
+func (x *WriteArguments) GetImport() *ImportedWrite {
+	if x != nil {
+		return x.Import
+	}
+	return nil
 }
 
 // AttachmentArguments is a zephyr.v1.AttachmentWrite.
@@ -1350,8 +1359,10 @@ type WriteResult struct {
 	Reason Reason `protobuf:"varint,7,opt,name=reason,proto3,enum=zephyr.wire.v1.Reason" json:"reason,omitempty"`
 	// The reason for RESOURCE_EXHAUSTED is that the change queue is full.
 	IsChangeQueueFull bool `protobuf:"varint,20,opt,name=is_change_queue_full,json=isChangeQueueFull,proto3" json:"is_change_queue_full,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The reason for FAILED_PRECONDITION is in the range's import history.
+	ImportRefusal ImportRefusal `protobuf:"varint,40,opt,name=import_refusal,json=importRefusal,proto3,enum=zephyr.wire.v1.ImportRefusal" json:"import_refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
@@ -1440,11 +1451,18 @@ func (x *WriteResult) GetIsChangeQueueFull() bool {
 	return false
 }
 
+func (x *WriteResult) GetImportRefusal() ImportRefusal {
+	if x != nil {
+		return x.ImportRefusal
+	}
+	return ImportRefusal_IMPORT_REFUSAL_UNSPECIFIED
+}
+
 var File_zephyr_wire_v1_data_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x19zephyr/wire/v1/data.proto\x12\x0ezephyr.wire.v1\x1a\x18zephyr/v1/metadata.proto\x1a\x1azephyr/wire/v1/error.proto\"\xf0\x01\n" +
+	"\x19zephyr/wire/v1/data.proto\x12\x0ezephyr.wire.v1\x1a\x18zephyr/v1/metadata.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\"\xf0\x01\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\x12!\n" +
@@ -1521,7 +1539,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x11payload_hash_high\x18\x0e \x01(\x06R\x0fpayloadHashHigh\x12?\n" +
 	"\x1cfirst_sent_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x19firstSentUnixMilliseconds\x12\x18\n" +
-	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xf1\x05\n" +
+	"\aaccount\x18\v \x01(\aR\aaccountJ\x04\b\x10\x10\x13\"\xa8\x06\n" +
 	"\x0eWriteArguments\x12\x1b\n" +
 	"\tif_exists\x18\x01 \x01(\bR\bifExists\x12\x1f\n" +
 	"\vif_revision\x18\x02 \x01(\x04R\n" +
@@ -1540,7 +1558,8 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\fchange_label\x18\x14 \x01(\fR\vchangeLabel\x125\n" +
 	"\x16acknowledged_revisions\x18\x15 \x03(\x04R\x15acknowledgedRevisions\x12E\n" +
 	"\vattachments\x18\x16 \x03(\v2#.zephyr.wire.v1.AttachmentArgumentsR\vattachments\x126\n" +
-	"\x17writes_only_attachments\x18\x17 \x01(\bR\x15writesOnlyAttachmentsB\x0e\n" +
+	"\x17writes_only_attachments\x18\x17 \x01(\bR\x15writesOnlyAttachments\x125\n" +
+	"\x06import\x18( \x01(\v2\x1d.zephyr.wire.v1.ImportedWriteR\x06importB\x0e\n" +
 	"\f_if_checksumB\x0e\n" +
 	"\f_if_locationB\x1c\n" +
 	"\x1a_modified_unix_nanosecondsB\x14\n" +
@@ -1567,7 +1586,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\rWriteResponse\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +
-	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\"\xc7\x02\n" +
+	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\"\x8d\x03\n" +
 	"\vWriteResult\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.zephyr.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +
@@ -1577,7 +1596,8 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\fis_disk_full\x18\x06 \x01(\bR\n" +
 	"isDiskFull\x12.\n" +
 	"\x06reason\x18\a \x01(\x0e2\x16.zephyr.wire.v1.ReasonR\x06reason\x12/\n" +
-	"\x14is_change_queue_full\x18\x14 \x01(\bR\x11isChangeQueueFullB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x14is_change_queue_full\x18\x14 \x01(\bR\x11isChangeQueueFull\x12D\n" +
+	"\x0eimport_refusal\x18( \x01(\x0e2\x1d.zephyr.wire.v1.ImportRefusalR\rimportRefusalB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_data_proto_rawDescOnce sync.Once
@@ -1611,9 +1631,11 @@ var file_zephyr_wire_v1_data_proto_goTypes = []any{
 	(*WriteResult)(nil),         // 15: zephyr.wire.v1.WriteResult
 	(*v1.ScanFilter)(nil),       // 16: zephyr.v1.ScanFilter
 	(v1.Versioning)(0),          // 17: zephyr.v1.Versioning
-	(v1.AttachmentAction)(0),    // 18: zephyr.v1.AttachmentAction
-	(Code)(0),                   // 19: zephyr.wire.v1.Code
-	(Reason)(0),                 // 20: zephyr.wire.v1.Reason
+	(*ImportedWrite)(nil),       // 18: zephyr.wire.v1.ImportedWrite
+	(v1.AttachmentAction)(0),    // 19: zephyr.v1.AttachmentAction
+	(Code)(0),                   // 20: zephyr.wire.v1.Code
+	(Reason)(0),                 // 21: zephyr.wire.v1.Reason
+	(ImportRefusal)(0),          // 22: zephyr.wire.v1.ImportRefusal
 }
 var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.ReadRequest.scan:type_name -> zephyr.wire.v1.Scan
@@ -1630,16 +1652,18 @@ var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
 	17, // 11: zephyr.wire.v1.WriteArguments.versioning:type_name -> zephyr.v1.Versioning
 	7,  // 12: zephyr.wire.v1.WriteArguments.delete_version:type_name -> zephyr.wire.v1.VersionSelector
 	12, // 13: zephyr.wire.v1.WriteArguments.attachments:type_name -> zephyr.wire.v1.AttachmentArguments
-	18, // 14: zephyr.wire.v1.AttachmentArguments.action:type_name -> zephyr.v1.AttachmentAction
-	7,  // 15: zephyr.wire.v1.UpdateArguments.selector:type_name -> zephyr.wire.v1.VersionSelector
-	15, // 16: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
-	19, // 17: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
-	20, // 18: zephyr.wire.v1.WriteResult.reason:type_name -> zephyr.wire.v1.Reason
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 14: zephyr.wire.v1.WriteArguments.import:type_name -> zephyr.wire.v1.ImportedWrite
+	19, // 15: zephyr.wire.v1.AttachmentArguments.action:type_name -> zephyr.v1.AttachmentAction
+	7,  // 16: zephyr.wire.v1.UpdateArguments.selector:type_name -> zephyr.wire.v1.VersionSelector
+	15, // 17: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
+	20, // 18: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
+	21, // 19: zephyr.wire.v1.WriteResult.reason:type_name -> zephyr.wire.v1.Reason
+	22, // 20: zephyr.wire.v1.WriteResult.import_refusal:type_name -> zephyr.wire.v1.ImportRefusal
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_data_proto_init() }
@@ -1648,6 +1672,7 @@ func file_zephyr_wire_v1_data_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_error_proto_init()
+	file_zephyr_wire_v1_import_proto_init()
 	file_zephyr_wire_v1_data_proto_msgTypes[4].OneofWrappers = []any{}
 	file_zephyr_wire_v1_data_proto_msgTypes[11].OneofWrappers = []any{}
 	file_zephyr_wire_v1_data_proto_msgTypes[13].OneofWrappers = []any{}

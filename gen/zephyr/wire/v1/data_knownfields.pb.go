@@ -207,6 +207,9 @@ func (m *WriteArguments) CheckKnownFields() error {
 			return err
 		}
 	}
+	if err := m.GetImport().CheckKnownFields(); err != nil {
+		return err
+	}
 	return nil
 }
 
@@ -281,6 +284,11 @@ func (m *WriteResult) CheckKnownFields() error {
 	case 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 30:
 	default:
 		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.reason", int32(value))
+	}
+	switch value := m.GetImportRefusal(); value {
+	case 0, 1, 2, 3:
+	default:
+		return knownfields.NewEnumError("zephyr.wire.v1.WriteResult.import_refusal", int32(value))
 	}
 	return nil
 }

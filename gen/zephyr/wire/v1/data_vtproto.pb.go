@@ -372,6 +372,7 @@ func (m *WriteArguments) CloneVT() *WriteArguments {
 	r.Versioning = m.Versioning
 	r.DeleteVersion = m.DeleteVersion.CloneVT()
 	r.WritesOnlyAttachments = m.WritesOnlyAttachments
+	r.Import = m.Import.CloneVT()
 	if rhs := m.IfChecksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -527,6 +528,7 @@ func (m *WriteResult) CloneVT() *WriteResult {
 	r.IsDiskFull = m.IsDiskFull
 	r.Reason = m.Reason
 	r.IsChangeQueueFull = m.IsChangeQueueFull
+	r.ImportRefusal = m.ImportRefusal
 	if rhs := m.Previous; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1006,6 +1008,9 @@ func (this *WriteArguments) EqualVT(that *WriteArguments) bool {
 	if this.WritesOnlyAttachments != that.WritesOnlyAttachments {
 		return false
 	}
+	if !this.Import.EqualVT(that.Import) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1157,6 +1162,9 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 		return false
 	}
 	if this.IsChangeQueueFull != that.IsChangeQueueFull {
+		return false
+	}
+	if this.ImportRefusal != that.ImportRefusal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2047,6 +2055,18 @@ func (m *WriteArguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Import != nil {
+		size, err := m.Import.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.WritesOnlyAttachments {
 		i--
 		if m.WritesOnlyAttachments {
@@ -2415,6 +2435,13 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ImportRefusal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportRefusal))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IsChangeQueueFull {
 		i--
@@ -2995,6 +3022,10 @@ func (m *WriteArguments) SizeVT() (n int) {
 	if m.WritesOnlyAttachments {
 		n += 3
 	}
+	if m.Import != nil {
+		l = m.Import.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3116,6 +3147,9 @@ func (m *WriteResult) SizeVT() (n int) {
 	}
 	if m.IsChangeQueueFull {
 		n += 3
+	}
+	if m.ImportRefusal != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportRefusal))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5743,6 +5777,42 @@ func (m *WriteArguments) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WritesOnlyAttachments = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Import == nil {
+				m.Import = &ImportedWrite{}
+			}
+			if err := m.Import.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6532,6 +6602,25 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsChangeQueueFull = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportRefusal", wireType)
+			}
+			m.ImportRefusal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportRefusal |= ImportRefusal(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9117,6 +9206,42 @@ func (m *WriteArguments) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WritesOnlyAttachments = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Import == nil {
+				m.Import = &ImportedWrite{}
+			}
+			if err := m.Import.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9887,6 +10012,25 @@ func (m *WriteResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsChangeQueueFull = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportRefusal", wireType)
+			}
+			m.ImportRefusal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportRefusal |= ImportRefusal(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

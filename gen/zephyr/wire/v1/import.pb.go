@@ -79,6 +79,62 @@ func (SpanKind) EnumDescriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{0}
 }
 
+// ImportRefusal says why an ImportHistory keeps a run from writing a key.
+type ImportRefusal int32
+
+const (
+	ImportRefusal_IMPORT_REFUSAL_UNSPECIFIED ImportRefusal = 0
+	// The import has loaded the key, or a client has deleted it.
+	ImportRefusal_IMPORT_REFUSAL_EXCLUDED ImportRefusal = 1
+	// The key is in a span of SPAN_KIND_BLOCKED.
+	ImportRefusal_IMPORT_REFUSAL_BLOCKED ImportRefusal = 2
+	// The range does not record the deletes of the key for the run.
+	ImportRefusal_IMPORT_REFUSAL_NOT_OPEN ImportRefusal = 3
+)
+
+// Enum value maps for ImportRefusal.
+var (
+	ImportRefusal_name = map[int32]string{
+		0: "IMPORT_REFUSAL_UNSPECIFIED",
+		1: "IMPORT_REFUSAL_EXCLUDED",
+		2: "IMPORT_REFUSAL_BLOCKED",
+		3: "IMPORT_REFUSAL_NOT_OPEN",
+	}
+	ImportRefusal_value = map[string]int32{
+		"IMPORT_REFUSAL_UNSPECIFIED": 0,
+		"IMPORT_REFUSAL_EXCLUDED":    1,
+		"IMPORT_REFUSAL_BLOCKED":     2,
+		"IMPORT_REFUSAL_NOT_OPEN":    3,
+	}
+)
+
+func (x ImportRefusal) Enum() *ImportRefusal {
+	p := new(ImportRefusal)
+	*p = x
+	return p
+}
+
+func (x ImportRefusal) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ImportRefusal) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_wire_v1_import_proto_enumTypes[1].Descriptor()
+}
+
+func (ImportRefusal) Type() protoreflect.EnumType {
+	return &file_zephyr_wire_v1_import_proto_enumTypes[1]
+}
+
+func (x ImportRefusal) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ImportRefusal.Descriptor instead.
+func (ImportRefusal) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{1}
+}
+
 // PrepareImport goes to a leader and is answered with an ImportTarget.
 type PrepareImport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -148,6 +204,8 @@ type ImportTarget struct {
 	ReadRecords   []byte         `protobuf:"bytes,6,opt,name=read_records,json=readRecords,proto3" json:"read_records,omitempty"`
 	ReadEnd       []byte         `protobuf:"bytes,7,opt,name=read_end,json=readEnd,proto3" json:"read_end,omitempty"`
 	ImportHistory *ImportHistory `protobuf:"bytes,8,opt,name=import_history,json=importHistory,proto3" json:"import_history,omitempty"`
+	// At version 6, gap_end or an earlier key with a version history or a garbage entry. Files with new versions must end there.
+	UnusedEnd     []byte `protobuf:"bytes,30,opt,name=unused_end,json=unusedEnd,proto3" json:"unused_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +292,13 @@ func (x *ImportTarget) GetReadEnd() []byte {
 func (x *ImportTarget) GetImportHistory() *ImportHistory {
 	if x != nil {
 		return x.ImportHistory
+	}
+	return nil
+}
+
+func (x *ImportTarget) GetUnusedEnd() []byte {
+	if x != nil {
+		return x.UnusedEnd
 	}
 	return nil
 }
@@ -495,8 +560,10 @@ type ImportRun struct {
 	DropsWholeInputs bool `protobuf:"varint,4,opt,name=drops_whole_inputs,json=dropsWholeInputs,proto3" json:"drops_whole_inputs,omitempty"`
 	// The run changes only ranges with this Descriptor.restoring_cell.
 	RestoringCell uint32 `protobuf:"varint,5,opt,name=restoring_cell,json=restoringCell,proto3" json:"restoring_cell,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The run's open spans also record the keys that get a delete marker or lose an attachment. It needs a range of version 6.
+	RecordsAllDeletes bool `protobuf:"varint,30,opt,name=records_all_deletes,json=recordsAllDeletes,proto3" json:"records_all_deletes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ImportRun) Reset() {
@@ -564,6 +631,13 @@ func (x *ImportRun) GetRestoringCell() uint32 {
 	return 0
 }
 
+func (x *ImportRun) GetRecordsAllDeletes() bool {
+	if x != nil {
+		return x.RecordsAllDeletes
+	}
+	return false
+}
+
 // ImportHistory is what a range remembers of imports and restores. None is modified once shared.
 type ImportHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -577,8 +651,10 @@ type ImportHistory struct {
 	IsTruncated bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	// The highest sequence with which a restore of disk format 4 or later has fenced earlier runs.
 	RestoreSequence uint64 `protobuf:"varint,5,opt,name=restore_sequence,json=restoreSequence,proto3" json:"restore_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// At version 6, a time after the range's last acknowledgement of garbage, or 0. The objects of an earlier backup may have lost their bytes.
+	CollectedUntilUnixNanoseconds int64 `protobuf:"varint,30,opt,name=collected_until_unix_nanoseconds,json=collectedUntilUnixNanoseconds,proto3" json:"collected_until_unix_nanoseconds,omitempty"`
+	unknownFields                 protoimpl.UnknownFields
+	sizeCache                     protoimpl.SizeCache
 }
 
 func (x *ImportHistory) Reset() {
@@ -642,6 +718,13 @@ func (x *ImportHistory) GetIsTruncated() bool {
 func (x *ImportHistory) GetRestoreSequence() uint64 {
 	if x != nil {
 		return x.RestoreSequence
+	}
+	return 0
+}
+
+func (x *ImportHistory) GetCollectedUntilUnixNanoseconds() int64 {
+	if x != nil {
+		return x.CollectedUntilUnixNanoseconds
 	}
 	return 0
 }
@@ -737,9 +820,11 @@ type RestoreMarker struct {
 	// Set by the restore, and cleared when a client deletes a key of the range, which does not raise its last version.
 	HasNoDeletes bool `protobuf:"varint,5,opt,name=has_no_deletes,json=hasNoDeletes,proto3" json:"has_no_deletes,omitempty"`
 	// Set, with is_complete, if an operator has ended the restore before all was loaded.
-	IsAbandoned   bool `protobuf:"varint,6,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAbandoned bool `protobuf:"varint,6,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	// The backup may have version histories, so the range takes no write until is_complete. It needs a range of version 6.
+	MayHaveHistories bool `protobuf:"varint,30,opt,name=may_have_histories,json=mayHaveHistories,proto3" json:"may_have_histories,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreMarker) Reset() {
@@ -810,6 +895,13 @@ func (x *RestoreMarker) GetHasNoDeletes() bool {
 func (x *RestoreMarker) GetIsAbandoned() bool {
 	if x != nil {
 		return x.IsAbandoned
+	}
+	return false
+}
+
+func (x *RestoreMarker) GetMayHaveHistories() bool {
+	if x != nil {
+		return x.MayHaveHistories
 	}
 	return false
 }
@@ -1046,6 +1138,61 @@ func (x *LoadPartsResponse) GetRecordCount() uint64 {
 	return 0
 }
 
+// ImportedWrite makes an ordinary write a part of an import.
+type ImportedWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is set, the write fails unless the run has an open span with the key, and no other span excludes the key.
+	Run *ImportRun `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// If the write succeeds, it deletes the garbage records of its key with these revisions. They have the location that it stores.
+	ReclaimedRevisions []uint64 `protobuf:"varint,2,rep,packed,name=reclaimed_revisions,json=reclaimedRevisions,proto3" json:"reclaimed_revisions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ImportedWrite) Reset() {
+	*x = ImportedWrite{}
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportedWrite) ProtoMessage() {}
+
+func (x *ImportedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportedWrite.ProtoReflect.Descriptor instead.
+func (*ImportedWrite) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ImportedWrite) GetRun() *ImportRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *ImportedWrite) GetReclaimedRevisions() []uint64 {
+	if x != nil {
+		return x.ReclaimedRevisions
+	}
+	return nil
+}
+
 var File_zephyr_wire_v1_import_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_import_proto_rawDesc = "" +
@@ -1054,7 +1201,7 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\rPrepareImport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vread_bounds\x18\x02 \x03(\fR\n" +
-	"readBounds\"\xcb\x02\n" +
+	"readBounds\"\xea\x02\n" +
 	"\fImportTarget\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x19\n" +
@@ -1063,7 +1210,9 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x06stores\x18\x05 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x12!\n" +
 	"\fread_records\x18\x06 \x01(\fR\vreadRecords\x12\x19\n" +
 	"\bread_end\x18\a \x01(\fR\areadEnd\x12D\n" +
-	"\x0eimport_history\x18\b \x01(\v2\x1d.zephyr.wire.v1.ImportHistoryR\rimportHistory\"\xa8\x01\n" +
+	"\x0eimport_history\x18\b \x01(\v2\x1d.zephyr.wire.v1.ImportHistoryR\rimportHistory\x12\x1d\n" +
+	"\n" +
+	"unused_end\x18\x1e \x01(\fR\tunusedEnd\"\xa8\x01\n" +
 	"\vUploadChunk\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1e\n" +
 	"\n" +
@@ -1092,26 +1241,28 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"markedSpan\x12-\n" +
 	"\x12ignores_truncation\x18\f \x01(\bR\x11ignoresTruncation\x12\x1f\n" +
 	"\vopens_range\x18\r \x01(\bR\n" +
-	"opensRange\"\xad\x01\n" +
+	"opensRange\"\xdd\x01\n" +
 	"\tImportRun\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
 	"\x12drops_whole_inputs\x18\x04 \x01(\bR\x10dropsWholeInputs\x12%\n" +
-	"\x0erestoring_cell\x18\x05 \x01(\rR\rrestoringCell\"\xeb\x01\n" +
+	"\x0erestoring_cell\x18\x05 \x01(\rR\rrestoringCell\x12.\n" +
+	"\x13records_all_deletes\x18\x1e \x01(\bR\x11recordsAllDeletes\"\xb4\x02\n" +
 	"\rImportHistory\x120\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LoadedSpanR\x05spans\x12!\n" +
 	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\x127\n" +
 	"\arestore\x18\x03 \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\x12!\n" +
 	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\x12)\n" +
-	"\x10restore_sequence\x18\x05 \x01(\x04R\x0frestoreSequence\"\xc2\x01\n" +
+	"\x10restore_sequence\x18\x05 \x01(\x04R\x0frestoreSequence\x12G\n" +
+	" collected_until_unix_nanoseconds\x18\x1e \x01(\x03R\x1dcollectedUntilUnixNanoseconds\"\xc2\x01\n" +
 	"\n" +
 	"LoadedSpan\x12+\n" +
 	"\x03run\x18\x01 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12,\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x18.zephyr.wire.v1.SpanKindR\x04kind\x12#\n" +
-	"\rbucket_filter\x18\x05 \x01(\fR\fbucketFilter\"\xd3\x01\n" +
+	"\rbucket_filter\x18\x05 \x01(\fR\fbucketFilter\"\x81\x02\n" +
 	"\rRestoreMarker\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x18\n" +
@@ -1119,7 +1270,8 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12$\n" +
 	"\x0ehas_no_deletes\x18\x05 \x01(\bR\fhasNoDeletes\x12!\n" +
-	"\fis_abandoned\x18\x06 \x01(\bR\visAbandoned\"\xb2\x01\n" +
+	"\fis_abandoned\x18\x06 \x01(\bR\visAbandoned\x12,\n" +
+	"\x12may_have_histories\x18\x1e \x01(\bR\x10mayHaveHistories\"\xb2\x01\n" +
 	"\rImportedFiles\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\rR\bstoreIds\x12\x1f\n" +
@@ -1140,12 +1292,20 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x02 \x01(\fR\tresumeKey\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount*g\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\"m\n" +
+	"\rImportedWrite\x12+\n" +
+	"\x03run\x18\x01 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12/\n" +
+	"\x13reclaimed_revisions\x18\x02 \x03(\x04R\x12reclaimedRevisions*g\n" +
 	"\bSpanKind\x12\x19\n" +
 	"\x15SPAN_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSPAN_KIND_OPEN\x10\x01\x12\x15\n" +
 	"\x11SPAN_KIND_DELETED\x10\x02\x12\x15\n" +
-	"\x11SPAN_KIND_BLOCKED\x10\x03B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x11SPAN_KIND_BLOCKED\x10\x03*\x85\x01\n" +
+	"\rImportRefusal\x12\x1e\n" +
+	"\x1aIMPORT_REFUSAL_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17IMPORT_REFUSAL_EXCLUDED\x10\x01\x12\x1a\n" +
+	"\x16IMPORT_REFUSAL_BLOCKED\x10\x02\x12\x1b\n" +
+	"\x17IMPORT_REFUSAL_NOT_OPEN\x10\x03B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_import_proto_rawDescOnce sync.Once
@@ -1159,46 +1319,49 @@ func file_zephyr_wire_v1_import_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_import_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_import_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_import_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_zephyr_wire_v1_import_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_zephyr_wire_v1_import_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_zephyr_wire_v1_import_proto_goTypes = []any{
 	(SpanKind)(0),             // 0: zephyr.wire.v1.SpanKind
-	(*PrepareImport)(nil),     // 1: zephyr.wire.v1.PrepareImport
-	(*ImportTarget)(nil),      // 2: zephyr.wire.v1.ImportTarget
-	(*UploadChunk)(nil),       // 3: zephyr.wire.v1.UploadChunk
-	(*Import)(nil),            // 4: zephyr.wire.v1.Import
-	(*ImportRun)(nil),         // 5: zephyr.wire.v1.ImportRun
-	(*ImportHistory)(nil),     // 6: zephyr.wire.v1.ImportHistory
-	(*LoadedSpan)(nil),        // 7: zephyr.wire.v1.LoadedSpan
-	(*RestoreMarker)(nil),     // 8: zephyr.wire.v1.RestoreMarker
-	(*ImportedFiles)(nil),     // 9: zephyr.wire.v1.ImportedFiles
-	(*LoadParts)(nil),         // 10: zephyr.wire.v1.LoadParts
-	(*LoadPartsResponse)(nil), // 11: zephyr.wire.v1.LoadPartsResponse
-	(*Descriptor)(nil),        // 12: zephyr.wire.v1.Descriptor
-	(*Member)(nil),            // 13: zephyr.wire.v1.Member
-	(*v1.BackupLocation)(nil), // 14: zephyr.v1.BackupLocation
-	(*v1.BackupPart)(nil),     // 15: zephyr.v1.BackupPart
+	(ImportRefusal)(0),        // 1: zephyr.wire.v1.ImportRefusal
+	(*PrepareImport)(nil),     // 2: zephyr.wire.v1.PrepareImport
+	(*ImportTarget)(nil),      // 3: zephyr.wire.v1.ImportTarget
+	(*UploadChunk)(nil),       // 4: zephyr.wire.v1.UploadChunk
+	(*Import)(nil),            // 5: zephyr.wire.v1.Import
+	(*ImportRun)(nil),         // 6: zephyr.wire.v1.ImportRun
+	(*ImportHistory)(nil),     // 7: zephyr.wire.v1.ImportHistory
+	(*LoadedSpan)(nil),        // 8: zephyr.wire.v1.LoadedSpan
+	(*RestoreMarker)(nil),     // 9: zephyr.wire.v1.RestoreMarker
+	(*ImportedFiles)(nil),     // 10: zephyr.wire.v1.ImportedFiles
+	(*LoadParts)(nil),         // 11: zephyr.wire.v1.LoadParts
+	(*LoadPartsResponse)(nil), // 12: zephyr.wire.v1.LoadPartsResponse
+	(*ImportedWrite)(nil),     // 13: zephyr.wire.v1.ImportedWrite
+	(*Descriptor)(nil),        // 14: zephyr.wire.v1.Descriptor
+	(*Member)(nil),            // 15: zephyr.wire.v1.Member
+	(*v1.BackupLocation)(nil), // 16: zephyr.v1.BackupLocation
+	(*v1.BackupPart)(nil),     // 17: zephyr.v1.BackupPart
 }
 var file_zephyr_wire_v1_import_proto_depIdxs = []int32{
-	12, // 0: zephyr.wire.v1.ImportTarget.range:type_name -> zephyr.wire.v1.Descriptor
-	13, // 1: zephyr.wire.v1.ImportTarget.stores:type_name -> zephyr.wire.v1.Member
-	6,  // 2: zephyr.wire.v1.ImportTarget.import_history:type_name -> zephyr.wire.v1.ImportHistory
-	9,  // 3: zephyr.wire.v1.Import.files:type_name -> zephyr.wire.v1.ImportedFiles
-	5,  // 4: zephyr.wire.v1.Import.run:type_name -> zephyr.wire.v1.ImportRun
-	8,  // 5: zephyr.wire.v1.Import.restore:type_name -> zephyr.wire.v1.RestoreMarker
-	7,  // 6: zephyr.wire.v1.Import.marked_span:type_name -> zephyr.wire.v1.LoadedSpan
-	7,  // 7: zephyr.wire.v1.ImportHistory.spans:type_name -> zephyr.wire.v1.LoadedSpan
-	8,  // 8: zephyr.wire.v1.ImportHistory.restore:type_name -> zephyr.wire.v1.RestoreMarker
-	5,  // 9: zephyr.wire.v1.LoadedSpan.run:type_name -> zephyr.wire.v1.ImportRun
+	14, // 0: zephyr.wire.v1.ImportTarget.range:type_name -> zephyr.wire.v1.Descriptor
+	15, // 1: zephyr.wire.v1.ImportTarget.stores:type_name -> zephyr.wire.v1.Member
+	7,  // 2: zephyr.wire.v1.ImportTarget.import_history:type_name -> zephyr.wire.v1.ImportHistory
+	10, // 3: zephyr.wire.v1.Import.files:type_name -> zephyr.wire.v1.ImportedFiles
+	6,  // 4: zephyr.wire.v1.Import.run:type_name -> zephyr.wire.v1.ImportRun
+	9,  // 5: zephyr.wire.v1.Import.restore:type_name -> zephyr.wire.v1.RestoreMarker
+	8,  // 6: zephyr.wire.v1.Import.marked_span:type_name -> zephyr.wire.v1.LoadedSpan
+	8,  // 7: zephyr.wire.v1.ImportHistory.spans:type_name -> zephyr.wire.v1.LoadedSpan
+	9,  // 8: zephyr.wire.v1.ImportHistory.restore:type_name -> zephyr.wire.v1.RestoreMarker
+	6,  // 9: zephyr.wire.v1.LoadedSpan.run:type_name -> zephyr.wire.v1.ImportRun
 	0,  // 10: zephyr.wire.v1.LoadedSpan.kind:type_name -> zephyr.wire.v1.SpanKind
-	14, // 11: zephyr.wire.v1.LoadParts.location:type_name -> zephyr.v1.BackupLocation
-	15, // 12: zephyr.wire.v1.LoadParts.parts:type_name -> zephyr.v1.BackupPart
-	5,  // 13: zephyr.wire.v1.LoadParts.run:type_name -> zephyr.wire.v1.ImportRun
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 11: zephyr.wire.v1.LoadParts.location:type_name -> zephyr.v1.BackupLocation
+	17, // 12: zephyr.wire.v1.LoadParts.parts:type_name -> zephyr.v1.BackupPart
+	6,  // 13: zephyr.wire.v1.LoadParts.run:type_name -> zephyr.wire.v1.ImportRun
+	6,  // 14: zephyr.wire.v1.ImportedWrite.run:type_name -> zephyr.wire.v1.ImportRun
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_import_proto_init() }
@@ -1213,8 +1376,8 @@ func file_zephyr_wire_v1_import_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_import_proto_rawDesc), len(file_zephyr_wire_v1_import_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   11,
+			NumEnums:      2,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -198,3 +198,19 @@ func (m *LoadPartsResponse) CheckKnownFields() error {
 	}
 	return nil
 }
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ImportedWrite) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	if err := m.GetRun().CheckKnownFields(); err != nil {
+		return err
+	}
+	return nil
+}

@@ -743,6 +743,7 @@ type StoreRequest struct {
 	//	*StoreRequest_AssignIdentity
 	//	*StoreRequest_CreateSystemRange
 	//	*StoreRequest_LoadParts
+	//	*StoreRequest_ImportWrite
 	Operation     isStoreRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1026,6 +1027,15 @@ func (x *StoreRequest) GetLoadParts() *LoadParts {
 	return nil
 }
 
+func (x *StoreRequest) GetImportWrite() *Write {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_ImportWrite); ok {
+			return x.ImportWrite
+		}
+	}
+	return nil
+}
+
 type isStoreRequest_Operation interface {
 	isStoreRequest_Operation()
 }
@@ -1134,6 +1144,11 @@ type StoreRequest_LoadParts struct {
 	LoadParts *LoadParts `protobuf:"bytes,180,opt,name=load_parts,json=loadParts,proto3,oneof"`
 }
 
+type StoreRequest_ImportWrite struct {
+	// The write of a bulk command, which has no request hash. The reply is a WriteResponse.
+	ImportWrite *Write `protobuf:"bytes,190,opt,name=import_write,json=importWrite,proto3,oneof"`
+}
+
 func (*StoreRequest_Reconfigure) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Split) isStoreRequest_Operation() {}
@@ -1185,6 +1200,8 @@ func (*StoreRequest_AssignIdentity) isStoreRequest_Operation() {}
 func (*StoreRequest_CreateSystemRange) isStoreRequest_Operation() {}
 
 func (*StoreRequest_LoadParts) isStoreRequest_Operation() {}
+
+func (*StoreRequest_ImportWrite) isStoreRequest_Operation() {}
 
 // Reconfigure moves a range to a placement: it adds learners, sends snapshots, enters and leaves
 // a joint configuration and transfers leadership, as far as each is needed. If the leader itself
@@ -2077,7 +2094,7 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xff\x02\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xff\x02\n" +
 	"\n" +
 	"StoreBatch\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1e\n" +
@@ -2147,7 +2164,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x16promises_commit_notice\x18\x17 \x01(\bR\x14promisesCommitNotice\";\n" +
 	"\tRaftEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xb5\r\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xf2\r\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +
@@ -2179,7 +2196,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x0fassign_identity\x18H \x01(\v2\x1e.zephyr.wire.v1.AssignIdentityH\x00R\x0eassignIdentity\x12S\n" +
 	"\x13create_system_range\x18I \x01(\v2!.zephyr.wire.v1.CreateSystemRangeH\x00R\x11createSystemRange\x12;\n" +
 	"\n" +
-	"load_parts\x18\xb4\x01 \x01(\v2\x19.zephyr.wire.v1.LoadPartsH\x00R\tloadPartsB\v\n" +
+	"load_parts\x18\xb4\x01 \x01(\v2\x19.zephyr.wire.v1.LoadPartsH\x00R\tloadParts\x12;\n" +
+	"\fimport_write\x18\xbe\x01 \x01(\v2\x15.zephyr.wire.v1.WriteH\x00R\vimportWriteB\v\n" +
 	"\toperation\"\xef\x01\n" +
 	"\vReconfigure\x12\x1e\n" +
 	"\n" +
@@ -2306,7 +2324,8 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(*AssignIdentity)(nil),       // 35: zephyr.wire.v1.AssignIdentity
 	(*CreateSystemRange)(nil),    // 36: zephyr.wire.v1.CreateSystemRange
 	(*LoadParts)(nil),            // 37: zephyr.wire.v1.LoadParts
-	(*RangeState)(nil),           // 38: zephyr.wire.v1.RangeState
+	(*Write)(nil),                // 38: zephyr.wire.v1.Write
+	(*RangeState)(nil),           // 39: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	21, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
@@ -2345,24 +2364,25 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	35, // 33: zephyr.wire.v1.StoreRequest.assign_identity:type_name -> zephyr.wire.v1.AssignIdentity
 	36, // 34: zephyr.wire.v1.StoreRequest.create_system_range:type_name -> zephyr.wire.v1.CreateSystemRange
 	37, // 35: zephyr.wire.v1.StoreRequest.load_parts:type_name -> zephyr.wire.v1.LoadParts
-	21, // 36: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	21, // 37: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 38: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	24, // 39: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	24, // 40: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	24, // 41: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	21, // 42: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	21, // 43: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 44: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
-	24, // 45: zephyr.wire.v1.Recover.empty_range:type_name -> zephyr.wire.v1.Descriptor
-	38, // 46: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	20, // 47: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	21, // 48: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	38, // 36: zephyr.wire.v1.StoreRequest.import_write:type_name -> zephyr.wire.v1.Write
+	21, // 37: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	21, // 38: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	24, // 39: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	24, // 40: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	24, // 41: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	24, // 42: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	21, // 43: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	21, // 44: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	24, // 45: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
+	24, // 46: zephyr.wire.v1.Recover.empty_range:type_name -> zephyr.wire.v1.Descriptor
+	39, // 47: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	20, // 48: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	21, // 49: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -2370,6 +2390,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 	if File_zephyr_wire_v1_store_proto != nil {
 		return
 	}
+	file_zephyr_wire_v1_data_proto_init()
 	file_zephyr_wire_v1_describe_proto_init()
 	file_zephyr_wire_v1_descriptor_proto_init()
 	file_zephyr_wire_v1_import_proto_init()
@@ -2404,6 +2425,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 		(*StoreRequest_AssignIdentity)(nil),
 		(*StoreRequest_CreateSystemRange)(nil),
 		(*StoreRequest_LoadParts)(nil),
+		(*StoreRequest_ImportWrite)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

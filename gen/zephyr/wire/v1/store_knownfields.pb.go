@@ -247,6 +247,11 @@ func (m *StoreRequest) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Operation.(*StoreRequest_ImportWrite); isSet {
+		if err := choice.ImportWrite.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -447,6 +447,15 @@ func (m *StoreRequest_LoadParts) CloneVT() isStoreRequest_Operation {
 	return r
 }
 
+func (m *StoreRequest_ImportWrite) CloneVT() isStoreRequest_Operation {
+	if m == nil {
+		return (*StoreRequest_ImportWrite)(nil)
+	}
+	r := new(StoreRequest_ImportWrite)
+	r.ImportWrite = m.ImportWrite.CloneVT()
+	return r
+}
+
 func (m *Reconfigure) CloneVT() *Reconfigure {
 	if m == nil {
 		return (*Reconfigure)(nil)
@@ -1714,6 +1723,31 @@ func (this *StoreRequest_LoadParts) EqualVT(thatIface isStoreRequest_Operation) 
 		}
 		if q == nil {
 			q = &LoadParts{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *StoreRequest_ImportWrite) EqualVT(thatIface isStoreRequest_Operation) bool {
+	that, ok := thatIface.(*StoreRequest_ImportWrite)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ImportWrite, that.ImportWrite; p != q {
+		if p == nil {
+			p = &Write{}
+		}
+		if q == nil {
+			q = &Write{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3361,6 +3395,27 @@ func (m *StoreRequest_LoadParts) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *StoreRequest_ImportWrite) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoreRequest_ImportWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ImportWrite != nil {
+		size, err := m.ImportWrite.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Reconfigure) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4785,6 +4840,18 @@ func (m *StoreRequest_LoadParts) SizeVT() (n int) {
 	_ = l
 	if m.LoadParts != nil {
 		l = m.LoadParts.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *StoreRequest_ImportWrite) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ImportWrite != nil {
+		l = m.ImportWrite.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -7736,6 +7803,47 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &StoreRequest_LoadParts{LoadParts: v}
+			}
+			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportWrite", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_ImportWrite); ok {
+				if err := oneof.ImportWrite.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Write{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_ImportWrite{ImportWrite: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -12172,6 +12280,47 @@ func (m *StoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &StoreRequest_LoadParts{LoadParts: v}
+			}
+			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportWrite", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_ImportWrite); ok {
+				if err := oneof.ImportWrite.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Write{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_ImportWrite{ImportWrite: v}
 			}
 			iNdEx = postIndex
 		default:
