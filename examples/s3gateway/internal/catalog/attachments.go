@@ -25,7 +25,7 @@ const maxAttachmentsPerWrite = 256
 
 func (b *Bucket) writeAttachments(ctx context.Context, key string, writes ...client.AttachmentWrite) (*client.WriteAttachmentsResult, error) {
 	return callWithTimeout(ctx, b.catalog.metadata.WriteAttachments, client.WriteAttachmentsRequest{
-		Bucket: b.namespace, Key: key, Account: b.Name, Attachments: writes,
+		Bucket: b.namespace, Key: key, Account: getAccount(ctx, b.Name), Attachments: writes,
 	})
 }
 
@@ -43,7 +43,7 @@ func (b *Bucket) readAttachment(ctx context.Context, key, name string) (client.A
 }
 
 func (b *Bucket) listAttachments(ctx context.Context, request client.ListAttachmentsRequest) iter.Seq2[[]client.Attachment, error] {
-	request.Bucket, request.Account = b.namespace, b.Name
+	request.Bucket, request.Account = b.namespace, getAccount(ctx, b.Name)
 	return b.catalog.listAttachments(ctx, request)
 }
 

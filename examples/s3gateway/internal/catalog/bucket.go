@@ -56,18 +56,8 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, settings Settin
 
 // GetBucket returns a bucket, or ErrNoSuchBucket.
 func (c *Catalog) GetBucket(ctx context.Context, name string) (*Bucket, error) {
-	record, err := callWithTimeout(ctx, c.metadata.Get, newBucketRequest(name))
-	return c.decodeBucketRead(name, record, err)
-}
-
-func newBucketRequest(name string) client.GetRequest {
-	// The cache keeps the name, which may alias a buffer of the request.
-	name = strings.Clone(name)
-	return client.GetRequest{Bucket: bucketsNamespace, Key: name, Account: name}
-}
-
-// decodeBucketRead takes the outcome of a newBucketRequest.
-func (c *Catalog) decodeBucketRead(name string, record *client.Object, err error) (*Bucket, error) {
+	name = strings.Clone(name) // The cache keeps the name, which may alias a buffer of the request.
+	record, err := callWithTimeout(ctx, c.metadata.Get, client.GetRequest{Bucket: bucketsNamespace, Key: name, Account: getAccount(ctx, name)})
 	if errors.Is(err, client.ErrNotFound) {
 		c.knownBuckets.remove(name)
 		return nil, ErrNoSuchBucket
@@ -158,7 +148,7 @@ func (b *Bucket) tryDelete(ctx context.Context) (err error) {
 		return err
 	}
 	b.catalog.knownBuckets.remove(b.Name)
-	return b.abortUploads(ctx, "", func(*Upload) bool { return true })
+	return b.abortUploads(withoutWriteCheck(ctx), "", func(*Upload) bool { return true })
 }
 
 func (b *Bucket) requireEmpty(ctx context.Context) error {
@@ -196,7 +186,7 @@ func (b *Bucket) confirm(ctx context.Context) (current *Bucket, err error) {
 // updateRecord returns client.ErrFailedPrecondition if the record has changed since b was read.
 func (b *Bucket) updateRecord(ctx context.Context, field, value string) (*Bucket, error) {
 	record, err := callWithTimeout(ctx, b.catalog.metadata.Update, client.UpdateRequest{
-		Bucket: bucketsNamespace, Key: b.Name, Account: b.Name, IfRevision: &b.record.Revision, SetMetadata: map[string]string{field: value},
+		Bucket: bucketsNamespace, Key: b.Name, Account: getAccount(ctx, b.Name), IfRevision: &b.record.Revision, SetMetadata: map[string]string{field: value},
 	})
 	if err != nil {
 		return nil, err

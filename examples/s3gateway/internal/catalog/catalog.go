@@ -106,7 +106,7 @@ func openUnbound(ctx context.Context, metadata Metadata, directory string) (*Cat
 	if err != nil {
 		return nil, owner, err
 	}
-	return &Catalog{metadata: metadata, blobs: blobs, writer: writer{key: writerPrefix + rand.Text()}}, owner, nil
+	return &Catalog{metadata: checkedMetadata{metadata}, blobs: blobs, writer: writer{key: writerPrefix + rand.Text()}}, owner, nil
 }
 
 // Close releases the directory.

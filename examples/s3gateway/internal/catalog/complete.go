@@ -76,7 +76,7 @@ func (u *Upload) tryComplete(ctx context.Context, completion Completion) (*Compl
 	defer pending.release(ctx)
 	write := Write{Key: u.Key, Properties: u.Properties, Condition: completion.Condition, Content: u.newContent(completion, uploaded)}
 	result := &CompletionResult{IsVersioned: pending.bucket.Versioning == client.VersioningEnabled}
-	if result.Summary, _, err = pending.storeContent(ctx, write.Content, ""); errors.Is(err, ErrIntentExpired) {
+	if result.Summary, err = pending.storeContent(ctx, write.Content); errors.Is(err, ErrIntentExpired) {
 		return nil, errConflict
 	} else if err != nil {
 		return nil, u.confirmRefusal(ctx, err)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,9 +15,14 @@ import (
 type Deletion struct {
 	Key, VersionID string
 	// Condition, unless it is nil, returns an error if the version must stay. It is evaluated again if that changes
-	// before the write. Without such a version, the deletion succeeds and changes nothing.
-	Condition          func(*Object) error
+	// before the write.
+	Condition func(*Object) error
+	// IfExists needs a Condition, and makes the deletion fail without such a version. Otherwise that is a success.
+	IfExists           bool
 	BypassesGovernance bool
+	// keepsLatestMarker makes the deletion of a delete marker fail with ErrMismatch if that is the latest version, and
+	// with client.ErrInvalidArgument until the cluster has version 6.
+	keepsLatestMarker bool
 }
 
 // DeletionResult is the outcome of a Deletion.
@@ -30,9 +36,9 @@ type DeletionResult struct {
 type deletionAttempt struct {
 	Deletion
 	result *DeletionResult
-	// conflictCount is the number of earlier attempts.
-	conflictCount int
-	// intent is set if the write may remove the null version without having read it.
+	// conflicts has the reasons for which earlier attempts have failed.
+	conflicts []client.Reason
+	// intent is set for a deletion of the current object. See createDeletionIntents.
 	intent    *intent
 	operation *client.BatchOperation
 }
@@ -52,8 +58,8 @@ func (b *Bucket) DeleteObjects(ctx context.Context, deletions []Deletion) []Dele
 		attempts, remaining = splitBatch(remaining)
 		b.executeDeletions(ctx, attempts, startedAt)
 		for _, attempt := range attempts {
-			if errors.Is(attempt.result.Err, client.ErrFailedPrecondition) {
-				remaining = append(remaining, &deletionAttempt{Deletion: attempt.Deletion, result: attempt.result, conflictCount: attempt.conflictCount + 1})
+			if failure, _ := errors.AsType[*client.Error](attempt.result.Err); failure != nil && failure.Code == client.CodeFailedPrecondition {
+				remaining = append(remaining, &deletionAttempt{Deletion: attempt.Deletion, result: attempt.result, conflicts: append(attempt.conflicts, failure.Reason)})
 			}
 		}
 	}
@@ -88,8 +94,15 @@ func forEachAttempt(attempts []*deletionAttempt, work func(*deletionAttempt)) {
 }
 
 func (b *Bucket) executeDeletions(ctx context.Context, attempts []*deletionAttempt, startedAt time.Time) {
+	b = b.createDeletionIntents(ctx, attempts)
 	forEachAttempt(attempts, func(attempt *deletionAttempt) {
-		*attempt.result = DeletionResult{Err: attempt.prepare(ctx, b, startedAt)}
+		switch {
+		case attempt.result.Err != nil:
+		case attempt.VersionID == "":
+			attempt.result.Err = attempt.prepareDelete(ctx, b, startedAt)
+		default:
+			attempt.result.Err = attempt.prepareDeleteVersion(ctx, b, startedAt)
+		}
 	})
 	var writers []*deletionAttempt
 	var operations []client.BatchOperation
@@ -99,8 +112,8 @@ func (b *Bucket) executeDeletions(ctx context.Context, attempts []*deletionAttem
 		}
 	}
 	var results []client.BatchResult
-	_, err := beginWrite(ctx)
-	if err == nil && len(operations) > 0 {
+	var err error
+	if len(operations) > 0 {
 		results, err = b.catalog.metadata.Batch(ctx, operations)
 	}
 	for index, attempt := range writers {
@@ -112,58 +125,112 @@ func (b *Bucket) executeDeletions(ctx context.Context, attempts []*deletionAttem
 		func(attempt *deletionAttempt) { attempt.intent.release(ctx) })
 }
 
-// prepare sets the operation. Object lock can be enabled at any moment, so whatever the settings of b say, each
-// write that removes a version either requires the revision whose lock it has checked, or has an intent.
-func (a *deletionAttempt) prepare(ctx context.Context, b *Bucket, startedAt time.Time) (err error) {
-	// current is the write that deletes the current object.
-	current := &client.DeleteRequest{
-		Bucket: b.namespace, Key: a.Key, Account: b.Name, Versioning: b.Versioning, EnqueuePrevious: true, FirstSentAt: startedAt,
-	}
-	addsMarker := a.VersionID == "" && b.Versioning != 0
-	// Frequent overwrites would fail each write that requires a revision, so every second one has an intent instead.
-	needsNoRead := a.VersionID == "" && a.Condition == nil && (addsMarker || a.conflictCount%2 == 1)
-	if (addsMarker || needsNoRead) && b.Versioning != client.VersioningEnabled {
-		if a.intent, err = b.createObjectIntent(ctx, a.Key); err != nil {
-			return err
+// createDeletionIntents resets the result of each attempt, and returns the bucket whose settings they must follow.
+//
+// The effect of deleting a current object depends on the bucket's versioning, and a delete marker must not outlive
+// its bucket. So such a deletion has an intent, like a PUT. A store at its disk reserve refuses that intent, and needs
+// deletions to free its space. In a bucket without versioning, the deletion then goes on without one.
+func (b *Bucket) createDeletionIntents(ctx context.Context, attempts []*deletionAttempt) *Bucket {
+	forEachAttempt(attempts, func(attempt *deletionAttempt) {
+		if *attempt.result = (DeletionResult{}); attempt.VersionID != "" {
+			return
 		}
-		current.Versioning, current.Attachments = a.intent.bucket.Versioning, []client.AttachmentWrite{a.intent.newConsumption()}
-	}
-	if needsNoRead {
-		a.operation = &client.BatchOperation{Delete: current}
-		return nil
-	}
-	object, err := b.readVersion(ctx, a.Key, a.VersionID)
-	if addsMarker && errors.Is(err, client.ErrNotFound) {
-		if object, err = b.requestVersion(ctx, client.GetVersionRequest{Key: a.Key}); err == nil && object.Record.IsDeleteMarker {
-			return ErrMismatch // As in S3, no condition holds for a delete marker that is the latest version.
+		if created, err := b.createIntent(ctx, attempt.Key); err == nil {
+			attempt.intent = created
+		} else if b.Versioning != 0 || !errors.Is(err, client.ErrResourceExhausted) {
+			attempt.result.Err = err
 		}
+	})
+	if !slices.ContainsFunc(attempts, func(attempt *deletionAttempt) bool { return attempt.VersionID == "" && attempt.result.Err == nil }) {
+		return b
 	}
-	if errors.Is(err, client.ErrNotFound) || errors.Is(err, ErrNoSuchVersion) {
-		return nil
-	}
-	if err == nil && a.Condition != nil {
-		err = a.Condition(object)
+	current, err := b.readCurrent(ctx)
+	if err == nil && current.Versioning != 0 && current.isDeleting() {
+		current, err = b.confirm(ctx)
 	}
 	if err != nil {
+		for _, attempt := range attempts {
+			attempt.result.Err = cmp.Or(attempt.result.Err, err)
+		}
+		return b
+	}
+	return current
+}
+
+// prepareDelete sets the operation that deletes the current object.
+func (a *deletionAttempt) prepareDelete(ctx context.Context, b *Bucket, startedAt time.Time) error {
+	// Without Versioning, the write fails once the key has a history.
+	request := &client.DeleteRequest{
+		Bucket: b.namespace, Key: a.Key, Account: getAccount(ctx, b.Name), Versioning: b.Versioning, EnqueuePrevious: true, FirstSentAt: startedAt,
+	}
+	if a.intent != nil {
+		request.Attachments = []client.AttachmentWrite{a.intent.newConsumption()}
+	} else if b.Versioning != 0 {
+		return client.ErrResourceExhausted
+	}
+	// The record of the bucket is older than that of the key, as it can be after the restore of a cell.
+	if b.Versioning == 0 && slices.Contains(a.conflicts, client.ReasonHasVersions) {
+		request.Versioning = client.VersioningEnabled
+	}
+	if a.Condition != nil || a.intent == nil {
+		object, err := b.readVersion(ctx, a.Key, "")
+		if b.Versioning != 0 && errors.Is(err, client.ErrNotFound) {
+			if object, err = b.requestVersion(ctx, client.GetVersionRequest{Key: a.Key}); err == nil && object.Record.IsDeleteMarker {
+				return ErrMismatch // As in S3, no condition holds for a delete marker that is the latest version.
+			}
+		}
+		if isSelected, err := a.evaluateCondition(object, err); !isSelected {
+			return err
+		}
+		if request.IfRevision = &object.Record.Revision; object.Lock != (Lock{}) {
+			request.Versioning = client.VersioningEnabled // Without an intent, b may be older than the lock.
+		}
+	}
+	a.operation = &client.BatchOperation{Delete: request}
+	return nil
+}
+
+// prepareDeleteVersion sets the operation that removes a named version. Object lock can be enabled at any moment, so
+// whatever the settings of b say, it requires the revision whose lock it has checked.
+func (a *deletionAttempt) prepareDeleteVersion(ctx context.Context, b *Bucket, startedAt time.Time) error {
+	object, err := b.readVersion(ctx, a.Key, a.VersionID)
+	if isSelected, err := a.evaluateCondition(object, err); !isSelected {
 		return err
 	}
-	// Either shows that versioning has been enabled since b was read.
-	if a.VersionID == "" && b.Versioning == 0 && (object.Record.IsVersioned || object.Lock != Lock{}) {
-		addsMarker, current.Versioning = true, client.VersioningEnabled
-	}
-	switch {
-	case addsMarker:
-		current.IfRevision = &object.Record.Revision
-		a.operation = &client.BatchOperation{Delete: current}
-	case object.Lock.permitsRemoval(a.BypassesGovernance):
-		a.operation = &client.BatchOperation{DeleteVersion: &client.DeleteVersionRequest{
-			Bucket: b.namespace, Key: a.Key, Account: b.Name, Version: &object.Record.Version, IfRevision: &object.Record.Revision,
-			EnqueuePrevious: true, FirstSentAt: startedAt,
-		}}
-	default:
+	if !object.Lock.permitsRemoval(a.BypassesGovernance) {
 		return ErrLocked
 	}
+	request := &client.DeleteVersionRequest{
+		Bucket: b.namespace, Key: a.Key, Account: getAccount(ctx, b.Name), Version: &object.Record.Version, IfRevision: &object.Record.Revision,
+		EnqueuePrevious: true, FirstSentAt: startedAt,
+	}
+	if a.keepsLatestMarker {
+		latest, err := b.requestVersion(ctx, client.GetVersionRequest{Key: a.Key})
+		if errors.Is(err, client.ErrNotFound) || err == nil && latest.Record.Version <= object.Record.Version {
+			return ErrMismatch
+		}
+		if err != nil {
+			return err
+		}
+		// Below version 6, a marker that becomes the latest keeps its revision, and this condition is refused. A failure of
+		// the condition proves that the revision suffices, which frequent writes of the key do not change.
+		if !slices.Contains(a.conflicts, client.ReasonLatestMismatch) {
+			request.IfLatestVersion = &latest.Record.Version
+		}
+	}
+	a.operation = &client.BatchOperation{DeleteVersion: request}
 	return nil
+}
+
+// evaluateCondition takes the outcome of reading the version, and reports whether that is to be deleted.
+func (d *Deletion) evaluateCondition(object *Object, err error) (isSelected bool, _ error) {
+	if !d.IfExists && (errors.Is(err, client.ErrNotFound) || errors.Is(err, ErrNoSuchVersion)) {
+		return false, nil
+	}
+	if err == nil && d.Condition != nil {
+		err = d.Condition(object)
+	}
+	return err == nil, err
 }
 
 func (a *deletionAttempt) recordResult(result client.BatchResult) {

@@ -40,13 +40,19 @@ func (d *concurrentDigest) hashBuffers() {
 	}
 }
 
-// finishSum must be called once, after the last Write.
-func (d *concurrentDigest) finishSum() []byte {
+// stop returns once all written bytes are hashed, and ends the goroutine. No Write may follow.
+func (d *concurrentDigest) stop() {
 	if d.filledBuffers != nil {
 		close(d.filledBuffers)
 		for range digestBufferCount {
 			<-d.freeBuffers
 		}
+		d.filledBuffers = nil
 	}
+}
+
+// finishSum follows the last Write.
+func (d *concurrentDigest) finishSum() []byte {
+	d.stop()
 	return d.digest.Sum(nil)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
@@ -38,6 +37,7 @@ func (c *Catalog) claimLifecyclePass(ctx context.Context, interval time.Duration
 
 // ApplyLifecycleRules makes one pass over the rules of all buckets. A bucket that fails does not delay the others.
 func (c *Catalog) ApplyLifecycleRules(ctx context.Context, clock lifecycle.Clock) error {
+	ctx = withCollectorAccount(ctx)
 	buckets, firstErr := c.ListBuckets(ctx)
 	for _, bucket := range buckets {
 		for rule, selector := range bucket.Lifecycle.GetEnabledRules() {
@@ -72,7 +72,7 @@ func (e ruleExecution) expireCurrentObjects(ctx context.Context) error {
 	}
 	request := e.newScanRequest(false)
 	request.Filter.ModifiedBefore = cutoff
-	return e.deleteScanned(ctx, request, func(client.ScannedObject) (bool, error) { return true, nil })
+	return e.deleteScanned(ctx, request, func(page []client.ScannedObject) ([]client.ScannedObject, error) { return page, nil })
 }
 
 func (e ruleExecution) expireNoncurrentVersions(ctx context.Context) error {
@@ -82,16 +82,25 @@ func (e ruleExecution) expireNoncurrentVersions(ctx context.Context) error {
 	}
 	request := e.newScanRequest(true)
 	request.Filter.NoncurrentBefore = e.clock.GetCutoff(action.NoncurrentDays)
-	var kept []client.Object // The latest version of a key, and its noncurrent ones that the rule keeps.
-	return e.deleteScanned(ctx, request, func(scanned client.ScannedObject) (_ bool, err error) {
+	return e.deleteScanned(ctx, request, func(page []client.ScannedObject) (expired []client.ScannedObject, err error) {
 		if action.NewerNoncurrentVersions == nil {
-			return true, nil
+			return page, nil
 		}
+		// kept has the latest version of a key, and its noncurrent ones that the rule keeps. It is read for each page,
+		// because a user may delete some of them during the long wait for one.
+		var kept []client.Object
 		keptCount := 1 + int(*action.NewerNoncurrentVersions)
-		if len(kept) == 0 || kept[0].Key != scanned.Object.Key {
-			kept, err = e.bucket.listNewestVersions(ctx, scanned.Object.Key, keptCount)
+		for _, scanned := range page {
+			if len(kept) == 0 || kept[0].Key != scanned.Object.Key {
+				if kept, err = e.bucket.listNewestVersions(ctx, scanned.Object.Key, keptCount); err != nil {
+					return nil, err
+				}
+			}
+			if len(kept) == keptCount && scanned.Object.Version < kept[keptCount-1].Version {
+				expired = append(expired, scanned)
+			}
 		}
-		return len(kept) == keptCount && scanned.Object.Version < kept[keptCount-1].Version, err
+		return expired, nil
 	})
 }
 
@@ -103,12 +112,20 @@ func (e ruleExecution) expireDeleteMarkers(ctx context.Context) error {
 	}
 	request := e.newScanRequest(true)
 	request.Filter.ModifiedBefore, request.Filter.MaxSize = cutoff, new(uint64(0))
-	return e.deleteScanned(ctx, request, func(scanned client.ScannedObject) (bool, error) {
-		if !scanned.Object.IsDeleteMarker || !scanned.NoncurrentAt.IsZero() {
-			return false, nil
+	return e.deleteScanned(ctx, request, func(page []client.ScannedObject) (expired []client.ScannedObject, _ error) {
+		for _, scanned := range page {
+			if !scanned.Object.IsDeleteMarker || !scanned.NoncurrentAt.IsZero() {
+				continue
+			}
+			versions, err := e.bucket.listNewestVersions(ctx, scanned.Object.Key, 2)
+			if err != nil {
+				return nil, err
+			}
+			if len(versions) == 1 {
+				expired = append(expired, scanned)
+			}
 		}
-		versions, err := e.bucket.listNewestVersions(ctx, scanned.Object.Key, 2)
-		return len(versions) == 1, err
+		return expired, nil
 	})
 }
 
@@ -134,7 +151,9 @@ func (e ruleExecution) newScanRequest(includesHistory bool) client.ScanRequest {
 
 // deleteScanned deletes as a request without a bypass does, and only what still has the scanned revision. So a
 // version stays if it has since got a lock or other tags, or has become current again.
-func (e ruleExecution) deleteScanned(ctx context.Context, request client.ScanRequest, isExpired func(client.ScannedObject) (bool, error)) error {
+func (e ruleExecution) deleteScanned(
+	ctx context.Context, request client.ScanRequest, selectExpired func(page []client.ScannedObject) ([]client.ScannedObject, error),
+) error {
 	for items, err := range readPages(func(token string) ([]client.ScannedObject, string, error) {
 		request.PageToken = token
 		page, err := e.bucket.catalog.scanPage(ctx, request)
@@ -143,17 +162,15 @@ func (e ruleExecution) deleteScanned(ctx context.Context, request client.ScanReq
 		}
 		return page.Objects, page.NextPageToken, nil
 	}) {
+		if err == nil {
+			items, err = selectExpired(items)
+		}
 		if err != nil {
 			return err
 		}
 		var deletions []Deletion
 		for _, scanned := range items {
-			switch isSelected, err := isExpired(scanned); {
-			case err != nil:
-				return err
-			case isSelected:
-				deletions = append(deletions, newExpiry(scanned.Object, request.IncludesHistory))
-			}
+			deletions = append(deletions, newExpiry(scanned, request.IncludesHistory))
 		}
 		if err := e.executeDeletions(ctx, deletions); err != nil {
 			return err
@@ -176,15 +193,16 @@ func (c *Catalog) scanPage(ctx context.Context, request client.ScanRequest) (*cl
 	}
 }
 
-func newExpiry(scanned client.Object, isPermanent bool) Deletion {
-	deletion := Deletion{Key: scanned.Key, Condition: func(object *Object) error {
-		if object.Record.Revision != scanned.Revision {
+func newExpiry(scanned client.ScannedObject, isPermanent bool) Deletion {
+	deletion := Deletion{Key: scanned.Object.Key, Condition: func(object *Object) error {
+		if object.Record.Revision != scanned.Object.Revision {
 			return ErrMismatch
 		}
 		return nil
 	}}
 	if isPermanent {
-		deletion.VersionID = GetVersionID(scanned)
+		deletion.VersionID = GetVersionID(scanned.Object)
+		deletion.keepsLatestMarker = scanned.Object.IsDeleteMarker && !scanned.NoncurrentAt.IsZero()
 	}
 	return deletion
 }
@@ -196,14 +214,15 @@ func (e ruleExecution) executeDeletions(ctx context.Context, deletions []Deletio
 	if err := e.requireUnchangedRules(ctx); err != nil {
 		return err
 	}
-	results := e.bucket.DeleteObjects(ctx, deletions)
-	index := slices.IndexFunc(results, func(result DeletionResult) bool {
-		return result.Err != nil && !errors.Is(result.Err, ErrMismatch) && !errors.Is(result.Err, ErrLocked)
-	})
-	if index < 0 {
-		return nil
+	for index, result := range e.bucket.DeleteObjects(ctx, deletions) {
+		switch err := result.Err; {
+		case err == nil, errors.Is(err, ErrMismatch), errors.Is(err, ErrLocked):
+		case deletions[index].keepsLatestMarker && errors.Is(err, client.ErrInvalidArgument): // It expires after the finalization.
+		default:
+			return fmt.Errorf("delete %q: %w", deletions[index].Key, err)
+		}
 	}
-	return fmt.Errorf("delete %q: %w", deletions[index].Key, results[index].Err)
+	return nil
 }
 
 func (e ruleExecution) requireUnchangedRules(ctx context.Context) error {

@@ -85,18 +85,6 @@ func (i *intent) confirmBucket(ctx context.Context) error {
 	return err
 }
 
-// confirmBucketRead is confirmBucket, and needs no call if bucketRead shows the same bucket without a deletion mark.
-func (i *intent) confirmBucketRead(ctx context.Context, bucketRead *client.BatchResult) error {
-	if b := i.bucket; bucketRead != nil {
-		current, err := b.catalog.decodeBucketRead(b.Name, bucketRead.Get, bucketRead.Err)
-		if err == nil && current.namespace == b.namespace && !current.isDeleting() {
-			i.bucket = current
-			return nil
-		}
-	}
-	return i.confirmBucket(ctx)
-}
-
 // renew makes a fenced intent usable again.
 func (i *intent) renew(ctx context.Context) error {
 	if err := i.writeRecord(ctx, true); err != nil {
@@ -106,23 +94,22 @@ func (i *intent) renew(ctx context.Context) error {
 }
 
 // storeContent makes the intent's blob durable, and every copy of the directory stale that lacks it.
-// bucketName and bucketRead are those of recordStoredBlobs.
-func (i *intent) storeContent(ctx context.Context, content Content, bucketName string) (summary Summary, bucketRead *client.BatchResult, err error) {
+func (i *intent) storeContent(ctx context.Context, content Content) (summary Summary, err error) {
 	c := i.bucket.catalog
 	if err = watchBlobWork(ctx, func() (err error) {
 		summary, err = content(c.blobs, i.blobID)
 		return err
 	}); err == nil {
-		bucketRead, err = c.recordStoredBlobs(bucketName)
+		err = c.recordStoredBlobs()
 	}
 	if err != nil {
-		return summary, nil, err
+		return summary, err
 	}
 	// The directory may have been replaced meanwhile, by a current copy without the blob. Or the collector has removed it.
 	if err := c.verifyBlob(i.blobID[:], summary.Size); err != nil {
-		return summary, nil, cmp.Or(i.writeRecord(ctx, true), err)
+		return summary, cmp.Or(i.writeRecord(ctx, true), err)
 	}
-	return summary, bucketRead, nil
+	return summary, nil
 }
 
 // newConsumption returns the attachment that a write of an object must have.
@@ -132,7 +119,8 @@ func (i *intent) newConsumption() client.AttachmentWrite {
 
 // recordOutcome takes the error of a write that deletes the intent.
 func (i *intent) recordOutcome(err error) {
-	isRefused := errors.Is(err, client.ErrFailedPrecondition) || errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrResourceExhausted)
+	isRefused := errors.Is(err, client.ErrFailedPrecondition) || errors.Is(err, client.ErrInvalidArgument) ||
+		errors.Is(err, client.ErrResourceExhausted) || errors.Is(err, errWriteNotSent)
 	i.isConsumed = i.isConsumed || !isRefused
 }
 
@@ -143,7 +131,7 @@ func (i *intent) release(ctx context.Context) {
 	}
 	_, err := i.bucket.catalog.blobs.Remove(i.blobID)
 	if err == nil {
-		_, err = i.bucket.writeAttachments(ctx, i.key, client.AttachmentWrite{Name: i.getName(), Action: client.AttachmentDelete})
+		_, err = i.bucket.writeAttachments(withoutWriteCheck(ctx), i.key, client.AttachmentWrite{Name: i.getName(), Action: client.AttachmentDelete})
 	}
 	if err != nil {
 		slog.Warn("could not release an intent", "blob", i.blobID, "error", err)
@@ -174,6 +162,7 @@ func (b *Bucket) fenceIntents(ctx context.Context) error {
 // ExpireAttachments deletes the intents and the results of completions that are older than IntentLifetime at now.
 // The blobs of the intents enter the garbage queue. An attachment that fails stays, and does not delay the others.
 func (c *Catalog) ExpireAttachments(ctx context.Context, now time.Time) (firstErr error) {
+	ctx = withCollectorAccount(ctx)
 	for _, prefix := range []string{intentPrefix, completionPrefix} {
 		// The request names no bucket, because those of deleted S3 buckets have attachments too.
 		request := client.ListAttachmentsRequest{Account: collectorAccount, NamePrefix: prefix, ModifiedBefore: now.Add(-IntentLifetime)}

@@ -73,7 +73,7 @@ func (b *Bucket) ListObjects(ctx context.Context, query Query) (Page[client.Obje
 	defer cancel()
 	return fillPage(query, func(token string, maxCount int) ([]Entry[client.Object], []string, string, error) {
 		page, err := b.catalog.metadata.List(ctx, client.ListRequest{
-			Bucket: b.namespace, Account: b.Name, Prefix: query.Prefix, Delimiter: query.Delimiter, StartAfter: query.After,
+			Bucket: b.namespace, Account: getAccount(ctx, b.Name), Prefix: query.Prefix, Delimiter: query.Delimiter, StartAfter: query.After,
 			SummaryOnly: true, MaxKeys: maxCount, PageToken: token,
 		})
 		if err != nil {
@@ -98,7 +98,7 @@ func (b *Bucket) ListVersions(ctx context.Context, query Query) (Page[client.Ver
 	}
 	return fillPage(query, func(token string, maxCount int) ([]Entry[client.VersionEntry], []string, string, error) {
 		page, err := b.catalog.metadata.ListVersions(ctx, client.ListVersionsRequest{
-			Bucket: b.namespace, Account: b.Name, Prefix: query.Prefix, Delimiter: query.Delimiter,
+			Bucket: b.namespace, Account: getAccount(ctx, b.Name), Prefix: query.Prefix, Delimiter: query.Delimiter,
 			StartAfter: query.After, StartAfterVersion: afterVersion, SummaryOnly: true, MaxKeys: maxCount, PageToken: token,
 		})
 		if err != nil {
@@ -147,7 +147,7 @@ func (b *Bucket) ListUploads(ctx context.Context, query Query) (Page[Upload], er
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
 	request := client.ListAttachmentsRequest{
-		Bucket: b.namespace, Account: b.Name, Prefix: query.Prefix, Delimiter: query.Delimiter, NamePrefix: uploadPrefix, StartAfter: query.After,
+		Bucket: b.namespace, Account: getAccount(ctx, b.Name), Prefix: query.Prefix, Delimiter: query.Delimiter, NamePrefix: uploadPrefix, StartAfter: query.After,
 	}
 	if query.AfterID != "" {
 		request.StartAfterName = uploadPrefix + query.AfterID

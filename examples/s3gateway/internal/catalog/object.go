@@ -81,7 +81,7 @@ func (b *Bucket) GetObject(ctx context.Context, key, versionID string) (*Object,
 // takes it for a missing key.
 func (b *Bucket) readVersion(ctx context.Context, key, versionID string) (_ *Object, err error) {
 	if versionID == "" {
-		record, err := b.catalog.metadata.Get(ctx, client.GetRequest{Bucket: b.namespace, Key: key, Account: b.Name})
+		record, err := b.catalog.metadata.Get(ctx, client.GetRequest{Bucket: b.namespace, Key: key, Account: getAccount(ctx, b.Name)})
 		if err != nil {
 			return nil, err
 		}
@@ -102,7 +102,7 @@ func (b *Bucket) readVersion(ctx context.Context, key, versionID string) (_ *Obj
 }
 
 func (b *Bucket) requestVersion(ctx context.Context, request client.GetVersionRequest) (*Object, error) {
-	request.Bucket, request.Account = b.namespace, b.Name
+	request.Bucket, request.Account = b.namespace, getAccount(ctx, b.Name)
 	entry, err := b.catalog.metadata.GetVersion(ctx, request)
 	if err != nil {
 		return nil, err
@@ -146,7 +146,7 @@ func (b *Bucket) UpdateObject(ctx context.Context, key, versionID string, change
 			return err
 		}
 		request := client.UpdateRequest{
-			Bucket: b.namespace, Key: key, Account: b.Name, IfRevision: &object.Record.Revision, SetMetadata: object.encode(),
+			Bucket: b.namespace, Key: key, Account: getAccount(ctx, b.Name), IfRevision: &object.Record.Revision, SetMetadata: object.encode(),
 		}
 		if versionID != "" {
 			request.Version = &object.Record.Version
@@ -159,9 +159,7 @@ func (b *Bucket) UpdateObject(ctx context.Context, key, versionID string, change
 		if len(request.SetMetadata)+len(request.RemoveMetadata) == 0 {
 			return nil
 		}
-		if request.FirstSentAt, err = beginWrite(ctx); err == nil {
-			_, err = callWithTimeout(ctx, b.catalog.metadata.Update, request)
-		}
+		_, err = callWithTimeout(ctx, b.catalog.metadata.Update, request)
 		return err
 	})
 	return object, err

@@ -55,7 +55,7 @@ func (u *Upload) PutPart(ctx context.Context, number int, content Content) (*Par
 	}
 	defer pending.release(ctx)
 	part := &Part{Number: number, location: pending.blobID[:]}
-	if part.Summary, _, err = pending.storeContent(ctx, content, ""); err != nil {
+	if part.Summary, err = pending.storeContent(ctx, content); err != nil {
 		return nil, err
 	}
 	write, err := part.newWrite(u.ID)
@@ -63,14 +63,11 @@ func (u *Upload) PutPart(ctx context.Context, number int, content Content) (*Par
 		return nil, err
 	}
 	write.EnqueuePrevious = true
-	request := client.WriteAttachmentsRequest{Bucket: b.namespace, Key: u.Key, Account: b.Name, Attachments: []client.AttachmentWrite{
+	request := client.WriteAttachmentsRequest{Bucket: b.namespace, Key: u.Key, Account: getAccount(ctx, b.Name), Attachments: []client.AttachmentWrite{
 		write,
 		{Name: u.record.Name, Action: client.AttachmentPut, Value: u.record.Value, Location: u.record.Location, IfExists: true},
 		{Name: pending.getName(), Action: client.AttachmentDelete, IfExists: true},
 	}}
-	if request.FirstSentAt, err = beginWrite(ctx); err != nil {
-		return nil, err
-	}
 	result, err := callWithTimeout(ctx, b.catalog.metadata.WriteAttachments, request)
 	if pending.recordOutcome(err); errors.Is(err, client.ErrFailedPrecondition) {
 		_, err = b.GetUpload(ctx, u.Key, u.ID)

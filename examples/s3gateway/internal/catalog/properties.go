@@ -65,6 +65,7 @@ func decodeProperties(fields map[string]string) (Properties, error) {
 			p.Tags[tagKey] = value
 		case name == checksumField:
 			p.Checksum.Algorithm, value, _ = strings.Cut(value, " ")
+			p.Checksum.Algorithm = strings.ToUpper(p.Checksum.Algorithm) // An earlier release has stored it as a copy had named it.
 			p.Checksum.Type, p.Checksum.Value, _ = strings.Cut(value, " ")
 		case name == retentionModeField:
 			until, err := strconv.ParseInt(fields[retainUntilField], 10, 64)

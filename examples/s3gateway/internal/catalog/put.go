@@ -27,6 +27,7 @@ type Summary struct {
 func NewStreamContent(body io.Reader, getChecksum func() Checksum) Content {
 	return func(blobs *blobstore.Store, id blobstore.ID) (Summary, error) {
 		digest := &concurrentDigest{digest: md5.New()}
+		defer digest.stop() // A panic must not leak the goroutine.
 		size, err := blobs.Write(id, io.TeeReader(body, digest))
 		return Summary{Size: size, ETag: fmt.Sprintf(`"%x"`, digest.finishSum()), Checksum: getChecksum()}, err
 	}
@@ -49,9 +50,9 @@ type Write struct {
 
 // PutObject stores write if its condition holds, and returns the bucket whose settings it has followed.
 //
-// It makes three calls: the intent, a Batch that replaces the writer record and reads the bucket, and the write.
-// It makes more only if this process has not read the bucket since its creation, if another process has just
-// started, or if the condition needs a read.
+// It makes four calls: the intent, the reading of the bucket, the writer record and the write. It makes more only if
+// this process has not read the bucket since its creation, if another process has just started, or if the condition
+// needs a read.
 func (c *Catalog) PutObject(ctx context.Context, bucketName string, write Write) (_ *Bucket, _ *Object, err error) {
 	bucket := c.knownBuckets.get(bucketName)
 	if bucket == nil || write.Lock != (Lock{}) && bucket.ObjectLock == nil {
@@ -62,18 +63,15 @@ func (c *Catalog) PutObject(ctx context.Context, bucketName string, write Write)
 	if _, err := bucket.resolveLock(write.Lock); err != nil {
 		return nil, nil, err
 	}
-	pending, err := bucket.createIntent(ctx, write.Key)
+	pending, err := bucket.createObjectIntent(ctx, write.Key)
+	if errors.Is(err, errBucketReplaced) {
+		return c.PutObject(ctx, bucketName, write) // The new bucket is now the known one.
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	defer pending.release(ctx)
-	summary, bucketRead, err := pending.storeContent(ctx, write.Content, bucket.Name)
-	if err == nil {
-		err = pending.confirmBucketRead(ctx, bucketRead)
-	}
-	if errors.Is(err, errBucketReplaced) {
-		return c.putStoredBlob(ctx, bucketName, write, pending.blobID, summary)
-	}
+	summary, err := pending.storeContent(ctx, write.Content)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -87,19 +85,6 @@ func (c *Catalog) PutObject(ctx context.Context, bucketName string, write Write)
 	return pending.bucket, object, err
 }
 
-// putStoredBlob is PutObject for a write whose content has been read into the blob with sourceID.
-func (c *Catalog) putStoredBlob(ctx context.Context, bucketName string, write Write, sourceID blobstore.ID, summary Summary) (*Bucket, *Object, error) {
-	source, err := c.openBlob(sourceID[:], summary.Size)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer source.Close()
-	write.Content = func(blobs *blobstore.Store, id blobstore.ID) (Summary, error) {
-		return summary, blobs.Clone(id, source)
-	}
-	return c.PutObject(ctx, bucketName, write)
-}
-
 // commitObject writes the record of a stored blob, together with attachments. It returns errConflict if the
 // intent is fenced, the condition of another attachment fails, or the object has changed since addCondition.
 func (i *intent) commitObject(ctx context.Context, write Write, summary Summary, attachments ...client.AttachmentWrite) (_ *Object, err error) {
@@ -109,16 +94,13 @@ func (i *intent) commitObject(ctx context.Context, write Write, summary Summary,
 		return nil, err
 	}
 	request := client.PutRequest{
-		Bucket: b.namespace, Key: i.key, Account: b.Name, EnqueuePrevious: true,
+		Bucket: b.namespace, Key: i.key, Account: getAccount(ctx, b.Name), EnqueuePrevious: true,
 		// Without Versioning, a write that has missed the enabling of versioning would destroy a version.
 		Versioning: cmp.Or(b.Versioning, client.VersioningSuspended),
 		Size:       summary.Size, Checksum: []byte(summary.ETag), Location: i.blobID[:], UserMetadata: write.encode(),
 		Attachments: append(attachments, i.newConsumption()),
 	}
 	if err := b.addCondition(ctx, &request, write.Condition); err != nil {
-		return nil, err
-	}
-	if request.FirstSentAt, err = beginWrite(ctx); err != nil {
 		return nil, err
 	}
 	result, err := callWithTimeout(ctx, b.catalog.metadata.Put, request)

@@ -89,18 +89,20 @@ func visitItems[Item any](pages iter.Seq2[[]Item, error], visit func(Item) error
 	return nil
 }
 
-// WriteCheckKey is the context key of an optional func() error. Its error prevents a request's write of an
-// object or a part.
-type WriteCheckKey struct{}
+// collectorAccountKey is the context key that withCollectorAccount sets.
+type collectorAccountKey struct{}
 
-// beginWrite returns the FirstSentAt of such a write. It precedes the check, so that no leader accepts the
-// write more than 30 s after a check that has passed.
-func beginWrite(ctx context.Context) (firstSentAt time.Time, err error) {
-	firstSentAt = time.Now()
-	if check, hasCheck := ctx.Value(WriteCheckKey{}).(func() error); hasCheck {
-		err = check()
+// withCollectorAccount is for a pass over all buckets, which the limit on one bucket's account would delay for all.
+func withCollectorAccount(ctx context.Context) context.Context {
+	return context.WithValue(ctx, collectorAccountKey{}, true)
+}
+
+// getAccount returns the account of a call for the bucket with bucketName.
+func getAccount(ctx context.Context, bucketName string) string {
+	if ctx.Value(collectorAccountKey{}) != nil {
+		return collectorAccount
 	}
-	return firstSentAt, err
+	return bucketName
 }
 
 // BlobWatchKey is the context key of an optional func(isWorking bool), which is called before and after a

@@ -56,7 +56,7 @@ func (c *Catalog) UpdateSettings(ctx context.Context, bucketName string, change 
 		if _, err := bucket.updateRecord(ctx, settingsField, encoded); err != nil {
 			return err
 		}
-		return bucket.fenceIntents(ctx)
+		return bucket.fenceIntents(withoutWriteCheck(ctx))
 	})
 }
 

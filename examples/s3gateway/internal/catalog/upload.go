@@ -126,7 +126,7 @@ func (b *Bucket) abortUploads(ctx context.Context, prefix string, isSelected fun
 
 // tryRemoveParts follows the end of an upload. A failure only leaves work for the collector.
 func (b *Bucket) tryRemoveParts(ctx context.Context, key, uploadID string) {
-	if err := b.removeParts(ctx, key, uploadID); err != nil {
+	if err := b.removeParts(withoutWriteCheck(ctx), key, uploadID); err != nil {
 		slog.Warn("could not remove the parts of an upload", "upload_id", uploadID, "error", err)
 	}
 }

@@ -26,77 +26,56 @@ type writer struct {
 	directoryIdentity string
 
 	nextCommitMutex sync.Mutex
-	// nextCommit, unless it is nil, has not started yet.
-	nextCommit *groupCommit
-}
-
-// groupCommit is one replacement of the writer record, which all requests share that arrive during the previous one.
-type groupCommit struct {
-	// bucketName, unless it is empty, is the bucket that the same call reads.
-	bucketName string
-	execute    func() (bucketRead *client.BatchResult, err error)
+	// nextCommit, unless it is nil, has not started yet. It is one replacement of the record, which all requests share
+	// that arrive during the previous one. So it makes no call under the account of a bucket.
+	nextCommit func() error
 }
 
 // recordStoredBlobs makes every copy stale that lacks a blob which this process has stored before the call. No
 // record may refer to such a blob if it fails, as it does with ErrStaleDirectory on a stale copy.
-//
-// Its call can also read the record of bucketName, which saves a PUT its own. bucketRead is nil if it has not.
-func (c *Catalog) recordStoredBlobs(bucketName string) (bucketRead *client.BatchResult, err error) {
+func (c *Catalog) recordStoredBlobs() error {
 	w := &c.writer
 	w.nextCommitMutex.Lock()
 	if w.nextCommit == nil {
 		ctx, cancel := withTimeout(context.Background()) // The running commit has an earlier deadline.
-		w.nextCommit = &groupCommit{bucketName: bucketName, execute: sync.OnceValues(func() (read *client.BatchResult, err error) {
+		w.nextCommit = sync.OnceValue(func() error {
 			defer cancel()
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
 			w.nextCommitMutex.Lock()
 			w.nextCommit = nil
 			w.nextCommitMutex.Unlock()
-			return c.commitWriter(ctx, bucketName)
-		})}
+			return c.commitWriter(ctx)
+		})
 	}
 	commit := w.nextCommit
 	w.nextCommitMutex.Unlock()
-	if bucketRead, err = commit.execute(); commit.bucketName != bucketName {
-		return nil, err
-	}
-	return bucketRead, err
+	return commit()
 }
 
 // commitWriter replaces the writer record, or else the generation, which has the same effect on copies.
-func (c *Catalog) commitWriter(ctx context.Context, bucketName string) (bucketRead *client.BatchResult, err error) {
+func (c *Catalog) commitWriter(ctx context.Context) error {
 	w := &c.writer
 	// The directory may have been replaced under the process.
 	if w.record == nil || w.directoryIdentity != c.blobs.GetIdentity() || len(w.record.Location) > 0 && !c.blobs.HasMarker(string(w.record.Location)) {
-		return nil, c.claimDirectory(ctx)
+		return c.claimDirectory(ctx)
 	}
 	series := c.getMarkerSeries(w.key)
 	marker, err := c.blobs.CreateMarker(series, w.record.Version)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	operations := []client.BatchOperation{{Put: &client.PutRequest{
+	result, err := c.metadata.Put(ctx, client.PutRequest{
 		Bucket: settingsNamespace, Key: w.key, Location: []byte(marker.Name), IfRevision: &w.record.Revision,
-	}}}
-	if bucketName != "" {
-		operations = append(operations, client.BatchOperation{Get: new(newBucketRequest(bucketName))})
+	})
+	if errors.Is(err, client.ErrFailedPrecondition) {
+		return c.registerWriter(ctx)
 	}
-	results, err := c.metadata.Batch(ctx, operations)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if bucketName != "" {
-		bucketRead = &results[1]
-	}
-	switch err := results[0].Err; {
-	case errors.Is(err, client.ErrFailedPrecondition):
-		return bucketRead, c.registerWriter(ctx)
-	case err != nil:
-		return nil, err
-	}
-	w.record = &results[0].Put.Object
-	return bucketRead, c.blobs.RemoveEarlierMarkers(series, marker)
+	w.record = &result.Object
+	return c.blobs.RemoveEarlierMarkers(series, marker)
 }
 
 // ClaimDirectory does what the first write of a process would. It returns ErrStaleDirectory if another gateway

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -38,9 +39,9 @@ func findChecksum(message any) (found catalog.Checksum, err error) {
 	return found, nil
 }
 
-// storeChecksum sets the value in *message, and the type if that has a field for it.
+// storeChecksum sets the value in *message, and the type if that has a field for it. It omits an unknown algorithm.
 func storeChecksum(message any, checksum catalog.Checksum) {
-	if checksum.Algorithm == "" || checksum.Value == "" {
+	if checksum.Value == "" || !slices.Contains(defaultAlgorithm.Values(), types.ChecksumAlgorithm(checksum.Algorithm)) {
 		return
 	}
 	*getChecksumField(message, checksum.Algorithm) = &checksum.Value

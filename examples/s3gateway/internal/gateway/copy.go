@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -26,6 +27,8 @@ var errSourceChanged = s3err.APIError{
 
 func (b *s3Backend) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (output s3response.CopyObjectOutput, err error) {
 	defer translateError(&err)
+	// versitygw accepts any case, and converts it only in the other requests.
+	input.ChecksumAlgorithm = types.ChecksumAlgorithm(strings.ToUpper(string(input.ChecksumAlgorithm)))
 	source, err := parseCopySource(ctx, *input.CopySource, input.CopySourceIfModifiedSince, input.CopySourceIfUnmodifiedSince)
 	if err != nil {
 		return output, err

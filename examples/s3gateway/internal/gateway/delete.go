@@ -34,7 +34,7 @@ type deletionRequest struct {
 }
 
 func (r deletionRequest) newDeletion(ctx context.Context) catalog.Deletion {
-	deletion := catalog.Deletion{Key: r.key, VersionID: r.versionID, BypassesGovernance: bypassesGovernance(ctx)}
+	deletion := catalog.Deletion{Key: r.key, VersionID: r.versionID, IfExists: r.ifMatch != nil, BypassesGovernance: bypassesGovernance(ctx)}
 	if r.ifMatch != nil || r.ifModifiedAt != nil || r.ifSize != nil {
 		deletion.Condition = func(current *catalog.Object) error {
 			return backend.EvaluateObjectDeletePreconditions(current.GetETag(), current.Record.ModifiedAt, int64(current.Record.Size),
@@ -118,7 +118,9 @@ func parseDeletion(fields []deletionField) (request deletionRequest, err error) 
 		case "Key":
 			request.key = field.Value
 		case "VersionId":
-			request.versionID = field.Value
+			if request.versionID = field.Value; request.versionID == "" {
+				return request, newInvalidArgumentError("the element VersionId is empty")
+			}
 		case "ETag":
 			if request.ifMatch = parseETagList(field.Value, false); request.ifMatch == nil {
 				return request, newInvalidArgumentError("the element ETag is empty")

@@ -39,9 +39,12 @@ func (f *fixture) requireStaleDirectory() {
 	require.ErrorIs(f.t, err, catalog.ErrStaleDirectory)
 }
 
+func newTestContent() catalog.Content {
+	return catalog.NewStreamContent(strings.NewReader("body"), func() catalog.Checksum { return catalog.Checksum{} })
+}
+
 func (f *fixture) putThroughCatalog(objects *catalog.Catalog, key string) error {
-	content := catalog.NewStreamContent(strings.NewReader("body"), func() catalog.Checksum { return catalog.Checksum{} })
-	_, _, err := objects.PutObject(f.t.Context(), *f.bucket, catalog.Write{Key: key, Content: content})
+	_, _, err := objects.PutObject(f.t.Context(), *f.bucket, catalog.Write{Key: key, Content: newTestContent()})
 	return err
 }
 
@@ -365,7 +368,7 @@ func TestCommitWithUnknownOutcomeKeepsTheDirectoryCurrent(t *testing.T) {
 	f := newFixture(t)
 	var hasFailed bool
 	objects := f.openCatalog(interceptedMetadata{afterCall: func(request any, err error) error {
-		if _, isBatch := request.([]client.BatchOperation); isBatch && !hasFailed {
+		if put, _ := request.(client.PutRequest); put.IfRevision != nil && isDirectoryCheck(request) && !hasFailed {
 			hasFailed = true
 			return client.ErrUnavailable
 		}

@@ -89,8 +89,6 @@ func isDirectoryCheck(request any) bool {
 		return request.Bucket == settingsNamespace
 	case client.DeleteRequest:
 		return request.Bucket == settingsNamespace && strings.HasPrefix(request.Key, "writer/")
-	case []client.BatchOperation:
-		return len(request) > 0 && request[0].Put != nil && isDirectoryCheck(*request[0].Put)
 	}
 	return false
 }

@@ -58,15 +58,12 @@ func TestDeleteObjectsDatesAllWritesAtItsStart(t *testing.T) {
 	}
 	f.putObject("98", "body")
 	f.putObject("99", "body")
-	dates, overwrite := make(chan time.Time, len(objects)), f.newInterleavedPut("99", "later")
+	objects[99].ETag = new("*")
+	dates, overwrite := make(chan time.Time, 2*len(objects)), f.newInterleavedPut("99", "later")
 	gateway := f.startGateway(runBefore(func(operations []client.BatchOperation) {
 		overwrite() // This causes a second batch.
 		for _, operation := range operations {
-			if operation.Delete != nil {
-				dates <- operation.Delete.FirstSentAt
-			} else {
-				dates <- operation.DeleteVersion.FirstSentAt
-			}
+			dates <- operation.Delete.FirstSentAt
 		}
 	}))
 	output, err := gateway.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{Objects: objects}})
@@ -74,7 +71,7 @@ func TestDeleteObjectsDatesAllWritesAtItsStart(t *testing.T) {
 	require.Len(t, output.Deleted, len(objects))
 	f.requireMissingObject("99")
 	close(dates)
-	require.Len(t, dates, 3)
+	require.Len(t, dates, len(objects)+1)
 	firstDate := <-dates
 	require.NotZero(t, firstDate)
 	for date := range dates {

@@ -3,11 +3,13 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
@@ -74,6 +76,10 @@ func (b *s3Backend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopy
 		return result, err
 	}
 	defer source.blob.Close()
+	// S3 requires both ends. versitygw would return a length beyond the end of the source.
+	if byteRange := aws.ToString(input.CopySourceRange); strings.HasSuffix(byteRange, "-") {
+		return result, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceRange, byteRange)
+	}
 	offset, length, err := backend.ParseCopySourceRange(int64(source.Record.Size), aws.ToString(input.CopySourceRange))
 	if err != nil {
 		return result, err

@@ -188,7 +188,10 @@ func TestConditionalReadsAndDeletes(t *testing.T) {
 	require.Empty(t, getErrorCode(f.second.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: etag})))
 	require.Empty(t, f.listBlobs())
 
-	for _, input := range []s3.DeleteObjectInput{{IfMatch: etag}, {IfMatch: new("*")}, {IfMatchSize: new(int64(1))}} {
+	for _, ifMatch := range []*string{etag, new("*")} {
+		require.Equal(t, "NoSuchKey", getErrorCode(f.second.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: ifMatch})))
+	}
+	for _, input := range []s3.DeleteObjectInput{{}, {IfMatchSize: new(int64(1))}} {
 		input.Bucket, input.Key = f.bucket, key
 		require.Empty(t, getErrorCode(f.second.DeleteObject(ctx, &input)), "a delete of a missing key succeeds")
 	}

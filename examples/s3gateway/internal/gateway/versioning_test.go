@@ -198,14 +198,14 @@ func TestDeleteObjectsTakesSeveralVersionsAndRepetitionsOfAKey(t *testing.T) {
 	require.Len(t, f.listBlobs(), 1)
 }
 
-func TestPutMakesThreeCallsAndUsesNoKeyOfTheWholeCluster(t *testing.T) {
+func TestPutMakesFourCallsAndUsesNoKeyOfTheWholeCluster(t *testing.T) {
 	f := newFixture(t)
 	f.createBucket(true)
 	calls := make(chan string, 100)
 	f.first = f.startGateway(interceptedMetadata{beforeCall: func(request any) error {
 		switch request := request.(type) {
-		case []client.BatchOperation:
-			calls <- fmt.Sprintf("%d operations: put %s, get %s", len(request), request[0].Put.Key, request[1].Get.Key)
+		case client.GetRequest:
+			calls <- "get " + request.Key
 		case client.WriteAttachmentsRequest:
 			calls <- "attach " + request.Key
 		case client.PutRequest:
@@ -216,7 +216,7 @@ func TestPutMakesThreeCallsAndUsesNoKeyOfTheWholeCluster(t *testing.T) {
 		return nil
 	}})
 	etag := f.putObject("key", "body")
-	expectedBatch := fmt.Sprintf("2 operations: put %s, get %s", f.listWriterKeys()[0], *f.bucket)
+	writerKey := f.listWriterKeys()[0]
 	for name, modify := range map[string]func(*s3.PutObjectInput){
 		"plain":         func(*s3.PutObjectInput) {},
 		"if-match":      func(input *s3.PutObjectInput) { input.IfMatch = etag },
@@ -230,7 +230,7 @@ func TestPutMakesThreeCallsAndUsesNoKeyOfTheWholeCluster(t *testing.T) {
 		input.ChecksumAlgorithm = types.ChecksumAlgorithmCrc32
 		modify(input)
 		require.Empty(t, getErrorCode(f.first.PutObject(t.Context(), input)), name)
-		require.Len(t, calls, 3, name)
-		require.Equal(t, []string{"attach " + *input.Key, expectedBatch, "put " + *input.Key}, []string{<-calls, <-calls, <-calls}, name)
+		require.Len(t, calls, 4, name)
+		require.Equal(t, []string{"attach " + *input.Key, "get " + *f.bucket, "put " + writerKey, "put " + *input.Key}, []string{<-calls, <-calls, <-calls, <-calls}, name)
 	}
 }

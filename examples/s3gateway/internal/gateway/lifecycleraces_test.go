@@ -1,0 +1,84 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/client"
+)
+
+// putHistoryWithNoncurrentMarker stores an object, a delete marker and a later object, whose ID it returns.
+func (f *fixture) putHistoryWithNoncurrentMarker(key string) (latestID string) {
+	f.putObject(key, "deleted")
+	f.deleteObject(key)
+	return f.putVersion(key, "latest")
+}
+
+func newNoncurrentExpiryFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	require.Empty(t, f.putRules(types.LifecycleRule{NoncurrentVersionExpiration: noncurrentAfterOneDay}))
+	return f
+}
+
+// Before each call of a pass, a client makes the marker the latest version.
+func TestExpiryKeepsADeleteMarkerThatHasBecomeTheLatest(t *testing.T) {
+	f := newNoncurrentExpiryFixture(t)
+	var metadata interruptibleMetadata
+	expirer := f.openCatalog(metadata.getHooks())
+	for callIndex := int64(0); ; callIndex++ {
+		latestID := f.putHistoryWithNoncurrentMarker("key")
+		isReached := metadata.interruptAt(callIndex, false, func() { assert.Empty(t, f.deleteVersion(f.first, "key", latestID)) })
+		if f.applyRules(expirer, 2); !isReached.Load() {
+			require.Equal(t, "key=latest", f.readHistory())
+			break
+		}
+		require.Equal(t, "key=-", f.readHistory(), "call %d", callIndex)
+	}
+}
+
+func TestMarkerOfAKeyThatChangesBeforeEachWriteExpires(t *testing.T) {
+	f := newNoncurrentExpiryFixture(t)
+	f.putHistoryWithNoncurrentMarker("key")
+	f.applyRules(f.openCatalog(runBefore(func([]client.BatchOperation) { f.putObject("key", "later") })), 2)
+	require.False(t, slices.ContainsFunc(f.listVersions(1000), func(version listedVersion) bool { return version.isDeleteMarker }))
+}
+
+// The hook replaces each write with if_latest_version by an invalid one, as if the cluster had version 5.
+func TestOnlyNoncurrentMarkersWaitForTheFinalization(t *testing.T) {
+	f := newNoncurrentExpiryFixture(t)
+	f.putHistoryWithNoncurrentMarker("key")
+	f.applyRules(f.openCatalog(runBefore(func(operations []client.BatchOperation) {
+		for _, operation := range operations {
+			if request := operation.DeleteVersion; request.IfLatestVersion != nil {
+				request.IfRevision = new(uint64(0))
+			}
+		}
+	})), 2)
+	require.Equal(t, "key=latest key=-", f.readHistory())
+}
+
+// Between two pages of one key, a client deletes the noncurrent version that the rule has kept.
+func TestExpiryCountsTheNewerVersionsForEachPage(t *testing.T) {
+	const pageSize = 256
+	f := newFixture(t)
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	f.putObject("key", "oldest")
+	for range pageSize {
+		f.deleteObject("key")
+	}
+	keptID := f.listVersions(1000)[0].id
+	f.putObject("key", "latest")
+	keepingOne := &types.NoncurrentVersionExpiration{NoncurrentDays: new(int32(1)), NewerNoncurrentVersions: new(int32(1))}
+	require.Empty(t, f.putRules(types.LifecycleRule{NoncurrentVersionExpiration: keepingOne}))
+	f.applyRules(f.openCatalog(runBefore(func(request client.ScanRequest) {
+		if request.PageToken != "" {
+			assert.Empty(t, f.deleteVersion(f.first, "key", keptID))
+		}
+	})), 2)
+	require.Equal(t, "key=latest key=oldest", f.readHistory())
+}
