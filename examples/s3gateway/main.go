@@ -132,6 +132,10 @@ func run(options options) error {
 	if errors.Is(err, catalog.ErrStaleDirectory) {
 		return fmt.Errorf("%w; check the path and the mount of %s, or if the current directory is lost, run s3gateway --adopt", err, options.directory)
 	}
+	if errors.Is(err, catalog.ErrIncompleteDirectory) {
+		return fmt.Errorf("%w; use the original directory or copy it to %s again, or if the bytes are lost for good, run s3gateway --adopt --delete-missing",
+			err, options.directory)
+	}
 	if err != nil {
 		return err
 	}

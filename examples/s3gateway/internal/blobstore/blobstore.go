@@ -13,6 +13,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -45,6 +47,8 @@ type Store struct {
 	directory, owner string
 	// lockFile is the open directory. See BindCluster.
 	lockFile *os.File
+	// checksumComputations lets concurrent readers of a blob without checksums share one pass over it.
+	checksumComputations singleflight.Group
 }
 
 // Create initializes directory for owner, unless it is initialized, and returns the owner that it then has.

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Marker is a symbolic link SERIES.BASE.RANDOM, which a copy from before its creation lacks. A
@@ -63,6 +65,20 @@ func (s *Store) RemoveEarlierMarkers(series string, current Marker) error {
 		}
 	}
 	return err
+}
+
+// GetOrigin returns a text that no copy of the directory's files has, and that outlasts a reboot. If the file system
+// has no creation times, it is GetIdentity. Unlike that, it is the same in a snapshot of the file system.
+func (s *Store) GetOrigin() (origin string) {
+	for _, name := range []string{".", ownerFileName} { // The directory may have been emptied and filled again.
+		var status unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, s.directory+"/"+name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &status)
+		if err != nil || status.Mask&unix.STATX_BTIME == 0 {
+			return s.GetIdentity()
+		}
+		origin += fmt.Sprintf("%d@%d.%09d;", status.Ino, status.Btime.Sec, status.Btime.Nsec)
+	}
+	return origin
 }
 
 // GetIdentity returns a text that no copy of the directory has, or "" if the system does not tell. It changes

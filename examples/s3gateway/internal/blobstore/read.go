@@ -4,18 +4,29 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
 )
 
-// ErrDamaged means that the size of a blob differs from that in its record, or that its manifest is invalid.
+// verifyAheadBytes is how far a Reader verifies before it returns bytes. Damage within that distance of a range's start is
+// found before a response begins. The second reading comes from the page cache.
+const verifyAheadBytes = 8 << 20
+
+// ErrDamaged means that the size or the bytes of a blob differ from those that were written, or that its manifest is invalid.
 var ErrDamaged = errors.New("damaged")
 
 // Blob is an open blob. It stays readable until Close, even if Remove is called meanwhile.
 type Blob struct {
 	// Parts is nil unless Concatenate has created the blob.
 	Parts []Part
+	// ExpectedMD5, unless it is nil, verifies a blob without checksums. It is the MD5 of the bytes, or of the MD5s of all Parts.
+	ExpectedMD5 []byte
+
+	store *Store
+	// computedChecksums is the result of computeChecksums, or nil.
+	computedChecksums [][]byte
 	// file is the blob's file, or its directory with a shared lock.
 	file *os.File
 	size uint64
@@ -27,7 +38,7 @@ func (s *Store) OpenBlob(id ID, expectedSize uint64) (*Blob, error) {
 	if err != nil {
 		return nil, err
 	}
-	blob := &Blob{file: file}
+	blob := &Blob{store: s, file: file}
 	if err = blob.readLayout(); err == nil {
 		err = checkSize(file, blob.size, expectedSize)
 	}
@@ -101,7 +112,7 @@ func (b *Blob) VerifyParts() error {
 	return nil
 }
 
-// Reader reads a byte range of a blob.
+// Reader reads a byte range of a blob. It returns ErrDamaged instead of any byte that does not match its checksum.
 type Reader struct {
 	blob *Blob
 	// file has the next byte, at fileOffset. It is the part with partIndex if the blob has parts.
@@ -109,10 +120,15 @@ type Reader struct {
 	partIndex            int
 	fileOffset, fileSize uint64
 	remainingBytes       uint64
+	// The bytes of file from fileOffset to verifiedEnd match their checksums.
+	verifiedEnd uint64
 }
 
 // NewReader returns a reader of a range within the blob. Closing the reader closes the blob.
 func (b *Blob) NewReader(offset, length uint64) (*Reader, error) {
+	if offset > b.size || length > b.size-offset {
+		return nil, fmt.Errorf("the range of %d bytes at offset %d exceeds the %d bytes of blob %s", length, offset, b.size, b.file.Name())
+	}
 	reader := &Reader{blob: b, file: b.file, fileOffset: offset, fileSize: b.size, remainingBytes: length}
 	if b.Parts == nil {
 		return reader, nil
@@ -129,7 +145,7 @@ func (r *Reader) openPart() error {
 	file, err := openFile(getPartPath(r.blob.file.Name(), r.partIndex), size)
 	if err == nil {
 		r.closePart()
-		r.file, r.fileSize = file, size
+		r.file, r.fileSize, r.verifiedEnd = file, size, 0
 	}
 	return err
 }
@@ -140,17 +156,34 @@ func (r *Reader) closePart() {
 	}
 }
 
-func (r *Reader) Read(buffer []byte) (int, error) {
-	if r.remainingBytes == 0 {
-		return 0, io.EOF
+// VerifyAhead does the verification that the next Read would.
+func (r *Reader) VerifyAhead() error {
+	if r.remainingBytes == 0 || r.fileOffset < r.verifiedEnd {
+		return nil
 	}
 	for r.fileOffset == r.fileSize {
 		r.partIndex, r.fileOffset = r.partIndex+1, 0
 		if err := r.openPart(); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	count, err := r.file.ReadAt(buffer[:min(uint64(len(buffer)), r.remainingBytes, r.fileSize-r.fileOffset)], int64(r.fileOffset))
+	checksums, err := r.blob.loadChecksums(r.file, r.partIndex, r.fileSize)
+	if err == nil {
+		end := min(r.fileOffset+min(r.remainingBytes, verifyAheadBytes), r.fileSize)
+		r.verifiedEnd, err = verifyBlocks(r.file, r.fileSize, checksums, r.fileOffset, end)
+	}
+	return err
+}
+
+func (r *Reader) Read(buffer []byte) (int, error) {
+	if r.remainingBytes == 0 {
+		return 0, io.EOF
+	}
+	if err := r.VerifyAhead(); err != nil {
+		slog.Error("could not read a blob", "error", err) // A response that has begun can only be cut off.
+		return 0, err
+	}
+	count, err := r.file.ReadAt(buffer[:min(uint64(len(buffer)), r.remainingBytes, r.verifiedEnd-r.fileOffset)], int64(r.fileOffset))
 	r.fileOffset += uint64(count)
 	r.remainingBytes -= uint64(count)
 	if errors.Is(err, io.EOF) {

@@ -28,7 +28,8 @@ func copyBytes(destination io.Writer, source io.Reader) (int64, error) {
 // may leave a part of the blob after an error.
 func (s *Store) Write(id ID, content io.Reader) (size uint64, err error) {
 	path := s.getPath(id)
-	if size, err = writeFile(path, content); err != nil {
+	var digest chunkDigest
+	if size, err = writeFile(path, io.TeeReader(content, &digest), func() []byte { return digest.encodeChecksums(digest.size) }); err != nil {
 		return 0, err
 	}
 	return size, syncDirectory(filepath.Dir(path))
@@ -66,7 +67,7 @@ func (s *Store) linkParts(id ID, parts []Part, getSourcePath func(index int) str
 			return err
 		}
 	}
-	if _, err := writeFile(filepath.Join(path, manifestName), bytes.NewReader(encodeManifest(parts))); err != nil {
+	if _, err := writeFile(filepath.Join(path, manifestName), bytes.NewReader(encodeManifest(parts)), nil); err != nil {
 		return err
 	}
 	return errors.Join(syncDirectory(path), syncDirectory(filepath.Dir(path)))
@@ -78,19 +79,24 @@ func linkFile(path string, source *os.File, size uint64) error {
 	if os.Link(source.Name(), path) == nil {
 		return nil
 	}
-	copiedSize, err := writeFile(path, io.NewSectionReader(source, 0, int64(size)))
+	// New checksums would certify damaged bytes.
+	copiedSize, err := writeFile(path, io.NewSectionReader(source, 0, int64(size)), func() []byte { return readChecksums(source, size) })
 	if err != nil {
 		return err
 	}
 	return checkSize(source, copiedSize, size)
 }
 
-func writeFile(path string, content io.Reader) (uint64, error) {
+// writeFile calls getChecksums, unless it is nil, after the end of content.
+func writeFile(path string, content io.Reader, getChecksums func() []byte) (uint64, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
 	if err != nil {
 		return 0, err
 	}
 	size, err := copyBytes(file, content)
+	if err == nil && getChecksums != nil {
+		err = writeChecksums(file, getChecksums())
+	}
 	if err == nil {
 		err = file.Sync()
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -36,6 +35,7 @@ type Adoption struct {
 // which can then no longer open it. It also makes a stale copy the current directory. It logs each record
 // whose bytes are missing, and unless it may delete those, returns ErrMissingBlobs and leaves the directory as it is.
 func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, adoption Adoption) (unreferencedCount int, err error) {
+	ctx = withCollectorAccount(ctx)
 	c, owner, err := openUnbound(ctx, metadata, directory)
 	if err != nil {
 		return 0, err
@@ -120,7 +120,7 @@ func (c *Catalog) requireOriginalCluster(ctx context.Context) error {
 
 // verifyBlob returns an error unless each file of a blob exists, and has its size.
 func (c *Catalog) verifyBlob(location []byte, size uint64) error {
-	blob, err := c.openBlob(location, size)
+	blob, err := c.openBlob(location, size, "")
 	if err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (c *Catalog) checkBlobs(ctx context.Context, deletesMissing bool) error {
 	var missingCount int
 	err := c.visitReferences(ctx, func(reference blobReference) error {
 		err := c.verifyBlob(reference.location, reference.size)
-		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobstore.ErrDamaged) {
+		if !isBlobLost(err) {
 			return err
 		}
 		slog.Warn("the bytes of a record are missing", "error", err, "bucket", reference.bucket.Name, "record", reference.describe(), "key", reference.key)

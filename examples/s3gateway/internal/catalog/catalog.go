@@ -73,7 +73,7 @@ type Catalog struct {
 
 // Open returns the catalog whose blobs are in directory. It refuses a directory that was used with
 // another cluster, with blobstore.ErrRestoredCluster if AdoptDirectory can change that, an outdated copy
-// with ErrStaleDirectory, and the records of an earlier release with ErrEarlierFormat.
+// with ErrStaleDirectory, an incomplete one with ErrIncompleteDirectory, and the records of an earlier release with ErrEarlierFormat.
 func Open(ctx context.Context, metadata Metadata, directory string) (*Catalog, error) {
 	c, owner, err := openBound(ctx, metadata, directory)
 	if err == nil && !owner.isCurrentFormat() {
@@ -87,8 +87,12 @@ func openBound(ctx context.Context, metadata Metadata, directory string) (*Catal
 	if err != nil {
 		return nil, owner, err
 	}
+	var generation *client.Object
 	if err = c.blobs.BindCluster(metadata.GetClusterID(), func() error { return c.requireOriginalCluster(ctx) }); err == nil {
-		_, err = c.verifyDirectory(ctx)
+		generation, err = c.verifyDirectory(ctx)
+	}
+	if err == nil {
+		err = c.verifyCompleteness(ctx, generation)
 	}
 	if err != nil {
 		return nil, owner, errors.Join(err, c.Close())

@@ -102,6 +102,9 @@ func (c *Catalog) verifyDirectory(ctx context.Context) (*client.Object, error) {
 func (c *Catalog) excludeOtherCopies(ctx context.Context) (fenced []*client.Object, err error) {
 	for range maxConflictCount {
 		generation, err := c.verifyDirectory(ctx)
+		if err == nil {
+			err = c.verifyCompleteness(ctx, generation)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -157,7 +160,8 @@ func (c *Catalog) replaceGeneration(ctx context.Context, baseVersion uint64) err
 		return err
 	}
 	request := client.PutRequest{
-		Bucket: settingsNamespace, Key: generationKey, Location: []byte(marker.Name), UserMetadata: map[string]string{identityField: c.blobs.GetIdentity()},
+		Bucket: settingsNamespace, Key: generationKey, Location: []byte(marker.Name),
+		UserMetadata: map[string]string{identityField: c.blobs.GetIdentity(), originField: c.blobs.GetOrigin()},
 	}
 	if request.IfAbsent = baseVersion == 0; !request.IfAbsent {
 		request.IfVersion = &baseVersion

@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strconv"
+	"strings"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
@@ -117,7 +119,7 @@ func (b *Bucket) OpenObject(ctx context.Context, key, versionID string) (object 
 		if object, err = b.GetObject(ctx, key, versionID); err != nil {
 			return err
 		}
-		blob, err = b.catalog.openBlob(object.Record.Location, object.Record.Size)
+		blob, err = b.catalog.openBlob(object.Record.Location, object.Record.Size, object.GetETag())
 		// Reads are linearizable, so the same revision twice means that the blob is lost.
 		if errors.Is(err, fs.ErrNotExist) && object.Record.Revision != staleRevision {
 			staleRevision, err = object.Record.Revision, errConflict
@@ -127,12 +129,18 @@ func (b *Bucket) OpenObject(ctx context.Context, key, versionID string) (object 
 	return object, blob, err
 }
 
-func (c *Catalog) openBlob(location []byte, size uint64) (*blobstore.Blob, error) {
+// openBlob takes an empty etag if the bytes will not be read.
+func (c *Catalog) openBlob(location []byte, size uint64, etag string) (*blobstore.Blob, error) {
 	id, err := blobstore.ParseID(location)
 	if err != nil {
 		return nil, err
 	}
-	return c.blobs.OpenBlob(id, size)
+	blob, err := c.blobs.OpenBlob(id, size)
+	// A multipart object of format 1 is one file, and its ETag cannot be computed without the sizes of its parts.
+	if digest, _, isMultipart := strings.Cut(strings.Trim(etag, `"`), "-"); err == nil && digest != "" && isMultipart == (blob.Parts != nil) {
+		blob.ExpectedMD5, _ = hex.DecodeString(digest) // An invalid digest matches no bytes.
+	}
+	return blob, err
 }
 
 // UpdateObject atomically applies change to the properties of a version, which keeps its ID and its time.

@@ -109,7 +109,7 @@ func (u *Upload) readParts(ctx context.Context, afterNumber, limit int) (parts [
 
 // CopyPart writes the bytes of a part of u to destination.
 func (u *Upload) CopyPart(destination io.Writer, part Part) error {
-	blob, err := u.bucket.catalog.openBlob(part.location, part.Size)
+	blob, err := u.bucket.catalog.openBlob(part.location, part.Size, part.ETag)
 	if err != nil {
 		return err
 	}

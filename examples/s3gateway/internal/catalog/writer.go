@@ -17,13 +17,15 @@ const writerPrefix = "writer/"
 type writer struct {
 	key string
 
-	// mutex is held during each call for the record, and guards the next two fields.
+	// mutex is held during each call for the record, and guards the next three fields.
 	mutex sync.Mutex
 	// record is the last known state, which a new generation has followed. It is nil until excludeOtherCopies has
 	// succeeded, and after the directory has been found stale.
 	record *client.Object
 	// directoryIdentity is that of the directory which record belongs to.
 	directoryIdentity string
+	// completeOrigin is that of the directory which has last passed verifyCompleteness.
+	completeOrigin string
 
 	nextCommitMutex sync.Mutex
 	// nextCommit, unless it is nil, has not started yet. It is one replacement of the record, which all requests share

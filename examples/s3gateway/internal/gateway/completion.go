@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
@@ -152,11 +154,11 @@ func verifyPart(upload *catalog.Upload, part *catalog.Part, algorithm, expectedV
 	if err != nil {
 		return err
 	}
-	if err := upload.CopyPart(digest, *part); err != nil {
+	if err = upload.CopyPart(digest, *part); err != nil && !errors.Is(err, blobstore.ErrDamaged) {
 		return err
 	}
 	actualValue := utils.Base64SumString(digest.Sum(nil))
-	if expectedValue != "" && expectedValue != actualValue || uploaded.Algorithm == algorithm && uploaded.Value != actualValue {
+	if err != nil || expectedValue != "" && expectedValue != actualValue || uploaded.Algorithm == algorithm && uploaded.Value != actualValue {
 		return s3err.GetInvalidPartErr(upload.ID, int32(part.Number), part.ETag)
 	}
 	part.Checksum.Value = actualValue

@@ -295,7 +295,11 @@ func TestOnlyOneOfEqualCopiesGetsAGateway(t *testing.T) {
 	}
 	var readyCount int
 	for _, process := range processes {
-		if line := process.readAfter(""); strings.Contains(line, "ready: ") {
+		line := process.readAfter("")
+		if strings.Contains(line, "may be a copy; checking") {
+			line = process.readAfter("")
+		}
+		if strings.Contains(line, "ready: ") {
 			readyCount++
 			defer func() { _, _ = process.Process.Kill(), process.Wait() }()
 		} else {

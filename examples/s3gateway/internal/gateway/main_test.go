@@ -30,7 +30,7 @@ import (
 
 const accessKey, secretKey, region = "test-access", "test-secret", "us-east-1"
 
-const settingsNamespace = "_s3gateway_settings"
+const settingsNamespace, bucketsNamespace = "_s3gateway_settings", "_s3gateway_buckets"
 
 // zephyrEndpoint belongs to the `zephyr dev` cluster that the tests share, which runs zephyrBinary.
 var zephyrEndpoint, zephyrBinary string
@@ -120,6 +120,12 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	for _, key := range append(f.listWriterKeys(), "generation") {
 		_, err = zephyr.Delete(t.Context(), client.DeleteRequest{Bucket: settingsNamespace, Key: key})
+		require.NoError(t, err)
+	}
+	// The blobs of earlier tests are in other directories, so a copy of this one would be incomplete.
+	for item, err := range zephyr.ListAll(t.Context(), client.ListRequest{Bucket: bucketsNamespace}) {
+		require.NoError(t, err)
+		_, err = zephyr.Delete(t.Context(), client.DeleteRequest{Bucket: bucketsNamespace, Key: item.Object.Key})
 		require.NoError(t, err)
 	}
 	f.startGateways()

@@ -27,15 +27,19 @@ func (b *s3Backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (_ 
 		return describeDeleteMarker(err), err
 	}
 	output, offset, err := describeObject(ctx, bucket, object, blob.Parts, input)
+	var body *blobstore.Reader
 	if err == nil {
-		var body *blobstore.Reader
-		if body, err = blob.NewReader(uint64(offset), uint64(*output.ContentLength)); err == nil {
-			output.Body = body
-			return output, nil
-		}
+		body, err = blob.NewReader(uint64(offset), uint64(*output.ContentLength))
 	}
-	_ = blob.Close() // The blob was not read.
-	return output, err
+	if err != nil {
+		_ = blob.Close() // The blob was not read.
+		return output, err
+	}
+	if err := body.VerifyAhead(); err != nil {
+		return nil, errors.Join(err, body.Close())
+	}
+	output.Body = body
+	return output, nil
 }
 
 func (b *s3Backend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (_ *s3.HeadObjectOutput, err error) {

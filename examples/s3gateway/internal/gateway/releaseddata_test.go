@@ -39,6 +39,7 @@ func TestReleasedDataOfFormat2OpensWhole(t *testing.T) {
 	require.Equal(t, map[string]string{"camera": "7"}, head.Metadata)
 	require.NotNil(t, head.ChecksumCRC64NVME)
 	require.Equal(t, []types.Tag{{Key: new("stage"), Value: new("raw")}}, f.readTags("plain", nil))
+	require.Equal(t, encodeDigest(computeDigest(sha256.New(), "plain bytes")), f.headObject("lower-case", nil).ChecksumSHA256, "its record has the algorithm sha256")
 	part, err := f.first.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("composite"), PartNumber: new(int32(2)), ChecksumMode: types.ChecksumModeEnabled})
 	require.NoError(t, err)
 	require.Equal(t, "tail", readBody(t, part))
