@@ -43,7 +43,7 @@ Each store writes its own files, so all stores and this command must reach the U
 	command.MarkFlagsMutuallyExclusive("full", "allow-partial")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		files, location, err := openBackups(command, "to")
+		files, location, err := openBackups(command, "to", endpoint.timeout)
 		if err != nil {
 			return err
 		}
@@ -68,7 +68,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Load a backup into a new cluster, or a bucket or a lost cell into a live one",
 		Long: `Load the newest backup into a cluster of any shape that has never had an object. All files
 are verified before anything is loaded. Objects keep their versions, and new ones get versions that
-the old cluster never issued. Repeat the command to complete an interrupted run, even if
+neither the old cluster nor an earlier restore from the URL has issued, for which the command adds
+an empty file there. Repeat the command to complete an interrupted run, even if
 there is a newer backup by then, and keep clients away until it has succeeded.
 
 With --bucket, load only that bucket into a cluster that may be serving. The target bucket
@@ -79,7 +80,8 @@ interrupted run with --resume and the --number that it has printed.
 With --cell, give the keys of a cell that "zephyr remove --cell" has declared lost to the
 other cells, for good. They serve nothing until their objects are loaded. Repeat the command
 to complete an interrupted run. With --empty in place of --from, they start without objects.
-The command first asks you to confirm that all machines of that cell are off.` + backupURLHelp,
+The command first asks you to confirm that all machines of that cell are off, and that
+the garbage collectors have kept the bytes of the backup's objects.` + backupURLHelp,
 		Args: cobra.NoArgs,
 	}
 	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
@@ -89,6 +91,7 @@ The command first asks you to confirm that all machines of that cell are off.` +
 	var options backupclient.RestoreOptions
 	flags.Uint32Var(&options.Number, "number", 0, "restore this backup instead of the newest")
 	flags.BoolVar(&options.AllowsGaps, "allow-partial", false, "accept a backup that lacks some spans of keys, or has them only from an earlier backup")
+	flags.BoolVar(&options.IsRepositoryReadOnly, "read-only", false, "record no restore at the URL, and confirm that no later restore from it will serve this cluster's clients")
 	flags.BoolVar(&options.IsVerificationOnly, "verify-only", false, "check all files of the backup, without a cluster")
 	flags.BoolVar(&options.AreBytesKept, "confirm-bytes-kept", false, "confirm that no garbage collector has freed or will free bytes that the backup refers to")
 	bucketOptions, mode := addBucketFlags(command), addRestoreModeFlags(command)
@@ -103,7 +106,7 @@ The command first asks you to confirm that all machines of that cell are off.` +
 		var files repository.Repository
 		var err error
 		if !mode.isEmpty && !mode.isAbandoned {
-			if files, options.Location, err = openBackups(command, "from"); err != nil {
+			if files, options.Location, err = openBackups(command, "from", endpoint.timeout); err != nil {
 				return err
 			}
 		}
@@ -152,12 +155,12 @@ The command first asks you to confirm that all machines of that cell are off.` +
 }
 
 // openBackups returns the repository at the URL in the given flag.
-func openBackups(command *cobra.Command, flagName string) (repository.Repository, *zephyrv1.BackupLocation, error) {
+func openBackups(command *cobra.Command, flagName string, timeout time.Duration) (repository.Repository, *zephyrv1.BackupLocation, error) {
 	location, err := repository.NewLocation(command.Flag(flagName).Value.String())
 	if err != nil {
 		return nil, nil, newUsageError("--%s: %w", flagName, err)
 	}
-	files, err := repository.Open(location)
+	files, err := repository.OpenWithTimeout(location, timeout)
 	return files, location, err
 }
 

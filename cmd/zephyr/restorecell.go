@@ -21,7 +21,8 @@ func addRestoreModeFlags(command *cobra.Command) *restoreMode {
 	mode, flags := &restoreMode{}, command.Flags()
 	flags.Var((*positiveCount)(&mode.lostCell), "cell", "restore only the keys of the lost cell with this number, into the other cells")
 	flags.BoolVar(&mode.isEmpty, "empty", false, "with --cell and without --from, give up its objects and make its keys writable")
-	flags.BoolVar(&mode.isStopConfirmed, "confirm-stopped", false, "with --cell, confirm without a prompt that all machines of that cell are off, and stay off")
+	flags.BoolVar(&mode.isStopConfirmed, "confirm-stopped", false,
+		"with --cell, confirm without a prompt that all machines of that cell are off and stay off, and that no garbage collector has freed or will free bytes of the backup's objects")
 	flags.BoolVar(&mode.isAbandoned, "abandon", false, "without --from, end an interrupted restore of a whole cluster, and keep what it has loaded")
 	command.MarkFlagsMutuallyExclusive("bucket", "cell", "verify-only", "abandon")
 	for _, name := range []string{"from", "number", "allow-partial"} {
@@ -43,12 +44,16 @@ func (m *restoreMode) checkFlags() error {
 }
 
 // confirmStoppedCell asks the operator what no node can observe: that the lost cell is off, and not cut off or suspended.
+// Only that cell has known which of its garbage entries the collectors have listed.
 func (m *restoreMode) confirmStoppedCell(command *cobra.Command) error {
 	if m.isStopConfirmed {
 		return nil
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "All machines of cell %d must be off, and stay off until their disks are erased. A cell that boots or resumes\n"+
 		"without reaching another one serves outdated objects, and acknowledges writes that are lost.\n", m.lostCell)
+	if !m.isEmpty {
+		fmt.Fprintln(command.ErrOrStderr(), "No garbage collector may have freed, or go on to free, an entry that is newer than the backup. The restored object would lack its bytes.")
+	}
 	if !readConfirmation(command, dataLossWarning, strconv.Itoa(m.lostCell)) {
 		return errors.New("not confirmed; nothing changed. A script confirms with --confirm-stopped")
 	}

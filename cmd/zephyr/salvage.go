@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -42,7 +43,7 @@ disks of all its voters are given, a span may lack later writes, and restore nee
 "zephyr import-unproven" loads.` + backupURLHelp,
 		Args: cobra.MinimumNArgs(1),
 	}
-	config := salvage.Config{FS: vfs.Default, LinkFile: os.Symlink, EngineMemoryBytes: salvageEngineMemoryBytes, OpenRepository: repository.Open}
+	config := salvage.Config{FS: vfs.Default, LinkFile: os.Symlink, EngineMemoryBytes: salvageEngineMemoryBytes, OpenRepository: openSalvageRepository}
 	flags := command.Flags()
 	flags.String("to", "", "`URL` of the backups")
 	unprovenPath := flags.String("unproven-file", "", "new `FILE` for the unproven writes (default: unproven-*.jsonl in the current directory)")
@@ -86,7 +87,7 @@ func createUnprovenFile(path string) (*os.File, error) {
 }
 
 func runSalvage(command *cobra.Command, config salvage.Config, output *os.File) (*salvageSummary, error) {
-	files, location, err := openBackups(command, "to")
+	files, location, err := openBackups(command, "to", salvageTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -169,4 +170,11 @@ them as they are.`,
 		return nil
 	}
 	return command
+}
+
+// salvageTimeout is how long a call outlasts the transient failures of an S3 server.
+const salvageTimeout = 2 * time.Minute
+
+func openSalvageRepository(location *zephyrv1.BackupLocation) (repository.Repository, error) {
+	return repository.OpenWithTimeout(location, salvageTimeout)
 }

@@ -39,12 +39,12 @@ func TestBackupsOfFormatVersion2RestoreWhole(t *testing.T) {
 	require.NoError(t, err)
 	url := "file://" + directory
 	target := startCluster(t, localcluster.Options{Caches: 1})
-	target.runClientCommand("restore", "--from", url, "--number", "1").requireSuccess(t)
+	target.runClientCommand("restore", "--read-only", "--from", url, "--number", "1").requireSuccess(t)
 	target.requireKeys("a", "b")
 
 	target = startCluster(t, localcluster.Options{Caches: 1})
-	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "backup 2 is incomplete")
-	target.runClientCommand("restore", "--from", url, "--allow-partial").requireSuccess(t)
+	target.runClientCommand("restore", "--read-only", "--from", url).requireFailure(t, 1, "backup 2 is incomplete")
+	target.runClientCommand("restore", "--read-only", "--from", url, "--allow-partial").requireSuccess(t)
 	target.requireKeys("b", "c")
 	require.Len(t, listAllGarbage(t, target.dialClient(), client.ListGarbageRequest{}), 1)
 }
@@ -74,11 +74,40 @@ func TestBackupsOfFormatVersion3RestoreWhole(t *testing.T) {
 	require.NotNil(t, manifest.Parts[0].LoggedWrites)
 }
 
+// Commit 721eff7e wrote the fixture: a full backup, and an incremental one with a patch file.
+func TestBackupsOfFormatVersion4RestoreWhole(t *testing.T) {
+	t.Parallel()
+	directory, err := filepath.Abs("../../internal/backup/testdata/v4cluster")
+	require.NoError(t, err)
+	expectedSizes := map[string]uint64{}
+	for index := range uint64(200) {
+		expectedSizes[fmt.Sprintf("a%04d", index)] = index
+	}
+	expectedSizes["a0001"] = 5001
+	for number := 1; number <= 2; number++ {
+		expectedSizes["versioned"] = uint64(number + 1)
+		dialed := requireRestored(t, expectedSizes, 0, directory, "--number", fmt.Sprint(number))
+		versions, err := dialed.ListVersions(newContext(t), client.ListVersionsRequest{Bucket: backupBucket, Prefix: "versioned"})
+		require.NoError(t, err)
+		require.Len(t, versions.Versions, number+1)
+		attachments, err := dialed.ListAttachments(newContext(t), client.ListAttachmentsRequest{Bucket: backupBucket, Key: "versioned"})
+		require.NoError(t, err)
+		require.Len(t, attachments.Attachments, number+1)
+		changes, err := dialed.ListChanges(newContext(t), client.ListChangesRequest{Bucket: backupBucket})
+		require.NoError(t, err)
+		require.Len(t, changes.Changes, number)
+		_, err = dialed.AckChanges(newContext(t), client.AckChangesRequest{Entries: changes.Changes}) // They withhold the garbage of their keys.
+		require.NoError(t, err)
+		require.Len(t, listAllGarbage(t, dialed, client.ListGarbageRequest{}), number)
+		delete(expectedSizes, "a0002")
+	}
+}
+
 // requireRestored restores directory into a new cluster, and compares the sizes of all objects.
-func requireRestored(t *testing.T, expectedSizes map[string]uint64, expectedGarbageCount int, directory string, flags ...string) {
+func requireRestored(t *testing.T, expectedSizes map[string]uint64, expectedGarbageCount int, directory string, flags ...string) *client.Client {
 	t.Helper()
 	target, sizes := startCluster(t, localcluster.Options{Caches: 1}), map[string]uint64{}
-	target.runClientCommand(append([]string{"restore", "--from", "file://" + directory}, flags...)...).requireSuccess(t)
+	target.runClientCommand(append([]string{"restore", "--read-only", "--from", "file://" + directory}, flags...)...).requireSuccess(t)
 	dialed := target.dialClient()
 	for item, err := range dialed.ListAll(newContext(t), client.ListRequest{Bucket: backupBucket}) {
 		require.NoError(t, err)
@@ -86,4 +115,5 @@ func requireRestored(t *testing.T, expectedSizes map[string]uint64, expectedGarb
 	}
 	require.Equal(t, expectedSizes, sizes)
 	require.Len(t, listAllGarbage(t, dialed, client.ListGarbageRequest{}), expectedGarbageCount)
+	return dialed
 }

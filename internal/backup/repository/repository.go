@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 )
@@ -82,8 +83,16 @@ func NewLocation(rawURL string) (*zephyrv1.BackupLocation, error) {
 // OpenFunc returns the repository at location. It performs no I/O.
 type OpenFunc func(location *zephyrv1.BackupLocation) (Repository, error)
 
-// Open implements OpenFunc.
+// storeTimeout is short, because the command repeats a store's request, or reads the files itself.
+const storeTimeout = 20 * time.Second
+
+// Open implements OpenFunc for a store.
 func Open(location *zephyrv1.BackupLocation) (Repository, error) {
+	return OpenWithTimeout(location, storeTimeout)
+}
+
+// OpenWithTimeout returns a repository whose calls outlast the transient failures of an S3 server for timeout, and then fail with [ErrTransient].
+func OpenWithTimeout(location *zephyrv1.BackupLocation, timeout time.Duration) (Repository, error) {
 	parsed, err := parseURL(location.GetUrl())
 	if err != nil {
 		return nil, err
@@ -91,7 +100,7 @@ func Open(location *zephyrv1.BackupLocation) (Repository, error) {
 	if parsed.Scheme == "file" {
 		return Directory(parsed.Path), nil
 	}
-	return newBucket(location, parsed.Host, strings.Trim(path.Clean("/"+parsed.Path), "/")), nil
+	return newBucket(location, parsed.Host, strings.Trim(path.Clean("/"+parsed.Path), "/"), timeout), nil
 }
 
 func parseURL(rawURL string) (*url.URL, error) {

@@ -251,7 +251,7 @@ func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCe
 		for _, part := range s.parts {
 			if backup.GetBounds(part).Overlaps(encodeBounds(span)) {
 				// The range is above this already, unless only the lost cell has known of an earlier restore.
-				parts, update.MaxVersion = append(parts, backup.NarrowPart(part, encodeBounds(span))), max(update.MaxVersion, part.LastVersion+versionGap/2)
+				parts, update.MaxVersion = append(parts, backup.NarrowPart(part, encodeBounds(span))), max(update.MaxVersion, part.LastVersion+cellVersionGap)
 			}
 		}
 		loader := l.Loader.WithRecoveryCounts(importer.RecoveryCounts{}.Append(nil, target))

@@ -18,12 +18,16 @@ import (
 )
 
 const (
-	// versionGap exceeds the versions that a range of the old cluster can have issued since the backup,
-	// so none that a client still holds can match a new object. Each "zephyr recover" skips 2^40.
-	versionGap = 1 << 48
+	// versionGap exceeds the versions that a range can have issued since the backup, or since an earlier restore of it, so none
+	// that a client still holds can match a new object. Each "zephyr recover" skips 2^40, and each restore of a cell 257 times that.
+	versionGap = 1 << 51
+	// cellVersionGap is half of what the replacement of a cell skips.
+	cellVersionGap = 1 << 47
 	// The gap grows by one for each versionInterval of the backup's age, which is faster than a range issues
-	// versions. So a cluster also starts above one that was restored from the same backup earlier.
+	// versions. That orders the restores that have no record of each other, unless the earlier has had a recovery.
 	versionInterval = 16 * time.Nanosecond
+	// maxVersionFloor allows for 4,096 restores from one URL, and leaves half of all versions to later clusters.
+	maxVersionFloor = 1 << 63
 )
 
 // clusterState stands for the ranges of a restore's target. It has one element for each rangeClass, so it does not grow with them.
@@ -132,8 +136,9 @@ func (s clusterState) findCompletedRestore() (marker *wire.RestoreMarker) {
 	return marker
 }
 
-// chooseMarker returns the marker of an interrupted restore of manifest, or else one that no range has reached.
-func (s clusterState) chooseMarker(manifest *zephyrv1.BackupManifest, summary *Summary, now time.Time) *wire.RestoreMarker {
+// chooseMarker returns the marker of an interrupted restore of manifest, or else one that no range has reached,
+// neither here nor in a cluster that has started at floor.
+func (s clusterState) chooseMarker(manifest *zephyrv1.BackupManifest, summary *Summary, floor uint64, now time.Time) *wire.RestoreMarker {
 	marker := &wire.RestoreMarker{InputId: computeInputID(manifest), BackupNumber: manifest.Number, HasNoDeletes: true}
 	if interrupted := s.findInterruptedRestore(); bytes.Equal(interrupted.GetInputId(), marker.InputId) {
 		marker.Version = interrupted.Version
@@ -143,7 +148,7 @@ func (s clusterState) chooseMarker(manifest *zephyrv1.BackupManifest, summary *S
 	for _, target := range s {
 		marker.Version = max(marker.Version, target.LastVersion)
 	}
-	marker.Version += versionGap + uint64(now.Sub(manifest.StartedAt.AsTime()).Abs()/versionInterval)
+	marker.Version = max(marker.Version+uint64(now.Sub(manifest.StartedAt.AsTime()).Abs()/versionInterval), floor) + versionGap
 	return marker
 }
 

@@ -35,6 +35,8 @@ type RestoreOptions struct {
 	AllowsGaps bool
 	// AreBytesKept is the operator's statement that no garbage collector has freed or will free bytes that the backup refers to.
 	AreBytesKept bool
+	// IsRepositoryReadOnly keeps a restore of a whole cluster from recording its first version for later ones.
+	IsRepositoryReadOnly bool
 	// IsVerificationOnly reads all files, and does not contact the cluster.
 	IsVerificationOnly bool
 	// Location is where the stores find the files. If it is nil, or they do not, the command reads the files.
@@ -112,6 +114,9 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	if err := r.checkCluster(ctx, state); err != nil {
 		return err
 	}
+	if err := r.recordVersionFloor(ctx, 0); err != nil { // It would otherwise fail only after the verification.
+		return err
+	}
 	r.Loader = r.Loader.WithRecoveryCounts(importer.RecoveryCounts{{Count: 0}}) // checkCluster has found no recovered range.
 	fmt.Fprintf(r.Progress, "restoring backup %d\n", r.manifest.Number)
 	if err := r.scatterStreams(ctx, userSpan, r.summary.TotalBytes, r.cells); err != nil {
@@ -130,8 +135,11 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	if err != nil || wasInterrupted && bytes.Equal(state.findCompletedRestore().GetInputId(), r.run.InputId) {
 		return err
 	}
-	marker := state.chooseMarker(r.manifest, r.summary, r.Loader.Now())
-	if err := state.checkRestoreTarget(marker.Version); err != nil {
+	marker, err := r.chooseMarker(ctx, state)
+	if err == nil {
+		err = r.recordVersionFloor(ctx, marker.Version)
+	}
+	if err != nil {
 		return err
 	}
 	// The ranges record the deletes in an open span, and the streams skip those keys. A truncated history has lost
@@ -170,8 +178,31 @@ func checkEmptiness(ranges []*wire.ImportTarget, marker uint64) error {
 	return nil
 }
 
+// chooseMarker returns an error unless the restore may load the cluster with state.
+func (r *restorer) chooseMarker(ctx context.Context, state clusterState) (*wire.RestoreMarker, error) {
+	floor, err := backup.ReadVersionFloor(ctx, r.files)
+	if err != nil {
+		return nil, err
+	}
+	if floor > maxVersionFloor && state.findInterruptedRestore() == nil {
+		return nil, fmt.Errorf("earlier restores from the URL have reached version %#x; delete those files below restores/ whose clusters have served no client", floor)
+	}
+	marker := state.chooseMarker(r.manifest, r.summary, floor, r.Loader.Now())
+	return marker, state.checkRestoreTarget(marker.Version)
+}
+
+func (r *restorer) recordVersionFloor(ctx context.Context, version uint64) error {
+	if r.IsRepositoryReadOnly {
+		return nil
+	}
+	if err := backup.RecordVersionFloor(ctx, r.files, version); err != nil {
+		return fmt.Errorf("%w; without that file a later restore can issue lower versions than this one, which --read-only accepts", err)
+	}
+	return nil
+}
+
 func (r *restorer) checkCluster(ctx context.Context, state clusterState) error {
-	if err := state.checkRestoreTarget(state.chooseMarker(r.manifest, r.summary, r.Loader.Now()).Version); err != nil {
+	if _, err := r.chooseMarker(ctx, state); err != nil {
 		return err
 	}
 	return adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {

@@ -137,7 +137,7 @@ func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source
 			return err
 		}, func(err error) {
 			switch {
-			case err != nil && ctx.Err() != nil: // The store is closing or the call has expired, so a retry may succeed.
+			case err != nil && ctx.Err() != nil, errors.Is(err, repository.ErrTransient): // A retry may succeed.
 				done(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "%v", err))
 			case err != nil:
 				done(rpc.NewError(wire.Code_CODE_REPOSITORY_FAILED, "%v", err))
