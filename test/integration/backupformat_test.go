@@ -96,7 +96,7 @@ func TestBackupsOfFormatVersion4RestoreWhole(t *testing.T) {
 		changes, err := dialed.ListChanges(newContext(t), client.ListChangesRequest{Bucket: backupBucket})
 		require.NoError(t, err)
 		require.Len(t, changes.Changes, number)
-		_, err = dialed.AckChanges(newContext(t), client.AckChangesRequest{Entries: changes.Changes}) // They withhold the garbage of their keys.
+		err = dialed.AckChanges(newContext(t), client.AckChangesRequest{Entries: changes.Changes}) // They withhold the garbage of their keys.
 		require.NoError(t, err)
 		require.Len(t, listAllGarbage(t, dialed, client.ListGarbageRequest{}), number)
 		delete(expectedSizes, "a0002")
