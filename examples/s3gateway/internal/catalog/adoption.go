@@ -181,8 +181,9 @@ type blobReference struct {
 	location []byte
 	size     uint64
 	// Either version or partName is set.
-	version  *client.Object
-	partName string
+	version      *client.Object
+	partName     string
+	partRevision uint64
 }
 
 func (r blobReference) describe() string {
@@ -196,7 +197,9 @@ func (r blobReference) describe() string {
 func (r blobReference) deleteRecord(ctx context.Context) error {
 	b := r.bucket
 	if r.version == nil {
-		_, err := b.writeAttachments(ctx, r.key, client.AttachmentWrite{Name: r.partName, Action: client.AttachmentDelete, EnqueuePrevious: true})
+		_, err := b.writeAttachments(ctx, r.key, client.AttachmentWrite{
+			Name: r.partName, Action: client.AttachmentDelete, IfRevision: &r.partRevision, EnqueuePrevious: true,
+		})
 		return err
 	}
 	results, err := b.catalog.metadata.Batch(ctx, []client.BatchOperation{{DeleteVersion: &client.DeleteVersionRequest{
@@ -224,7 +227,7 @@ func (c *Catalog) visitReferences(ctx context.Context, visit func(blobReference)
 			if err != nil {
 				return err
 			}
-			return visit(blobReference{bucket: b, key: record.Key, location: record.Location, size: part.Size, partName: record.Name})
+			return visit(blobReference{bucket: b, key: record.Key, location: record.Location, size: part.Size, partName: record.Name, partRevision: record.Revision})
 		}))
 	}
 	return err

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -67,7 +66,7 @@ func (r blobReference) checkExistence(ctx context.Context) (exists bool, err err
 	} else {
 		var part client.Attachment
 		part, err = r.bucket.readAttachment(ctx, r.key, r.partName)
-		exists = err == nil && bytes.Equal(part.Location, r.location)
+		exists = err == nil && part.Revision == r.partRevision
 	}
 	if errors.Is(err, client.ErrNotFound) {
 		return false, nil

@@ -63,7 +63,17 @@ func (c *Catalog) upgradeRecords(ctx context.Context, owner ownerRecord, settleD
 	if owner.isCurrentFormat() {
 		return nil
 	}
-	if _, err := c.metadata.Put(ctx, newOwnerRequest(owner.getID(), "")); err != nil {
+	// Each write has a condition that a later run makes fail, because that of an interrupted run may arrive late.
+	setFormat := func(format string) error {
+		request := newOwnerRequest(owner.getID(), format)
+		request.IfRevision = &owner.Revision
+		result, err := c.metadata.Put(ctx, request)
+		if err == nil {
+			owner = ownerRecord{result.Object}
+		}
+		return err
+	}
+	if err := setFormat(""); err != nil {
 		return err
 	}
 	u := &upgrade{catalog: c, waitUntilSettled: sync.OnceValue(func() error {
@@ -76,8 +86,7 @@ func (c *Catalog) upgradeRecords(ctx context.Context, owner ownerRecord, settleD
 	if err := u.convertBuckets(ctx); err != nil {
 		return fmt.Errorf("upgrade the multipart uploads: %w", err)
 	}
-	_, err := c.metadata.Put(ctx, newOwnerRequest(owner.getID(), currentFormat))
-	return err
+	return setFormat(currentFormat)
 }
 
 // upgrade is one run of upgradeRecords. No gateway runs meanwhile.
@@ -193,6 +202,9 @@ func (u *upgrade) convertBuckets(ctx context.Context) error {
 }
 
 func (u *upgrade) convertUploads(ctx context.Context, b *Bucket) error {
+	if err := b.fenceIntents(ctx); err != nil {
+		return err
+	}
 	uploads, parts := b.namespace+earlierUploadsSuffix, b.namespace+earlierPartsSuffix
 	err := u.visitRecords(ctx, uploads, "", func(record *client.Object) error {
 		if err := u.convertUpload(ctx, b, record); err != nil {
@@ -234,7 +246,11 @@ func (u *upgrade) convertUpload(ctx context.Context, b *Bucket, record *client.O
 		return err
 	}
 	properties.Checksum = state.Checksum
-	if err := b.writeUpload(ctx, key, record.Key, uploadValue{StartedAt: state.StartedAt, Fields: properties.encode()}); err != nil {
+	write, err := uploadValue{StartedAt: state.StartedAt, Fields: properties.encode()}.newWrite(record.Key)
+	if err == nil {
+		err = b.writeWithIntent(ctx, key, write)
+	}
+	if err != nil {
 		return err
 	}
 	parts := b.namespace + earlierPartsSuffix
@@ -245,13 +261,22 @@ func (u *upgrade) convertUpload(ctx context.Context, b *Bucket, record *client.O
 		}
 		write, err := part.newWrite(record.Key)
 		if err == nil {
-			_, err = b.writeAttachments(ctx, key, write)
+			err = b.writeWithIntent(ctx, key, write)
 		}
 		if err != nil {
 			return err
 		}
 		return u.deleteRecord(ctx, parts, earlier.Key, false)
 	})
+}
+
+// writeWithIntent makes a write that cannot apply after a later fenceIntents.
+func (b *Bucket) writeWithIntent(ctx context.Context, key string, write client.AttachmentWrite) error {
+	pending, err := b.createIntent(ctx, key)
+	if err == nil {
+		_, err = b.writeAttachments(ctx, key, write, pending.newConsumption())
+	}
+	return err
 }
 
 // checkCompletion reports whether key has the blob of a claim, or the garbage queue shows that it had. Without that

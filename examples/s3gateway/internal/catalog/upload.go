@@ -55,19 +55,19 @@ func (b *Bucket) CreateUpload(ctx context.Context, key string, properties Proper
 	if byteCount > maxUploadFieldBytes {
 		return "", newInvalidArgumentError("the headers and tags have %d bytes, the limit is %d", byteCount, maxUploadFieldBytes)
 	}
-	return id, b.writeUpload(ctx, key, id, value)
+	write, err := value.newWrite(id)
+	if err == nil {
+		_, err = b.writeAttachments(ctx, key, write)
+	}
+	return id, err
 }
 
-func (b *Bucket) writeUpload(ctx context.Context, key, id string, value uploadValue) error {
+func (v uploadValue) newWrite(uploadID string) (client.AttachmentWrite, error) {
 	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(value)
-	if err == nil {
-		name := uploadPrefix + id
-		_, err = b.writeAttachments(ctx, key, client.AttachmentWrite{Name: name, Action: client.AttachmentPut, Value: encoded.Bytes(), Location: []byte(name)})
-	}
-	return err
+	err, name := encoder.Encode(v), uploadPrefix+uploadID
+	return client.AttachmentWrite{Name: name, Action: client.AttachmentPut, Value: encoded.Bytes(), Location: []byte(name)}, err
 }
 
 // GetUpload returns an upload of key, or ErrNoSuchUpload.

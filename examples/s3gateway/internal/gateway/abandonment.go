@@ -3,12 +3,10 @@ package gateway
 import (
 	"cmp"
 	"net"
-	"net/http"
 	"syscall"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
-	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
@@ -36,7 +34,7 @@ func checkClient(conn *evictableConn) error {
 	if info.State == unix.BPF_TCP_ESTABLISHED || info.State == unix.BPF_TCP_CLOSE_WAIT && time.Since(conn.startedAt) < halfCloseTimeout {
 		return nil
 	}
-	return s3err.APIError{Code: "RequestTimeout", Description: "the client has closed the connection", HTTPStatusCode: http.StatusBadRequest}
+	return newRequestTimeoutError("the client has closed the connection")
 }
 
 // getStartTime returns when a connection without output entered the kernel's accept queue, or the zero time.

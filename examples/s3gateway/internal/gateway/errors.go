@@ -50,13 +50,17 @@ func translateError(err *error) {
 	} else if isMarker {
 		*err = s3err.GetAPIError(s3err.ErrNoSuchKey)
 	} else if errors.Is(*err, catalog.ErrIntentExpired) {
-		*err = s3err.APIError{Code: "RequestTimeout", Description: (*err).Error(), HTTPStatusCode: http.StatusBadRequest}
+		*err = newRequestTimeoutError((*err).Error())
 	} else if errors.Is(*err, client.ErrInvalidArgument) || errors.Is(*err, catalog.ErrInvalidVersionID) {
 		*err = newInvalidArgumentError((*err).Error())
 	} else if errors.As(*err, &failure) {
 		slog.Warn("a metadata call failed", "error", *err)
 		*err = s3err.APIError{Code: "ServiceUnavailable", Description: failure.Error(), HTTPStatusCode: http.StatusServiceUnavailable}
 	}
+}
+
+func newRequestTimeoutError(description string) error {
+	return s3err.APIError{Code: "RequestTimeout", Description: description, HTTPStatusCode: http.StatusBadRequest}
 }
 
 func newInvalidArgumentError(description string) error {

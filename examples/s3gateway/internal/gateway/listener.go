@@ -26,22 +26,23 @@ type evictingListener struct {
 
 // connSet holds the connections of all listeners of a gateway, which has one for each address of its host name.
 type connSet struct {
-	maxCount int
+	maxCount    int
+	idleTimeout time.Duration
 
 	mutex     sync.Mutex
 	openCount int
-	// evictable holds each open *evictableConn that serves no request, the longest idle one first.
+	// evictable holds each open *evictableConn that serves no request or whose response has stalled, the longest idle one first.
 	evictable list.List
 }
 
 // newConnSet counts a socket and a blob for each connection. A quarter of the descriptors remains for
 // the targets of copies, for directories and for Zephyr.
-func newConnSet() (*connSet, error) {
+func newConnSet(idleTimeout time.Duration) (*connSet, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
-	return &connSet{maxCount: int(min(maxConnections, limit.Cur/8*3))}, nil
+	return &connSet{maxCount: int(min(maxConnections, limit.Cur/8*3)), idleTimeout: idleTimeout}, nil
 }
 
 // acceptSocket retries after the errors of the system call, because any error would end the server.
@@ -109,13 +110,36 @@ func protectConnection(ctx fiber.Ctx) error {
 	return ctx.Next()
 }
 
+// Read has a timeout within a handler, which holds a request slot.
 func (c *evictableConn) Read(buffer []byte) (int, error) {
-	c.listener.mutex.Lock()
-	if c.state == connResponding {
-		c.setStateLocked(connIdle)
+	if c.replaceState(connResponding, connIdle) == connHandling {
+		// These fail only on a closed connection, which the read reports.
+		_ = c.SetReadDeadline(time.Now().Add(c.listener.idleTimeout))
+		defer func() { _ = c.SetReadDeadline(time.Time{}) }()
 	}
-	c.listener.mutex.Unlock()
 	return c.Conn.Read(buffer)
+}
+
+// Write makes the connection evictable while its response has stalled. A client may pause a download for any time.
+func (c *evictableConn) Write(data []byte) (int, error) {
+	previousState := make(chan connState, 1)
+	timer := time.AfterFunc(c.listener.idleTimeout, func() { previousState <- c.replaceState(connResponding, connIdle) })
+	count, err := c.Conn.Write(data)
+	if !timer.Stop() && <-previousState == connResponding {
+		c.replaceState(connIdle, connResponding)
+	}
+	return count, err
+}
+
+// replaceState sets the state to next if it is expected, and returns the state that it has found.
+func (c *evictableConn) replaceState(expected, next connState) connState {
+	c.listener.mutex.Lock()
+	defer c.listener.mutex.Unlock()
+	previous := c.state
+	if previous == expected {
+		c.setStateLocked(next)
+	}
+	return previous
 }
 
 func (c *evictableConn) Close() error {

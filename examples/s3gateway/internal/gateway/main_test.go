@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -108,6 +109,8 @@ type fixture struct {
 	collector     *catalog.Catalog
 	// gatewayCatalogs are those of startGateway.
 	gatewayCatalogs []*catalog.Catalog
+	// idleTimeout applies to the next startGateway.
+	idleTimeout time.Duration
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -163,11 +166,12 @@ func (f *fixture) openCatalog(metadata interceptedMetadata) *catalog.Catalog {
 func (f *fixture) startGateway(metadata interceptedMetadata) *s3.Client {
 	objects := f.openCatalog(metadata)
 	f.gatewayCatalogs = append(f.gatewayCatalogs, objects)
+	idleTimeout := f.idleTimeout
 	addresses, result := make(chan net.Addr, 1), make(chan error, 1)
 	go func() {
 		defer close(addresses)
 		result <- gateway.Serve(f.t.Context(), objects, gateway.Config{
-			Address: "127.0.0.1:0", Region: region, AccessKey: accessKey, SecretKey: secretKey,
+			Address: "127.0.0.1:0", Region: region, AccessKey: accessKey, SecretKey: secretKey, IdleTimeout: idleTimeout,
 			OnListen: func(address net.Addr) { addresses <- address },
 		})
 	}()

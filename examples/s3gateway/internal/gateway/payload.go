@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/gofiber/fiber/v3"
@@ -90,6 +91,8 @@ func (r *rawBodyReader) Read(buffer []byte) (count int, err error) {
 		return count, nil
 	case errors.Is(r.err, io.EOF) && !r.hasFinalChunk:
 		return 0, io.EOF
+	case errors.Is(r.err, os.ErrDeadlineExceeded):
+		return 0, newRequestTimeoutError("the body of the request has stalled")
 	}
 	return 0, s3err.GetAPIError(s3err.ErrIncompleteBody)
 }

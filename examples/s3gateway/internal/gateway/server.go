@@ -3,10 +3,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"reflect"
+	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/auth"
@@ -21,17 +23,20 @@ import (
 
 const (
 	maxConnections = 4096
-	maxRequests    = 1024
 	maxKeyBytes    = 1024
+	// defaultIdleTimeout is that of S3.
+	defaultIdleTimeout = 20 * time.Second
 )
 
-// Config configures Serve. Every field is required.
+// Config configures Serve. Every field but IdleTimeout is required.
 type Config struct {
 	// Address is the HOST:PORT to listen on.
 	Address string
 	Region  string
 	// AccessKey and SecretKey are the credentials of the only account.
 	AccessKey, SecretKey string
+	// IdleTimeout ends a request whose body has stalled, and lets new connections displace a response that has.
+	IdleTimeout time.Duration
 	// OnListen receives the bound address.
 	OnListen func(net.Addr)
 }
@@ -41,7 +46,7 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return errors.New("AccessKey and SecretKey must not be empty")
 	}
-	conns, err := newConnSet()
+	conns, err := newConnSet(cmp.Or(config.IdleTimeout, defaultIdleTimeout))
 	if err != nil {
 		return err
 	}
@@ -55,6 +60,7 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 		s3api.WithMiddleware("/", protectConnection),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(rejectAbandoned, nil, nil)),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(validateRequest, nil, nil)),
+		s3api.WithMiddleware("/", (&requestSlots{usedCountsByBucket: map[string]int{}}).holdSlot),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(guardPayload, nil, nil)),
 		s3api.WithMiddleware("/", keepClientWaiting),
 		s3api.WithMiddleware("/", middlewares.SetDefaultValues(root, config.Region, false)),
@@ -62,8 +68,8 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 		s3api.WithWrapListener(func(listener net.Listener) net.Listener { return &evictingListener{listener, conns} }),
 		s3api.WithQuiet(),
 		s3api.WithKeepAlive(),
-		// The server also counts the evicted connections whose goroutines have not ended yet.
-		s3api.WithConcurrencyLimiter(2*maxConnections, maxRequests),
+		// The server also counts the evicted connections whose goroutines have not ended yet. requestSlots limits the requests.
+		s3api.WithConcurrencyLimiter(2*maxConnections, 2*maxConnections),
 		s3api.WithMpMaxParts(catalog.MaxPartCount),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			config.OnListen(addresses[0])

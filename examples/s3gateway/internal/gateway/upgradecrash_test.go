@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -146,4 +147,59 @@ func TestClusterThatIsNotFinalizedIsRefusedBeforeAnyChange(t *testing.T) {
 	require.ErrorContains(t, err, "needs a cluster whose upgrade is finalized")
 	_, err = os.Stat(directory)
 	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+// The upgrade crashes at each of its writes of an attachment or of the owner in turn, and that write arrives after the
+// next run has finished and a client has aborted the upload.
+func TestDelayedWriteOfAnInterruptedUpgradeChangesNothing(t *testing.T) {
+	t.Parallel()
+	f, ctx := &fixture{t: t, endpoint: startPrivateCluster(t), directory: t.TempDir()}, t.Context()
+	_, err := blobstore.Create(f.directory, earlierOwner)
+	require.NoError(t, err)
+	blobs, err := blobstore.Open(f.directory, earlierOwner)
+	require.NoError(t, err)
+	zephyr := f.dialZephyr()
+	for writeIndex := 0; ; writeIndex++ {
+		f.bucket = new(fmt.Sprint("clips", writeIndex))
+		earlier := earlierWriter{f, zephyr, blobs, *f.bucket + "_" + rand.Text()[:12]}
+		earlier.putRecord(settingsNamespace, "owner", []byte(earlierOwner), "", nil)
+		earlier.putRecord(bucketsNamespace, *f.bucket, []byte(earlier.namespace), "", nil)
+		earlier.putClaimedUpload("key", false)
+
+		var delayed any
+		var writeCount int
+		err := catalog.Upgrade(ctx, interceptedMetadata{Client: zephyr, beforeCall: func(request any) error {
+			put, _ := request.(client.PutRequest)
+			if _, isAttachmentWrite := request.(client.WriteAttachmentsRequest); isAttachmentWrite || put.Key == "owner" {
+				if writeCount++; writeCount > writeIndex {
+					delayed = request
+					return client.ErrUnavailable
+				}
+			}
+			return nil
+		}}, f.directory, 0)
+		if delayed == nil {
+			require.NoError(t, err)
+			require.Greater(t, writeIndex, 3)
+			return
+		}
+		require.NoError(t, catalog.Upgrade(ctx, zephyr, f.directory, 0))
+		objects, err := catalog.Open(ctx, zephyr, f.directory)
+		require.NoError(t, err)
+		bucket, err := objects.GetBucket(ctx, *f.bucket)
+		require.NoError(t, err)
+		uploads, err := bucket.ListUploads(ctx, catalog.Query{Limit: 1})
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(bucket.AbortUpload(ctx, "key", uploads.Entries[0].Item.ID), objects.Close()))
+
+		switch request := delayed.(type) {
+		case client.PutRequest:
+			_, err = zephyr.Put(ctx, request)
+		case client.WriteAttachmentsRequest:
+			if _, err = zephyr.WriteAttachments(ctx, request); hasIntentAction(request, client.AttachmentPut) {
+				continue // An intent only expires.
+			}
+		}
+		require.ErrorIs(t, err, client.ErrFailedPrecondition, "write %d", writeIndex)
+	}
 }
