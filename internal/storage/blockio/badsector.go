@@ -2,7 +2,8 @@ package blockio
 
 import (
 	"errors"
-	"syscall"
+
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 )
 
 // badSectorRoundCount makes it unlikely that a device which fails at random passes for a bad sector.
@@ -11,16 +12,16 @@ const badSectorRoundCount = 3
 // ErrBadSector means that the device works, but cannot read some of the requested blocks.
 var ErrBadSector = errors.New("the block has a persistent input/output error, and other blocks of its file have none")
 
-// hasBadSector reports whether failed keeps ending in EIO, between successful reads of the same file. A single EIO
+// hasBadSector reports whether failed keeps ending in a medium error, between successful reads of the same file. A single one
 // says nothing about the data, because a device that is detached for a moment returns it too.
 func hasBadSector(failed *Read) bool {
 	return isFailureLocal(func() error { return readSynchronously(failed) }, func() bool { return canReadFirstOrLastBlock(failed.File) })
 }
 
-// isFailureLocal reports whether repeatRead keeps ending in EIO, between successful uses of the same device.
+// isFailureLocal reports whether repeatRead keeps ending in a medium error, between successful uses of the same device.
 func isFailureLocal(repeatRead func() error, canReadDevice func() bool) bool {
 	for range badSectorRoundCount {
-		if !canReadDevice() || !errors.Is(repeatRead(), syscall.EIO) {
+		if !canReadDevice() || !diskerror.IsMediumError(repeatRead()) {
 			return false
 		}
 	}

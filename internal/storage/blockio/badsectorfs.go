@@ -5,15 +5,16 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 )
 
 // maxProbeFileCount bounds the files whose reads must fail before a device counts as unreadable.
 const maxProbeFileCount = 4
 
-// BadSectorFS reads zeros for a block that keeps failing with EIO while other files below Directory are
+// BadSectorFS reads zeros for a block that keeps failing with a medium error while other files below Directory are
 // readable. Checksums then report a bad sector like any other damage, and an unused one has no effect.
 // The errors of a device that fails as a whole are passed on.
 type BadSectorFS struct {
@@ -87,7 +88,7 @@ func (fs BadSectorFS) syncProbeFile() error {
 
 func (fs BadSectorFS) readBlockOrZeros(path string, offset int64) ([]byte, error) {
 	block, err := fs.readBlock(path, offset)
-	if !errors.Is(err, syscall.EIO) || block == nil {
+	if !diskerror.IsMediumError(err) || block == nil {
 		return block, err
 	}
 	probePaths := fs.listProbePaths(nil, fs.Directory, path)
@@ -118,7 +119,7 @@ func (f *badSectorFile) Read(data []byte) (int, error) {
 }
 
 func (f *badSectorFile) ReadAt(data []byte, offset int64) (count int, err error) {
-	if count, err = f.File.ReadAt(data, offset); !errors.Is(err, syscall.EIO) {
+	if count, err = f.File.ReadAt(data, offset); !diskerror.IsMediumError(err) {
 		return count, err
 	}
 	for count < len(data) {

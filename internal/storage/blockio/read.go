@@ -4,9 +4,10 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 )
 
 // Read is a request to fill Data from Offset of File. The offset, and the address and length of
@@ -41,7 +42,7 @@ func (d *Disk) ReadBatch(reads []Read) {
 			if !read.isComplete {
 				read.Err = readSynchronously(read)
 			}
-			if errors.Is(read.Err, syscall.EIO) && hasBadSector(read) {
+			if diskerror.IsMediumError(read.Err) && hasBadSector(read) {
 				read.Err = ErrBadSector
 			}
 		}

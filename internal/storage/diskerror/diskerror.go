@@ -14,6 +14,12 @@ func IsExhaustion(err error) bool {
 		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
+// IsMediumError reports whether a read may have failed at a bad sector. Linux passes a device's medium error to a direct
+// read as ENODATA, and a failed integrity check as EILSEQ. A buffered read, and any other status, gives EIO.
+func IsMediumError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENODATA) || errors.Is(err, syscall.EILSEQ)
+}
+
 // IsAccessFailure reports whether the operating system failed an operation for another reason than
 // a missing file. Such an error says nothing about the data, so it must never count as damage.
 func IsAccessFailure(err error) bool {
