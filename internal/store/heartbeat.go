@@ -76,6 +76,11 @@ func (h *heartbeatExchange) handleHeartbeatResponse(response *wire.HeartbeatResp
 	h.identity.publishClusterVersion()
 	h.rebuilder.learnEpochs(response.SystemEpochs)
 	if response.IsRetired {
+		for _, d := range response.ReplacingRanges {
+			for _, r := range h.replicas.findOverlapping(d) {
+				r.execute(r.HandleCommittedDescriptor(d))
+			}
+		}
 		if h.reporter.wasReplaying || response.NodeId != h.self.Id { // "zephyr init" may have set the ID meanwhile.
 			return
 		}

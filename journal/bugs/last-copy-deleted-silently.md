@@ -15,6 +15,8 @@ with evidence, a snapshot or a removal. Its store ignores the retirement of its 
 **Limits.** Positions are comparable only within one range. Nothing is noticed if the range has since been merged into
 another, if no former voter of a retired store's range answers, or if the store never learned that the entry was committed.
 
+The first two limits were [removed later](merge-hides-last-copy.md).
+
 **Cost.** A store with such a replica stays until the operator empties it.
 
 **Test.** `TestReplacedStoreKeepsCommittedEntriesThatItsRangeLost`.

@@ -114,6 +114,36 @@ func TestReplacedStoreKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
 	}
 }
 
+// The former voters have no replica of the range any more, so only the controller can tell the store.
+func TestReplacedStoreKeepsCommittedEntriesOfARangeThatHasMerged(t *testing.T) {
+	t.Parallel()
+	for name, absence := range map[string]time.Duration{"replaced": time.Minute, "retired": 6 * time.Minute} {
+		for _, isSplitAgain := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ",isSplitAgain=", isSplitAgain), func(t *testing.T) {
+				s := newScenario(t, simulation.Options{StoreCount: 4})
+				const firstKey, secondKey = "a", "b"
+				s.splitRange(secondKey)
+				rangeID := s.getRangeID(leftKey)
+				current, applied := s.loseWriteOfRemovedStore(absence)
+				id := current.GetID()
+				s.pollUntil("the ranges have merged", func() bool { s.RunFor(5 * time.Second); return s.getRangeID(leftKey) == s.getRangeID(firstKey) })
+				if isSplitAgain {
+					s.holdMessages(s.isPlacementRequest)
+					s.splitRange(firstKey)
+					require.Empty(t, s.Ranges.Find(encodeKey("0")).Range.AbsorbedRanges)
+					s.interceptors = nil
+				}
+
+				current.Start()
+				s.RunFor(20 * time.Second)
+				require.Equal(t, id, current.GetID())
+				require.Equal(t, applied, s.queryEvidence(current, rangeID)[0].LastPosition)
+				current.Wipe()
+			})
+		}
+	}
+}
+
 // The first news of the range that reaches the store is a Raft message for its new learner.
 func TestStoreThatIsAddedAgainKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
 	s := newScenario(t, simulation.Options{StoreCount: 4})

@@ -92,7 +92,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	case n != nil && n.isRevocationCancellable && n.Incarnation == heartbeat.Incarnation && n.Node.Address == heartbeat.Node.Address:
 		c.revoker.probeReturningWitness(r, n)
 	case n == nil || n.IsRevoking:
-		c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: id, IsRetired: true})
+		c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: id, IsRetired: true, ReplacingRanges: m.listReplacingRanges(heartbeat.Store)})
 	case n.Incarnation != heartbeat.Incarnation || n.Node.Role != heartbeat.Node.Role || n.Node.Address != heartbeat.Node.Address:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "node ID %d belongs to another data directory, at %s; was cell %d initialized twice?",
 			id, n.Node.Address, c.term.Cell)
@@ -165,6 +165,16 @@ func (m *membership) mustReadmit(heartbeat *wire.Heartbeat) bool {
 		newest := ranges.routes.Find(held.StartKey).GetRange()
 		return newest == nil || !routing.IsReplicaObsolete(held, id, newest)
 	})
+}
+
+// listReplacingRanges returns the range that has the first key of each replica in report.
+func (m *membership) listReplacingRanges(report *wire.StoreReport) (descriptors []*wire.Descriptor) {
+	for _, route := range report.GetReplicas() {
+		if newest := m.cell.ranges.routes.Find(route.GetRange().GetStartKey()); newest != nil {
+			descriptors = append(descriptors, newest.Range)
+		}
+	}
+	return descriptors
 }
 
 // readmit lists a retired store under its ID again.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/raft"
@@ -17,8 +18,12 @@ import (
 //     parent by a snapshot, so only the leader's store may have the new range.
 //   - The range has skipped the replica as lost, and another voter's disk has lost committed entries.
 
-// maxSkipPositions bounds Descriptor.SkipPositions.
-const maxSkipPositions = 8
+const (
+	// maxSkipPositions bounds Descriptor.SkipPositions.
+	maxSkipPositions = 8
+	// maxAbsorbedRanges bounds Descriptor.AbsorbedRanges.
+	maxAbsorbedRanges = 16
+)
 
 // HandleCommittedDescriptor takes a descriptor that another store has applied, of this range or one that
 // overlaps it. It must precede the deletion of the replica because of d.
@@ -27,8 +32,8 @@ func (r *Replica) HandleCommittedDescriptor(d *wire.Descriptor) Actions {
 		return r.getActions()
 	}
 	committed := r.log.GetPosition(r.log.Commit)
-	for _, encoded := range d.SkipPositions {
-		if skip := routing.Position(encoded); d.RangeId == r.GetRangeID() && skip.Term() > committed.Term() && skip.Index() <= committed.Index() {
+	for _, encoded := range getSkipPositions(d, r.GetRangeID()) {
+		if skip := routing.Position(encoded); skip.Term() > committed.Term() && skip.Index() <= committed.Index() {
 			r.stopAsDiverged(skip.Term())
 			return r.getActions()
 		}
@@ -44,6 +49,31 @@ func (r *Replica) HandleCommittedDescriptor(d *wire.Descriptor) Actions {
 		}
 	}
 	return r.getActions()
+}
+
+// getSkipPositions returns the skips that d knows of the range with rangeID.
+func getSkipPositions(d *wire.Descriptor, rangeID uint64) []uint64 {
+	for _, absorbed := range d.AbsorbedRanges {
+		if absorbed.RangeId == rangeID {
+			return absorbed.SkipPositions
+		}
+	}
+	if d.RangeId == rangeID {
+		return d.SkipPositions
+	}
+	return nil
+}
+
+// absorbSkipPositions adds the skips of right, and of the ranges that it has absorbed, to merged.
+func absorbSkipPositions(merged, right *wire.Descriptor) {
+	if clusterversion.GetRangeVersion(merged) < clusterversion.V6 {
+		return
+	}
+	absorbed := slices.Concat(merged.AbsorbedRanges, right.AbsorbedRanges)
+	if len(right.SkipPositions) > 0 {
+		absorbed = append(absorbed, &wire.AbsorbedRange{RangeId: right.RangeId, StartKey: right.StartKey, SkipPositions: right.SkipPositions})
+	}
+	merged.AbsorbedRanges = absorbed[max(0, len(absorbed)-maxAbsorbedRanges):]
 }
 
 // stopAsDiverged leaves the data to the operator, because nothing replaces or removes a stopped replica.

@@ -167,5 +167,6 @@ func (l *Leader) newMerge(right *wire.Descriptor) *wire.Change {
 	next.WitnessEpoch++
 	next.EndKey, next.NextRangeId = right.EndKey, right.NextRangeId
 	next.PendingChildIds = slices.Compact(slices.Sorted(slices.Values(append(next.PendingChildIds, right.PendingChildIds...))))
+	absorbSkipPositions(next, right)
 	return &wire.Change{Range: next, Absorbed: right}
 }

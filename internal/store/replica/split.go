@@ -65,6 +65,7 @@ func (l *Leader) newSplit(splitKeys [][]byte, firstRangeID uint64) *wire.Change 
 	}
 	for _, part := range append([]*wire.Descriptor{change.Range}, change.Children...) {
 		routing.SetLineage(part, l.replica.GetDescriptor())
+		part.AbsorbedRanges = slices.DeleteFunc(part.AbsorbedRanges, func(a *wire.AbsorbedRange) bool { return !routing.ContainsKey(part, a.StartKey) })
 	}
 	return change
 }

@@ -1805,6 +1805,8 @@ type HeartbeatResponse struct {
 	ControllerAddresses []string               `protobuf:"bytes,3,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
 	// The ID is no longer a member. The node must rejoin under a new incarnation.
 	IsRetired bool `protobuf:"varint,4,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	// For a retired store: the ranges that now have the first keys of its reported replicas. They show whether it has a last copy.
+	ReplacingRanges []*Descriptor `protobuf:"bytes,45,rep,name=replacing_ranges,json=replacingRanges,proto3" json:"replacing_ranges,omitempty"`
 	// For a witness or cache: the lease, counted from when the heartbeat was sent.
 	LeaseMilliseconds uint32 `protobuf:"varint,5,opt,name=lease_milliseconds,json=leaseMilliseconds,proto3" json:"lease_milliseconds,omitempty"`
 	// For a store: the revoked IDs. For a cache: also those that are about to be revoked.
@@ -1913,6 +1915,13 @@ func (x *HeartbeatResponse) GetIsRetired() bool {
 		return x.IsRetired
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetReplacingRanges() []*Descriptor {
+	if x != nil {
+		return x.ReplacingRanges
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetLeaseMilliseconds() uint32 {
@@ -5135,14 +5144,15 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x125\n" +
 	"\x06health\x18\xd3\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
-	"\fRosterChange\"\xba\v\n" +
+	"\fRosterChange\"\x81\f\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x121\n" +
 	"\x14controller_addresses\x18\x03 \x03(\tR\x13controllerAddresses\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18\x04 \x01(\bR\tisRetired\x12-\n" +
+	"is_retired\x18\x04 \x01(\bR\tisRetired\x12E\n" +
+	"\x10replacing_ranges\x18- \x03(\v2\x1a.zephyr.wire.v1.DescriptorR\x0freplacingRanges\x12-\n" +
 	"\x12lease_milliseconds\x18\x05 \x01(\rR\x11leaseMilliseconds\x12.\n" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12.\n" +
 	"\x13is_fully_replicated\x18\a \x01(\bR\x11isFullyReplicated\x123\n" +
@@ -5616,73 +5626,74 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	18,  // 56: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
 	26,  // 57: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
 	19,  // 58: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
-	76,  // 59: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	38,  // 60: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	17,  // 61: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	9,   // 62: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	41,  // 63: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	77,  // 64: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	78,  // 65: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	50,  // 66: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	75,  // 67: zephyr.wire.v1.HeartbeatResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	69,  // 68: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	79,  // 69: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	56,  // 70: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	67,  // 71: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	21,  // 72: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	19,  // 73: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	20,  // 74: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,   // 75: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,   // 76: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	22,  // 77: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
-	80,  // 78: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
-	25,  // 79: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
-	81,  // 80: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	81,  // 81: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	81,  // 82: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
-	79,  // 83: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	82,  // 84: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	83,  // 85: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	75,  // 86: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	82,  // 87: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	38,  // 88: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	56,  // 89: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	79,  // 90: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	36,  // 91: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
-	68,  // 92: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
-	69,  // 93: zephyr.wire.v1.DirectoryUpload.settings:type_name -> zephyr.wire.v1.Settings
-	68,  // 94: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	38,  // 95: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	38,  // 96: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	75,  // 97: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	38,  // 98: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	69,  // 99: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	79,  // 100: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	21,  // 101: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	38,  // 102: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	38,  // 103: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	48,  // 104: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	47,  // 105: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	46,  // 106: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	84,  // 107: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	41,  // 108: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	48,  // 109: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	56,  // 110: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	75,  // 111: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	85,  // 112: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	65,  // 113: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	75,  // 114: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	44,  // 115: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	59,  // 116: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	45,  // 117: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	77,  // 118: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	10,  // 119: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	9,   // 120: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	121, // [121:121] is the sub-list for method output_type
-	121, // [121:121] is the sub-list for method input_type
-	121, // [121:121] is the sub-list for extension type_name
-	121, // [121:121] is the sub-list for extension extendee
-	0,   // [0:121] is the sub-list for field type_name
+	75,  // 59: zephyr.wire.v1.HeartbeatResponse.replacing_ranges:type_name -> zephyr.wire.v1.Descriptor
+	76,  // 60: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	38,  // 61: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	17,  // 62: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	9,   // 63: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	41,  // 64: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	77,  // 65: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	78,  // 66: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	50,  // 67: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	75,  // 68: zephyr.wire.v1.HeartbeatResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	69,  // 69: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	79,  // 70: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	56,  // 71: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	67,  // 72: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	21,  // 73: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	19,  // 74: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	20,  // 75: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 76: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 77: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	22,  // 78: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	80,  // 79: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	25,  // 80: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	81,  // 81: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	81,  // 82: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	81,  // 83: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
+	79,  // 84: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	82,  // 85: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	83,  // 86: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	75,  // 87: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	82,  // 88: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	38,  // 89: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	56,  // 90: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	79,  // 91: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	36,  // 92: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
+	68,  // 93: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
+	69,  // 94: zephyr.wire.v1.DirectoryUpload.settings:type_name -> zephyr.wire.v1.Settings
+	68,  // 95: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	38,  // 96: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	38,  // 97: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	75,  // 98: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	38,  // 99: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	69,  // 100: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	79,  // 101: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	21,  // 102: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	38,  // 103: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	38,  // 104: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	48,  // 105: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	47,  // 106: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	46,  // 107: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	84,  // 108: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	41,  // 109: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	48,  // 110: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	56,  // 111: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	75,  // 112: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	85,  // 113: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	65,  // 114: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	75,  // 115: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	44,  // 116: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	59,  // 117: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	45,  // 118: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	77,  // 119: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	10,  // 120: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	9,   // 121: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	122, // [122:122] is the sub-list for method output_type
+	122, // [122:122] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

@@ -428,6 +428,11 @@ func (m *HeartbeatResponse) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.ReplacingRanges {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	if err := m.GetRoster().CheckKnownFields(); err != nil {
 		return err
 	}

@@ -111,7 +111,7 @@ type StoreDescription struct {
 	JoinAddresses []string `protobuf:"bytes,20,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
 	// As in Identity.
 	RootRange *Descriptor `protobuf:"bytes,21,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
-	// As in StoreReport, for the replicas of this page.
+	// As in StoreReport, for the replicas of this page. A system replica with a damaged file counts too, because it runs no controller.
 	StoppedRangeIds []uint64 `protobuf:"fixed64,22,rep,packed,name=stopped_range_ids,json=stoppedRangeIds,proto3" json:"stopped_range_ids,omitempty"`
 	// The store has yet to apply its log after a boot, so the replicas and records are older than its disk.
 	IsReplaying   bool `protobuf:"varint,23,opt,name=is_replaying,json=isReplaying,proto3" json:"is_replaying,omitempty"`

@@ -291,6 +291,8 @@ type Descriptor struct {
 	PendingChildIds []uint64 `protobuf:"fixed64,21,rep,packed,name=pending_child_ids,json=pendingChildIds,proto3" json:"pending_child_ids,omitempty"`
 	// The first entries after the range's most recent skips of a voter, in ascending order.
 	SkipPositions []uint64 `protobuf:"fixed64,22,rep,packed,name=skip_positions,json=skipPositions,proto3" json:"skip_positions,omitempty"`
+	// From version 6 on: the ranges that started within this one's keys and had skips before their merge, the most recent last.
+	AbsorbedRanges []*AbsorbedRange `protobuf:"bytes,23,rep,name=absorbed_ranges,json=absorbedRanges,proto3" json:"absorbed_ranges,omitempty"`
 	// The version of the range's entries and records. 0 means 4, here and in every other field with a version
 	// of package clusterversion.
 	StateMachineVersion uint32 `protobuf:"varint,30,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
@@ -443,6 +445,13 @@ func (x *Descriptor) GetSkipPositions() []uint64 {
 	return nil
 }
 
+func (x *Descriptor) GetAbsorbedRanges() []*AbsorbedRange {
+	if x != nil {
+		return x.AbsorbedRanges
+	}
+	return nil
+}
+
 func (x *Descriptor) GetStateMachineVersion() uint32 {
 	if x != nil {
 		return x.StateMachineVersion
@@ -457,6 +466,67 @@ func (x *Descriptor) GetRestoringCell() uint32 {
 	return 0
 }
 
+// AbsorbedRange lets a replica that has missed its range's merge find out whether the range had lost entries of it.
+type AbsorbedRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	StartKey      []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	SkipPositions []uint64               `protobuf:"fixed64,3,rep,packed,name=skip_positions,json=skipPositions,proto3" json:"skip_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbsorbedRange) Reset() {
+	*x = AbsorbedRange{}
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbsorbedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbsorbedRange) ProtoMessage() {}
+
+func (x *AbsorbedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbsorbedRange.ProtoReflect.Descriptor instead.
+func (*AbsorbedRange) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AbsorbedRange) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *AbsorbedRange) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *AbsorbedRange) GetSkipPositions() []uint64 {
+	if x != nil {
+		return x.SkipPositions
+	}
+	return nil
+}
+
 // Tag scopes witness state and cache entries.
 type Tag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -468,7 +538,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +550,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +563,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tag) GetRangeId() uint64 {
@@ -521,7 +591,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +603,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +616,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MergeIntent) GetLeftRangeId() uint64 {
@@ -577,7 +647,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +659,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +672,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -640,7 +710,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +722,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +735,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Span) GetStartKey() []byte {
@@ -717,7 +787,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +799,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +812,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cell) GetId() uint32 {
@@ -809,7 +879,7 @@ type CellReplacement struct {
 
 func (x *CellReplacement) Reset() {
 	*x = CellReplacement{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +891,7 @@ func (x *CellReplacement) String() string {
 func (*CellReplacement) ProtoMessage() {}
 
 func (x *CellReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +904,7 @@ func (x *CellReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReplacement.ProtoReflect.Descriptor instead.
 func (*CellReplacement) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellReplacement) GetTargetCell() uint32 {
@@ -884,7 +954,7 @@ type RoutingUpdate struct {
 
 func (x *RoutingUpdate) Reset() {
 	*x = RoutingUpdate{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +966,7 @@ func (x *RoutingUpdate) String() string {
 func (*RoutingUpdate) ProtoMessage() {}
 
 func (x *RoutingUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +979,7 @@ func (x *RoutingUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingUpdate.ProtoReflect.Descriptor instead.
 func (*RoutingUpdate) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RoutingUpdate) GetRoutes() []*Route {
@@ -975,7 +1045,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1057,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1070,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Roster) GetCell() uint32 {
@@ -1055,7 +1125,7 @@ type UnfencedWitnesses struct {
 
 func (x *UnfencedWitnesses) Reset() {
 	*x = UnfencedWitnesses{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1137,7 @@ func (x *UnfencedWitnesses) String() string {
 func (*UnfencedWitnesses) ProtoMessage() {}
 
 func (x *UnfencedWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1150,7 @@ func (x *UnfencedWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedWitnesses.ProtoReflect.Descriptor instead.
 func (*UnfencedWitnesses) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnfencedWitnesses) GetIds() []uint32 {
@@ -1102,7 +1172,7 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05store\x18\x02 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12/\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x1b.zephyr.wire.v1.ReplicaRoleR\x04role\x12\x1b\n" +
-	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xfa\x05\n" +
+	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xc2\x06\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1b\n" +
@@ -1124,9 +1194,14 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x11original_range_id\x18\x0f \x01(\x06R\x0foriginalRangeId\x12E\n" +
 	"\x12recovery_witnesses\x18\x14 \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\x12*\n" +
 	"\x11pending_child_ids\x18\x15 \x03(\x06R\x0fpendingChildIds\x12%\n" +
-	"\x0eskip_positions\x18\x16 \x03(\x06R\rskipPositions\x122\n" +
+	"\x0eskip_positions\x18\x16 \x03(\x06R\rskipPositions\x12F\n" +
+	"\x0fabsorbed_ranges\x18\x17 \x03(\v2\x1d.zephyr.wire.v1.AbsorbedRangeR\x0eabsorbedRanges\x122\n" +
 	"\x15state_machine_version\x18\x1e \x01(\rR\x13stateMachineVersion\x12&\n" +
-	"\x0erestoring_cell\x18\xb4\x01 \x01(\rR\rrestoringCell\"E\n" +
+	"\x0erestoring_cell\x18\xb4\x01 \x01(\rR\rrestoringCell\"n\n" +
+	"\rAbsorbedRange\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1b\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12%\n" +
+	"\x0eskip_positions\x18\x03 \x03(\x06R\rskipPositions\"E\n" +
 	"\x03Tag\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\"Z\n" +
@@ -1204,46 +1279,48 @@ func file_zephyr_wire_v1_descriptor_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_descriptor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_zephyr_wire_v1_descriptor_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_zephyr_wire_v1_descriptor_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_zephyr_wire_v1_descriptor_proto_goTypes = []any{
 	(ReplicaRole)(0),          // 0: zephyr.wire.v1.ReplicaRole
 	(CellState)(0),            // 1: zephyr.wire.v1.CellState
 	(*Member)(nil),            // 2: zephyr.wire.v1.Member
 	(*Replica)(nil),           // 3: zephyr.wire.v1.Replica
 	(*Descriptor)(nil),        // 4: zephyr.wire.v1.Descriptor
-	(*Tag)(nil),               // 5: zephyr.wire.v1.Tag
-	(*MergeIntent)(nil),       // 6: zephyr.wire.v1.MergeIntent
-	(*Route)(nil),             // 7: zephyr.wire.v1.Route
-	(*Span)(nil),              // 8: zephyr.wire.v1.Span
-	(*Cell)(nil),              // 9: zephyr.wire.v1.Cell
-	(*CellReplacement)(nil),   // 10: zephyr.wire.v1.CellReplacement
-	(*RoutingUpdate)(nil),     // 11: zephyr.wire.v1.RoutingUpdate
-	(*Roster)(nil),            // 12: zephyr.wire.v1.Roster
-	(*UnfencedWitnesses)(nil), // 13: zephyr.wire.v1.UnfencedWitnesses
-	(*Settings)(nil),          // 14: zephyr.wire.v1.Settings
+	(*AbsorbedRange)(nil),     // 5: zephyr.wire.v1.AbsorbedRange
+	(*Tag)(nil),               // 6: zephyr.wire.v1.Tag
+	(*MergeIntent)(nil),       // 7: zephyr.wire.v1.MergeIntent
+	(*Route)(nil),             // 8: zephyr.wire.v1.Route
+	(*Span)(nil),              // 9: zephyr.wire.v1.Span
+	(*Cell)(nil),              // 10: zephyr.wire.v1.Cell
+	(*CellReplacement)(nil),   // 11: zephyr.wire.v1.CellReplacement
+	(*RoutingUpdate)(nil),     // 12: zephyr.wire.v1.RoutingUpdate
+	(*Roster)(nil),            // 13: zephyr.wire.v1.Roster
+	(*UnfencedWitnesses)(nil), // 14: zephyr.wire.v1.UnfencedWitnesses
+	(*Settings)(nil),          // 15: zephyr.wire.v1.Settings
 }
 var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Replica.store:type_name -> zephyr.wire.v1.Member
 	0,  // 1: zephyr.wire.v1.Replica.role:type_name -> zephyr.wire.v1.ReplicaRole
 	3,  // 2: zephyr.wire.v1.Descriptor.replicas:type_name -> zephyr.wire.v1.Replica
 	2,  // 3: zephyr.wire.v1.Descriptor.witnesses:type_name -> zephyr.wire.v1.Member
-	6,  // 4: zephyr.wire.v1.Descriptor.frozen_for:type_name -> zephyr.wire.v1.MergeIntent
-	5,  // 5: zephyr.wire.v1.Descriptor.lineage:type_name -> zephyr.wire.v1.Tag
+	7,  // 4: zephyr.wire.v1.Descriptor.frozen_for:type_name -> zephyr.wire.v1.MergeIntent
+	6,  // 5: zephyr.wire.v1.Descriptor.lineage:type_name -> zephyr.wire.v1.Tag
 	2,  // 6: zephyr.wire.v1.Descriptor.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	4,  // 7: zephyr.wire.v1.Route.range:type_name -> zephyr.wire.v1.Descriptor
-	1,  // 8: zephyr.wire.v1.Cell.state:type_name -> zephyr.wire.v1.CellState
-	10, // 9: zephyr.wire.v1.Cell.replacement:type_name -> zephyr.wire.v1.CellReplacement
-	7,  // 10: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
-	8,  // 11: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
-	9,  // 12: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
-	8,  // 13: zephyr.wire.v1.RoutingUpdate.remote_span:type_name -> zephyr.wire.v1.Span
-	14, // 14: zephyr.wire.v1.RoutingUpdate.settings:type_name -> zephyr.wire.v1.Settings
-	13, // 15: zephyr.wire.v1.Roster.unfenced:type_name -> zephyr.wire.v1.UnfencedWitnesses
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 7: zephyr.wire.v1.Descriptor.absorbed_ranges:type_name -> zephyr.wire.v1.AbsorbedRange
+	4,  // 8: zephyr.wire.v1.Route.range:type_name -> zephyr.wire.v1.Descriptor
+	1,  // 9: zephyr.wire.v1.Cell.state:type_name -> zephyr.wire.v1.CellState
+	11, // 10: zephyr.wire.v1.Cell.replacement:type_name -> zephyr.wire.v1.CellReplacement
+	8,  // 11: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
+	9,  // 12: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
+	10, // 13: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
+	9,  // 14: zephyr.wire.v1.RoutingUpdate.remote_span:type_name -> zephyr.wire.v1.Span
+	15, // 15: zephyr.wire.v1.RoutingUpdate.settings:type_name -> zephyr.wire.v1.Settings
+	14, // 16: zephyr.wire.v1.Roster.unfenced:type_name -> zephyr.wire.v1.UnfencedWitnesses
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_descriptor_proto_init() }
@@ -1258,7 +1335,7 @@ func file_zephyr_wire_v1_descriptor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_descriptor_proto_rawDesc), len(file_zephyr_wire_v1_descriptor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

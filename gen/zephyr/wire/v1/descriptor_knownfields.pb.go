@@ -73,6 +73,24 @@ func (m *Descriptor) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.AbsorbedRanges {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *AbsorbedRange) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
