@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -12,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
@@ -47,7 +49,11 @@ type completion struct {
 	isComplete bool
 }
 
-// start reads the range's records and starts its controller, if l leads a system range.
+// damagedRangeRetryDelay separates the reads of a damaged system range whose leader finds no successor.
+const damagedRangeRetryDelay = time.Second
+
+// start reads the range's records and starts its controller, if l leads a system range. A replica
+// with a damaged file starts none. Its store hands the range off and repairs it like any other.
 func (h *controllerHost) start(l *leadership) {
 	d := l.replica.GetDescriptor()
 	if !routing.IsSystem(d) || h.config.StartController == nil {
@@ -58,28 +64,47 @@ func (h *controllerHost) start(l *leadership) {
 		Cell: hosted.cell, Number: l.GetTerm(), Host: h.self, Range: hosted, JoinAddresses: h.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
 		IsAfterBoot: !h.hasHeardController, LearnEpochs: h.learnEpochs,
 	}
+	var damage *storage.SpanError
 	h.workers.MustRun("read a system range", func() error {
-		source, err := h.machine.NewReader(apply.GetSpan(d))
-		if err != nil {
-			return err
+		err := h.readRecords(d, &term)
+		if errors.As(err, &damage) {
+			return nil
 		}
-		defer source.Close()
-		term.Records = nil // of a failed attempt
-		var decodeErr error
-		err = source.ScanRaw(d.StartKey, d.EndKey, func(key, value []byte) {
-			if len(key) == len(d.StartKey) {
-				decodeErr = term.Bootstrap.UnmarshalVT(value)
-			} else {
-				term.Records = append(term.Records, systemrange.Record{Key: string(key[len(d.StartKey):]), Value: slices.Clone(value)})
-			}
-		})
-		return errors.Join(err, decodeErr)
+		return err
 	}, func() {
-		if !l.HasEnded() && !routing.IsOfEarlierEpoch(d, h.epochs) {
+		switch {
+		case l.HasEnded() || routing.IsOfEarlierEpoch(d, h.epochs):
+		case damage != nil:
+			h.logger.Error("a damaged file keeps the controller from starting", "controller", hosted.cell, "error", damage)
+			h.loop.After(damagedRangeRetryDelay, func() {
+				if !l.HasEnded() {
+					h.start(l)
+				}
+			})
+		default:
 			hosted.controller = h.config.StartController(term)
 			h.hosted = append(h.hosted, hosted)
 		}
 	})
+}
+
+// readRecords fills the bootstrap record and the records of term from the range of d. It runs on a worker.
+func (h *controllerHost) readRecords(d *wire.Descriptor, term *systemrange.Term) error {
+	source, err := h.machine.NewReader(apply.GetSpan(d))
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	term.Records = nil // of a failed attempt
+	var decodeErr error
+	err = source.ScanRaw(d.StartKey, d.EndKey, func(key, value []byte) {
+		if len(key) == len(d.StartKey) {
+			decodeErr = term.Bootstrap.UnmarshalVT(value)
+		} else {
+			term.Records = append(term.Records, systemrange.Record{Key: string(key[len(d.StartKey):]), Value: slices.Clone(value)})
+		}
+	})
+	return errors.Join(err, decodeErr)
 }
 
 func (h *controllerHost) stop(l *leadership) {

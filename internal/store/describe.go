@@ -5,6 +5,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -28,7 +29,7 @@ func (q *requestDispatcher) handleDescribe(c call, query *wire.Describe) {
 			break
 		}
 		description.Replicas = append(description.Replicas, r.GetRoute())
-		if r.IsStopped() || r.NeedsSnapshot() {
+		if r.IsStopped() || r.NeedsSnapshot() || routing.IsSystem(r.GetDescriptor()) && q.hasDamagedKeys(r) {
 			description.StoppedRangeIds = append(description.StoppedRangeIds, r.GetDescriptor().RangeId)
 		}
 	}

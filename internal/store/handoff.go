@@ -52,7 +52,11 @@ func (h *handOffManager) handOffLeaderships(faults []wire.StoreFault) {
 		if (l.IsRepairing() || l.isPaused(h.loop.Now())) && !abandonsRepairs {
 			return nil
 		}
-		return l.ChooseHealthySuccessor()
+		successor := l.ChooseHealthySuccessor()
+		if successor == nil && h.hasDamagedKeys(l.replica) { // Only a follower is repaired, and every store may have damage elsewhere.
+			return l.ChooseSuccessor(0)
+		}
+		return successor
 	})
 	if rangeCount > 0 {
 		h.handOffRetryTick = h.tickCount + handOffRetryTicks

@@ -47,6 +47,13 @@ func hasLocalRecords(span storage.Span) bool {
 	return bytes.Compare(span.Start, []byte{keys.LocalPrefix + 1}) < 0
 }
 
+// hasDamagedKeys reports whether a damaged file covers keys of r.
+func (s *resources) hasDamagedKeys(r *localReplica) bool {
+	return slices.ContainsFunc(s.engine.GetStatus().DamagedSpans, func(damaged storage.Span) bool {
+		return apply.GetOwnerSpan(damaged).Overlaps(apply.GetSpan(r.GetDescriptor()))
+	})
+}
+
 // needsRebuild reports whether the store has damage that no repair removes.
 func (p *repairer) needsRebuild() bool {
 	spans := p.engine.GetStatus().DamagedSpans
