@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,10 @@ const (
 	// A page spends most of its time in its listing and its acknowledgement, so each handler is supplied by several.
 	// The default of 512 pages visits 4,000 busy ranges in 0.6 s, and holds at most about 128 MiB.
 	pagesPerHandler = 32
+	// retriesPerHandler is the further pages of spans whose last listing has failed.
+	retriesPerHandler = 8
+	// revisitInterval paces a pass over all keys where it meets slow, locked or unavailable ones.
+	revisitInterval = 100 * time.Millisecond
 	// firstPageEntries is the size of the first page of a span. A cache bounds its running listings by the sizes that they
 	// ask for, and most spans have few changes. It runs 32 of this size per loop, and 4 of the default size.
 	firstPageEntries = 64
@@ -51,6 +56,10 @@ type ConsumerOptions struct {
 // handle receives a key's changes in the order of their revisions, and must not modify them. Concurrent calls never have the same
 // key, and no change comes twice. But a change that an earlier consumer has handled and not acknowledged comes again.
 func (c *Client) ConsumeChanges(ctx context.Context, options ConsumerOptions, handle func(context.Context, []Change) error) error {
+	return consumeChanges(ctx, c, options, handle)
+}
+
+func consumeChanges(ctx context.Context, queue changeQueue, options ConsumerOptions, handle func(context.Context, []Change) error) error {
 	if options.Concurrency < 0 || options.PollInterval < 0 || options.CompletePassInterval < 0 {
 		return &Error{Code: CodeInvalidArgument, Message: "Concurrency, PollInterval and CompletePassInterval must not be negative"}
 	}
@@ -61,10 +70,12 @@ func (c *Client) ConsumeChanges(ctx context.Context, options ConsumerOptions, ha
 	group, groupCtx := errgroup.WithContext(ctx)
 	concurrency := cmp.Or(options.Concurrency, defaultConsumerConcurrency)
 	consumer := &consumer{
-		client: c, options: options, handle: handle, stop: stop, handlers: semaphore.NewWeighted(int64(concurrency)),
-		slots: make(chan struct{}, pagesPerHandler*concurrency), pageSlots: make(chan struct{}, pagesPerHandler*concurrency),
+		client: queue, options: options, handle: handle, stop: stop, group: group, handlers: semaphore.NewWeighted(int64(concurrency)),
+		mainPool: newWorkerPool(pagesPerHandler*concurrency, firstListingTimeout), retryPool: newWorkerPool(retriesPerHandler*concurrency, rpc.DefaultTimeout),
+		failures: failedSpans{failedAt: map[Span]time.Time{}},
 	}
-	group.Go(func() error { return consumer.pollSpans(groupCtx, group) })
+	consumer.unvisited.Store(&spanSet{})
+	group.Go(func() error { return consumer.pollSpans(groupCtx) })
 	group.Go(func() error { return consumer.runCompletePasses(groupCtx) })
 	err := group.Wait()
 	if failure, isHandler := errors.AsType[handlerError](context.Cause(ctx)); isHandler {
@@ -78,57 +89,54 @@ type handlerError struct{ cause error }
 
 func (e handlerError) Error() string { return fmt.Sprintf("handle changes: %v", e.cause) }
 
+// changeQueue has the calls of a Client that a consumer makes.
+type changeQueue interface {
+	ListSpans(context.Context, ListSpansRequest) (*SpanPage, error)
+	ListChanges(context.Context, ListChangesRequest) (*ChangePage, error)
+	AckChanges(context.Context, AckChangesRequest) error
+}
+
 type consumer struct {
-	client  *Client
+	client  changeQueue
 	options ConsumerOptions
 	handle  func(context.Context, []Change) error
 	stop    context.CancelCauseFunc
-	// slots has an element for each worker. A worker locks its span before it takes a slot.
-	slots chan struct{}
-	// pageSlots has an element for each page from its listing to the first attempt to acknowledge it, which bounds their memory.
-	pageSlots chan struct{}
-	locks     spanLocks
+	group   *errgroup.Group
+	// retryPool serves the spans in failures, and mainPool all others.
+	mainPool, retryPool *workerPool
+	failures            failedSpans
+	locks               spanLocks
+	// unvisited has the keys that the current pass over all keys still needs. Each worker removes those of its successful pass from
+	// the set that was current before its first listing.
+	unvisited atomic.Pointer[spanSet]
 	// handlers counts the calls of handle, of which each worker can have several.
 	handlers *semaphore.Weighted
 }
 
-// pollSpans starts a worker in group for each part of a span with changes that has none. A worker unlocks the keys behind
+// pollSpans starts a worker for each part of a span with changes that has none. A worker unlocks the keys behind
 // it. So while it works off a backlog, further ones follow it through the span, and no key waits for more than one pass.
-func (c *consumer) pollSpans(ctx context.Context, group *errgroup.Group) error {
+func (c *consumer) pollSpans(ctx context.Context) error {
 	for {
-		spans, err := c.listSpans(ctx, true)
+		spans, err := c.listSpans(ctx, c.options.Span, true)
 		for _, span := range spans {
 			for _, lock := range c.locks.lockFreeParts(span) {
-				c.slots <- struct{}{}
-				group.Go(func() error { return c.filterRetryable(ctx, c.consumeSpan(ctx, lock)) })
+				c.startWorker(ctx, lock)
 			}
 		}
 		if err := c.filterRetryable(ctx, err); err != nil {
 			return err
 		}
+		c.failures.removeExpired()
 		if err := sleep(ctx, c.options.PollInterval); err != nil {
 			return err
 		}
 	}
 }
 
-// runCompletePasses visits one span at a time, which bounds its load on a cluster of any size.
 func (c *consumer) runCompletePasses(ctx context.Context) error {
 	for {
 		startedAt := time.Now()
-		var spans []Span
-		err := c.retryCall(ctx, func() (err error) {
-			spans, err = c.listSpans(ctx, false)
-			return err
-		})
-		for index := 0; index < len(spans) && err == nil; index++ {
-			err = c.retryCall(ctx, func() error {
-				lock := c.locks.lock(spans[index])
-				c.slots <- struct{}{}
-				return c.consumeSpan(ctx, lock)
-			})
-		}
-		if err != nil {
+		if err := c.runCompletePass(ctx); err != nil {
 			return err
 		}
 		if c.options.OnCompletePass != nil {
@@ -136,6 +144,73 @@ func (c *consumer) runCompletePasses(ctx context.Context) error {
 		}
 		if err := sleep(ctx, c.options.CompletePassInterval); err != nil {
 			return err
+		}
+	}
+}
+
+// runCompletePass returns once a worker that has started after the call has passed each key. It waits for no lock, and returns to the keys
+// that were locked or unavailable. While those hold it up, it visits all keys again in each CompletePassInterval.
+func (c *consumer) runCompletePass(ctx context.Context) error {
+	var unvisited *spanSet
+	for {
+		var spans []Span
+		err := c.retryCall(ctx, func() (err error) {
+			spans, err = c.listSpans(ctx, c.options.Span, false)
+			return err
+		})
+		if err != nil || len(spans) == 0 {
+			return err
+		}
+		needed := &spanSet{spans: []Span{{spans[0].Start, spans[len(spans)-1].End}}}
+		if unvisited == nil {
+			unvisited = needed
+			c.unvisited.Store(unvisited)
+		}
+		c.visitSpans(ctx, spans, needed)
+		for visitedAt := time.Now(); len(unvisited.listSpans()) > 0 && time.Since(visitedAt) < max(c.options.CompletePassInterval, revisitInterval); {
+			if err := c.revisitSpans(ctx, unvisited); err != nil {
+				return err
+			}
+		}
+		if len(unvisited.listSpans()) == 0 {
+			return nil
+		}
+	}
+}
+
+// revisitSpans lists the spans of unvisited again, because an earlier one may have both an unavailable range and others.
+func (c *consumer) revisitSpans(ctx context.Context, unvisited *spanSet) error {
+	if err := sleep(ctx, revisitInterval); err != nil {
+		return err
+	}
+	for _, part := range unvisited.listSpans() {
+		if !c.locks.hasFreePart(part) {
+			continue
+		}
+		spans, err := c.listSpans(ctx, &part, false)
+		if err := c.filterRetryable(ctx, err); err != nil {
+			return err
+		}
+		c.visitSpans(ctx, spans, unvisited)
+	}
+	return nil
+}
+
+// visitSpans starts workers for the free parts of the spans that overlap needed. It starts one at a time, which bounds its
+// load on a cluster of any size, and waits for none longer than revisitInterval.
+func (c *consumer) visitSpans(ctx context.Context, spans []Span, needed *spanSet) {
+	for _, span := range spans {
+		if ctx.Err() != nil || !needed.overlaps(span) {
+			continue
+		}
+		for _, lock := range c.locks.lockFreeParts(span) {
+			hasFailed := c.failures.contains(lock.span)
+			if c.startWorker(ctx, lock); !hasFailed {
+				select {
+				case <-lock.released:
+				case <-time.After(revisitInterval):
+				}
+			}
 		}
 	}
 }
@@ -153,8 +228,8 @@ func (c *consumer) retryCall(ctx context.Context, call func() error) error {
 	return nil
 }
 
-func (c *consumer) listSpans(ctx context.Context, hasChanges bool) (spans []Span, _ error) {
-	for request := (ListSpansRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: c.options.Span, HasChanges: hasChanges}); ; {
+func (c *consumer) listSpans(ctx context.Context, span *Span, hasChanges bool) (spans []Span, _ error) {
+	for request := (ListSpansRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: span, HasChanges: hasChanges}); ; {
 		callCtx, cancel := limitCall(ctx)
 		page, err := c.client.ListSpans(callCtx, request)
 		if cancel(); err != nil {
@@ -164,66 +239,6 @@ func (c *consumer) listSpans(ctx context.Context, hasChanges bool) (spans []Span
 			return spans, nil
 		}
 	}
-}
-
-// consumeSpan makes one pass over the keys of lock. It releases that, and a slot that the caller has taken.
-//
-// It repeats failed acknowledgements until they succeed, so the next worker gets no change again. It releases the slot
-// before that, or a few unavailable ranges would stop all others.
-func (c *consumer) consumeSpan(ctx context.Context, lock *spanLock) error {
-	defer c.locks.unlock(lock)
-	var pages pagePipeline
-	err := c.listPages(ctx, lock, &pages)
-	pages.wait(0)
-	<-c.slots
-	if ctx.Err() == nil && isRetryable(pages.err) { // A handler's error would have ended ctx.
-		return cmp.Or(c.retryCall(ctx, func() error { return c.acknowledge(ctx, pages.failed) }), err, pages.err)
-	}
-	return cmp.Or(pages.err, err)
-}
-
-func (c *consumer) listPages(ctx context.Context, lock *spanLock, pages *pagePipeline) error {
-	for request := (ListChangesRequest{Bucket: c.options.Bucket, Account: c.options.Account, Span: new(lock.span), MaxEntries: firstPageEntries}); ; request.MaxEntries = 0 {
-		c.pageSlots <- struct{}{}
-		callCtx, cancel := limitCall(ctx)
-		page, err := c.client.ListChanges(callCtx, request)
-		cancel()
-		isStarted := err == nil && len(page.Changes) > 0 && pages.tryStart(page.Changes, func() error {
-			defer func() { <-c.pageSlots }()
-			return c.processPage(ctx, page.Changes)
-		})
-		if isStarted {
-			c.locks.unlockBelow(lock, pages.getLowestKey())
-		} else {
-			<-c.pageSlots
-		}
-		if err := cmp.Or(err, pages.err); err != nil {
-			return err
-		}
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return nil
-		}
-	}
-}
-
-func (c *consumer) processPage(ctx context.Context, changes []Change) error {
-	if err := c.handlers.Acquire(ctx, 1); err != nil {
-		return newContextError(err)
-	}
-	if err := c.handle(ctx, changes); err != nil {
-		c.stop(handlerError{err})
-	}
-	c.handlers.Release(1)
-	if ctx.Err() != nil {
-		return newContextError(ctx.Err())
-	}
-	return c.acknowledge(ctx, changes)
-}
-
-func (c *consumer) acknowledge(ctx context.Context, changes []Change) error {
-	callCtx, cancel := limitCall(ctx)
-	defer cancel()
-	return c.client.AckChanges(callCtx, AckChangesRequest{Entries: changes, Account: c.options.Account})
 }
 
 // filterRetryable returns nil for an error of a call that may succeed later, and otherwise err.

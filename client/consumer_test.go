@@ -41,7 +41,7 @@ func TestLocksOfFreePartsNeverOverlap(t *testing.T) {
 		}
 		return spans
 	}
-	last, first := locks.lock(Span{"m", "p"}), locks.lock(Span{"c", "h"})
+	last, first := locks.lockFreeParts(Span{"m", "p"})[0], locks.lockFreeParts(Span{"c", "h"})[0]
 	locks.unlockBelow(first, "e")
 	require.Equal(t, []Span{{"a", "e"}, {"h", "m"}}, lockFreeParts("a", "n"))
 	require.Empty(t, lockFreeParts("b", "p"))

@@ -9,7 +9,6 @@ import (
 // spanLocks gives each key at most one worker, although the spans change with the ranges.
 type spanLocks struct {
 	mutex sync.Mutex
-	// locks has those that are held or awaited.
 	locks []*spanLock
 }
 
@@ -19,32 +18,42 @@ type spanLock struct {
 	released chan struct{}
 }
 
-// lock waits for the earlier locks that overlap span.
-func (l *spanLocks) lock(span Span) *spanLock {
-	l.mutex.Lock()
-	earlier := l.listOverlapping(span)
-	added := l.addLock(span)
-	l.mutex.Unlock()
-	for _, other := range earlier {
-		<-other.released
-	}
-	return added
-}
-
 // lockFreeParts locks the parts of span that no lock overlaps.
 func (l *spanLocks) lockFreeParts(span Span) (added []*spanLock) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	for _, part := range l.listFreeParts(span) {
+		added = append(added, l.addLock(part))
+	}
+	return added
+}
+
+func (l *spanLocks) hasFreePart(span Span) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.listFreeParts(span)) > 0
+}
+
+func (l *spanLocks) listFreeParts(span Span) (parts []Span) {
 	for _, other := range l.listOverlapping(span) {
 		if span.Start < other.span.Start {
-			added = append(added, l.addLock(Span{span.Start, other.span.Start}))
+			parts = append(parts, Span{span.Start, other.span.Start})
 		}
 		span.Start = max(span.Start, other.span.End)
 	}
 	if span.Start < span.End {
-		added = append(added, l.addLock(span))
+		parts = append(parts, span)
 	}
-	return added
+	return parts
+}
+
+// divideLock returns a new lock with the keys of held from bound on, which is one of them.
+func (l *spanLocks) divideLock(held *spanLock, bound string) *spanLock {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	rest := Span{bound, held.span.End}
+	held.span.End = bound
+	return l.addLock(rest)
 }
 
 // listOverlapping returns locks in the order of their start.

@@ -57,14 +57,27 @@ func replicateBucket(ctx context.Context, sourceEndpoint, destinationEndpoint, b
 // copyObject copies the current state of key and not that of a change, which may be older than an earlier copy after a restart.
 func copyObject(ctx context.Context, source, destination *client.Client, bucket, key string) error {
 	object, err := source.Get(ctx, client.GetRequest{Bucket: bucket, Key: key})
-	if errors.Is(err, client.ErrNotFound) {
-		_, err = destination.Delete(ctx, client.DeleteRequest{Bucket: bucket, Key: key})
-	} else if err == nil {
-		// An object store would copy the bytes at object.Location here. The source keeps them until the change is acknowledged.
-		_, err = destination.Put(ctx, client.PutRequest{
-			Bucket: bucket, Key: key, Size: object.Size, Checksum: object.Checksum, Location: object.Location,
-			UserMetadata: object.UserMetadata, Attributes: object.Attributes, ModifiedAt: object.ModifiedAt,
-		})
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
 	}
+	err = writeCopy(ctx, destination, bucket, key, object, 0)
+	// A destination that was restored from a backup of the source has its histories. The copy then becomes the null version.
+	if failure, isService := errors.AsType[*client.Error](err); isService && failure.Reason == client.ReasonHasVersions {
+		return writeCopy(ctx, destination, bucket, key, object, client.VersioningSuspended)
+	}
+	return err
+}
+
+// writeCopy deletes key if object is nil.
+func writeCopy(ctx context.Context, destination *client.Client, bucket, key string, object *client.Object, versioning client.Versioning) error {
+	if object == nil {
+		_, err := destination.Delete(ctx, client.DeleteRequest{Bucket: bucket, Key: key, Versioning: versioning})
+		return err
+	}
+	// An object store would copy the bytes at object.Location here. The source keeps them until the change is acknowledged.
+	_, err := destination.Put(ctx, client.PutRequest{
+		Bucket: bucket, Key: key, Size: object.Size, Checksum: object.Checksum, Location: object.Location,
+		UserMetadata: object.UserMetadata, Attributes: object.Attributes, ModifiedAt: object.ModifiedAt, Versioning: versioning,
+	})
 	return err
 }

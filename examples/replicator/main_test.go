@@ -59,6 +59,10 @@ func TestDestinationEqualsSourceAfterEachRun(t *testing.T) {
 		}
 	}
 	writeRandomly("other")
+	for number := range 10 { // A destination that was restored from a backup has histories.
+		_, err := destination.Delete(t.Context(), client.DeleteRequest{Bucket: "clips", Key: fmt.Sprint("key-", number), Versioning: client.VersioningEnabled})
+		require.NoError(t, err)
+	}
 	for range 2 {
 		writeRandomly("clips") // while no replicator runs
 		ctx, stop := context.WithCancel(t.Context())

@@ -23,7 +23,7 @@ func TestSpansAreDisjointDespiteGapsAndOverlapsOfRanges(t *testing.T) {
 		}
 		return text
 	}
-	require.Equal(t, "bc cd de eh hk kz ", group("bz", &zephyrv1.ListSpansRequest{}))
+	require.Equal(t, "bc cd de eg gh hk kz ", group("bz", &zephyrv1.ListSpansRequest{}))
 	require.Equal(t, "bd dh hj ", group("bj", &zephyrv1.ListSpansRequest{TargetBytes: 20}))
 	require.Equal(t, "bc cd de gh hk ", group("bz", &zephyrv1.ListSpansRequest{HasChanges: true}))
 	require.Equal(t, "be gk ", group("bz", &zephyrv1.ListSpansRequest{HasChanges: true, TargetBytes: 100}))

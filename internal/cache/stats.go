@@ -68,7 +68,7 @@ var shedReasons = [...]struct{ name, message string }{
 	shedByAccountLimit:    {"account_limit", `the account is blocked, or above the rate that "zephyr limit" has set`},
 	shedAsBackground:      {"background", "the cache has no spare capacity for a background request"},
 	shedByMemory:          {"memory", "the connection has its share of the cache's memory in requests and unread replies"},
-	shedByFullDisk:        {"disk_full", "the disk of one of the range's stores is full: delete objects, without return_previous, enqueue_previous or change_label, or acknowledge garbage or changes; both wait while earlier deletes are being compacted"},
+	shedByFullDisk:        {"disk_full", "the disk of one of the range's stores is full: delete objects or versions, without return_previous, enqueue_previous or change_label, or acknowledge garbage or changes; both wait while earlier deletes are being compacted"},
 	shedByFullChangeQueue: {"change_queue_full", "the change queue is full, so writes with change_label are refused: acknowledge changes, or raise the setting max-change-backlog"},
 }
 

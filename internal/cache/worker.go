@@ -34,11 +34,10 @@ type worker struct {
 	slowLog slowLog
 	load    loadMeter
 
-	admitter   *admitter
-	limiter    limiter
-	isStopping bool
-	// spanListingCount counts the calls of ListSpans that wait for controllers.
-	spanListingCount int
+	admitter    *admitter
+	limiter     limiter
+	isStopping  bool
+	spanQueries spanQueryTable
 
 	getPool   pool[get]
 	writePool pool[write]
@@ -50,9 +49,10 @@ type worker struct {
 func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans *sharedSpans, register func(cell uint32)) *worker {
 	grants := newGrantTable(register)
 	w := &worker{
-		loop:    loop,
-		entries: newEntryBatcher(loop, entries),
-		router:  newRouter(loop, config.Node, spans, grants),
+		loop:        loop,
+		spanQueries: spanQueryTable{},
+		entries:     newEntryBatcher(loop, entries),
+		router:      newRouter(loop, config.Node, spans, grants),
 	}
 	w.load.assumesDenseLoad = config.AssumesDenseLoad
 	w.checker = newChecker(loop, grants, &w.load, config)

@@ -16,9 +16,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
-// maxJobReadBytes ends a job after the entry with which its writes have read that much. Only applying shows it.
-const maxJobReadBytes = 512 << 10
-
 // applyJob is one atomic batch of the state machine, with the entries of several replicas.
 type applyJob struct {
 	// damage is set if the job has had no effect because of damage that a repair can remove.
@@ -155,7 +152,7 @@ func (t *applyTask) run(batch *apply.Batch, log *raftlog.Log, entries []jobEntry
 		absorbed = t.absorbed.GetState() // stopped, so the loop no longer changes it
 	}
 	current := t.initial
-	for ; t.appliedCount < len(entries) && (t.isAdmin || batch.GetReadBytes() < maxJobReadBytes); t.appliedCount++ {
+	for ; t.appliedCount < len(entries) && (t.isAdmin || !batch.IsFull()); t.appliedCount++ {
 		entry := &entries[t.appliedCount]
 		command := entry.command
 		if entry.proposal != nil {

@@ -10,14 +10,12 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/settings"
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/store/queuemeter"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
 const (
-	// Each interval measures up to maxBacklogProbes queues, and reads up to maxProbedChanges records of each.
+	// Each interval measures up to maxBacklogProbes queues.
 	maxBacklogProbes = 1024
-	maxProbedChanges = 64
 	// By default, the ranges that a store leads may have 1/backlogCapacityDivisor of its disk in their queues, so three
 	// replicas take about a tenth. unknownDiskBacklogBytes applies if the file system does not report its size.
 	backlogCapacityDivisor  = 32
@@ -33,6 +31,7 @@ type changeBacklog struct {
 	// Since the last probe has started, writes of addedBytes have added records, and hasRemovals means that some may be gone.
 	addedBytes  uint64
 	hasRemovals bool
+	count       backlogCount
 }
 
 // changeMonitor tells the controller which of the ranges that this store leads have changes, and limits their size.
@@ -45,12 +44,14 @@ type changeMonitor struct {
 	// nonempty has the leaderships with a report, and some that have ended. stale has those that wait for a probe.
 	nonempty, stale []*leadership
 	isProbing       bool
+	// countThresholdBytes is half of the size from which a range can be full.
+	countThresholdBytes uint64
 }
 
 // markUnknown follows any change of the range of l whose effect on its queue is unknown.
 func (m *changeMonitor) markUnknown(l *leadership) {
 	if !routing.IsSystem(l.replica.GetSummary()) {
-		l.changes.hasRemovals = true
+		l.changes.hasRemovals, l.changes.count.isCurrent = true, false
 		m.markStale(l)
 	}
 }
@@ -107,23 +108,16 @@ func (m *changeMonitor) applyLimit() {
 		maxBytes = m.disk.capacityBytes / backlogCapacityDivisor
 	}
 	maxBytes = settings.MaxChangeBacklogBytes.Get(m.config.Identity.Get().Settings, maxBytes)
+	m.countThresholdBytes = maxBytes / 2 / uint64(max(1, len(m.nonempty)))
 	for _, l := range m.nonempty {
-		report := l.changes.report
+		report, count := l.changes.report, &l.changes.count
+		if !count.isCurrent && (report.SizeBytes > m.countThresholdBytes || !count.pass.Remaining.IsEmpty()) {
+			m.markStale(l)
+		}
 		if isFull := totalBytes > maxBytes && report.SizeBytes > maxBytes/uint64(len(m.nonempty)); isFull != report.IsFull {
 			m.setReport(l, &wire.ChangeBacklog{SizeBytes: report.SizeBytes, OldestUnixNanoseconds: report.OldestUnixNanoseconds, IsFull: isFull})
 		}
 	}
-}
-
-// backlogProbe is one measurement of a range's queue.
-type backlogProbe struct {
-	leader *leadership
-	span   storage.Span
-	// before is the leader's state when the probe starts.
-	before changeBacklog
-	// result is nil for an empty queue.
-	result *wire.ChangeBacklog
-	err    error
 }
 
 func (m *changeMonitor) startProbes() {
@@ -133,14 +127,13 @@ func (m *changeMonitor) startProbes() {
 		if d := l.replica.GetDescriptor(); !l.HasEnded() {
 			span := storage.Span{Start: keys.Changes.GetBound(d.StartKey), End: keys.Changes.GetBound(d.EndKey)}
 			probes = append(probes, backlogProbe{leader: l, span: span, before: l.changes})
-			l.changes = changeBacklog{report: l.changes.report}
+			l.changes = changeBacklog{report: l.changes.report, count: l.changes.count}
 		}
 	}
 	m.stale, m.isProbing = slices.Delete(m.stale, 0, count), true
+	countThresholdBytes := m.countThresholdBytes
 	m.workers.Run(func() error {
-		for index := range probes {
-			probes[index].run(m.engine)
-		}
+		runProbes(probes, m.engine, countThresholdBytes)
 		return nil
 	}, func(error) {
 		m.isProbing = false
@@ -151,29 +144,13 @@ func (m *changeMonitor) startProbes() {
 	})
 }
 
-func (p *backlogProbe) run(engine storage.Engine) {
-	pass := queuemeter.Pass{Remaining: p.span}
-	if p.err = pass.CountRecords(engine, maxProbedChanges, storage.IteratorOptions{ExpectedKeyCount: maxProbedChanges}); pass.RecordCount == 0 {
-		return
-	}
-	p.result = &wire.ChangeBacklog{SizeBytes: pass.ByteCount, OldestUnixNanoseconds: pass.Oldest.UnixNano()}
-	if pass.Remaining.IsEmpty() {
-		return
-	}
-	var storedBytes uint64
-	storedBytes, p.err = engine.EstimateSize(pass.Remaining)
-	p.result.SizeBytes += storedBytes
-	// The engine's estimate leaves out its memtables, and the oldest record may be beyond those that were read.
-	if earlier := p.before.report; !p.before.hasRemovals {
-		p.result.SizeBytes = max(p.result.SizeBytes, earlier.SizeBytes+p.before.addedBytes)
-		if earlier.OldestUnixNanoseconds != 0 {
-			p.result.OldestUnixNanoseconds = min(p.result.OldestUnixNanoseconds, earlier.OldestUnixNanoseconds)
-		}
-	}
-}
-
 func (m *changeMonitor) finishProbe(p *backlogProbe) {
-	switch l := p.leader; {
+	l := p.leader
+	if p.err == nil && !l.HasEnded() {
+		l.changes.count = p.count
+		l.changes.count.isCurrent = p.count.isCurrent && !l.changes.hasRemovals
+	}
+	switch {
 	case l.HasEnded():
 	case p.err != nil: // The engine reports damage itself.
 		m.markUnknown(l)

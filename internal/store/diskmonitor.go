@@ -83,6 +83,7 @@ func (m *diskMonitor) setUsage(usage vfs.DiskUsage) {
 	}
 	if isFull := m.shortage != nil; isFull != m.isFull {
 		m.isFull = isFull
+		m.machine.SetDiskFull(isFull)
 		m.logger.Warn("the free disk space crossed the reserve", "refuses_puts", isFull, "available_bytes", m.availableBytes)
 	}
 	m.metrics.diskAvailableBytes.Set(float64(m.availableBytes))
@@ -141,7 +142,7 @@ func hasSpaceFor(write *wire.Write, pressure wire.DiskPressure) bool {
 	switch cost := writeop.Decode(write).GetCost(); {
 	case !cost.FreesSpace:
 		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_PUTS
-	case cost.CopiesPrevious:
+	case cost.CopiesPrevious && !writeop.IsPlainVersionDeletion(write):
 		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_COPIES
 	default:
 		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_DELETES

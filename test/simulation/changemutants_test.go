@@ -22,7 +22,7 @@ var changeMutants = []mutant{
 	{"writes-restore-enqueued-locations", statePackage, replace("store/writeop", "if len(enqueued) == 0 {", "if len(enqueued) >= 0 {")},
 	{"changes-lack-removed-null-version", simulationPackage, replace("store/writeop", "e.removedNullVersion = removed", "")},
 	{"garbage-waits-for-later-changes", simulationPackage, replace("store/apply", "min(revision, change.GetOldestRevision())", "0*change.GetOldestRevision()")},
-	{"spans-have-gaps", "internal/cache", replace("cache", "if !request.HasChanges {\n\t\t\tspan.Start = bounds.Start", "if false {\n\t\t\tspan.Start = bounds.Start")},
+	{"spans-have-gaps", "internal/cache", replace("cache", "addSpan(gap, 0)", "")},
 	{"new-change-is-not-reported", simulationPackage, replace("store", "case writeop.HasChangeLabel(write):", "case false:")},
 	{"unknown-change-queue-is-reported-as-empty", scenariosPackage, replace("store:markUnknown", "m.markStale(l)", "")},
 	{"merge-reports-no-changes", scenariosPackage, replace("store", "(command.Change != nil || command.Import != nil)", "command.Import != nil")},

@@ -22,7 +22,7 @@ type Outcome struct {
 	IsImportRefused bool
 	// Results has one element per write, if they were requested and the entry is not rejected.
 	Results []*wire.WriteResult
-	// DeleteCount counts the records that the writes have deleted, and DeletedKeyBytes the bytes of their keys.
+	// DeleteCount counts the records that the writes have deleted, and DeletedKeyBytes the bytes of their keys and of promoted objects.
 	DeleteCount, DeletedKeyBytes int
 	// Children are the ranges that a split created, in key order.
 	Children []*wire.RangeState

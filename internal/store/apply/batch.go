@@ -13,6 +13,10 @@ import (
 // maxPooledArenaBytes keeps the buffers of an unusually large batch out of the pool.
 const maxPooledArenaBytes = 1 << 20
 
+// A batch is full once its writes have read or stored that much. The size of their entries shows neither: one key can be
+// repeated in hundreds of records. The entries of one task store less, unless they have such writes.
+const maxBatchReadBytes, maxBatchStoredBytes = 512 << 10, 2 << 20
+
 var errBatchEnded = errors.New("the batch has already ended")
 
 // batchBuffers is the reusable memory of a Batch.
@@ -47,8 +51,8 @@ type Batch struct {
 
 	machine *StateMachine
 	// isNonBlocking is set by NewNonBlockingBatch.
-	isNonBlocking bool
-	readBytes     int
+	isNonBlocking          bool
+	readBytes, storedBytes int
 	// err is set once the batch has ended.
 	err error
 }
@@ -70,9 +74,11 @@ func (m *StateMachine) NewNonBlockingBatch() *Batch {
 	return b
 }
 
-// GetReadBytes returns the size of the stored values that the writes have read so far. The batch holds up
-// to three copies of them: garbage records, deduplication records and results.
-func (b *Batch) GetReadBytes() int { return b.readBytes }
+// IsFull reports whether the caller should commit the batch before it applies further writes. The batch holds up to
+// three copies of what they have read: garbage records, deduplication records and results.
+func (b *Batch) IsFull() bool {
+	return b.readBytes >= maxBatchReadBytes || b.storedBytes >= maxBatchStoredBytes
+}
 
 // CreateRange stores state as a new replica. An error is returned by Commit.
 func (b *Batch) CreateRange(state *wire.RangeState) {

@@ -73,32 +73,46 @@ func (t *logTail) applyParts(state **wire.RangeState) error {
 		return nil
 	}
 	for ; t.firstPart < t.partCount; t.firstPart++ {
-		next, err := t.applyPart(*state)
-		if err != nil {
+		if err := t.applyPart(state); err != nil {
 			return err
 		}
-		*state = next
 	}
 	// The replica will acknowledge the last position, and its log has none of the entries.
 	return t.machine.FlushGeneration()
 }
 
-func (t *logTail) applyPart(state *wire.RangeState) (*wire.RangeState, error) {
+// applyPart advances state with each batch, and skips the entries that an earlier call has committed.
+func (t *logTail) applyPart(state **wire.RangeState) error {
 	lookups := []storage.Lookup{{Key: encodeLocalKey(kindLogTail, t.id, t.firstPart)}}
 	if _, err := t.machine.engine.Get(lookups, nil); err != nil {
-		return nil, err
+		return err
 	}
-	batch := t.machine.NewBatch()
-	defer batch.Abort()
+	batch, next := t.machine.NewBatch(), *state
+	defer func() { batch.Abort() }()
+	commitBatch := func() error {
+		if err := batch.Commit(); err != nil {
+			return err
+		}
+		*state, batch = next, t.machine.NewBatch()
+		return nil
+	}
 	err := visitTail(lookups[0].Value, func(position routing.Position, command *wire.Command) error {
-		outcome, err := batch.Apply(state, position, command, nil, false)
-		state = outcome.State
+		if position.Index() <= routing.Position(next.AppliedPosition).Index() {
+			return nil
+		}
+		if batch.IsFull() {
+			if err := commitBatch(); err != nil {
+				return err
+			}
+		}
+		outcome, err := batch.Apply(next, position, command, nil, false)
+		next = outcome.State
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return state, batch.Commit()
+	return commitBatch()
 }
 
 // deleteParts ignores a failure, because the next boot deletes all parts.

@@ -29,7 +29,12 @@ type StateMachine struct {
 	pageLimits    pageLimits
 	// receivedRequestBytes is the sum of receivedRequests.byteCount.
 	receivedRequestBytes atomic.Int64
+	isDiskFull           atomic.Bool
 }
+
+// SetDiskFull tells whether the disk is at its reserve. The deduplication record of a plain DeleteVersion then lacks the
+// user_metadata of the removed version, or it would take as much space as the write frees.
+func (m *StateMachine) SetDiskFull(isFull bool) { m.isDiskFull.Store(isFull) }
 
 // New loads the state machine in engine, which stays the caller's to flush and to close.
 func New(engine storage.Engine) (*StateMachine, error) {

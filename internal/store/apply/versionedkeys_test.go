@@ -50,7 +50,7 @@ func TestPlainPutReadsOnlyInBucketsWithVersions(t *testing.T) {
 		batch := s.NewBatch()
 		s.applyToBatch(batch, 1, newCommand(write))
 		defer func() { require.NoError(t, batch.Commit()) }()
-		return batch.GetReadBytes()
+		return batch.readBytes
 	}
 	require.Zero(t, countReadBytes(neighbour))
 	require.Positive(t, countReadBytes(newPlainPut("plain")))

@@ -59,10 +59,22 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 		if err := b.applyWrite(state, command.Writes[index:], result); err != nil {
 			return err
 		}
-		b.section.Add(write, result)
+		b.recordResult(write, result)
 	}
 	state.LastVersion, outcome.DeleteCount, outcome.DeletedKeyBytes = entry.evaluation.LastVersion, entry.deleteCount, entry.deletedKeyBytes
 	return b.recordDeletes(state)
+}
+
+// recordResult adds the deduplication record of write.
+func (b *Batch) recordResult(write *wire.Write, result *wire.WriteResult) {
+	if write.Arguments == nil || !b.machine.isDiskFull.Load() || !writeop.IsPlainVersionDeletion(write) {
+		b.section.Add(write, result)
+		return
+	}
+	previous := result.Previous
+	result.Previous = keys.AppendWithoutMetadata(nil, previous)
+	b.section.Add(write, result)
+	result.Previous = previous
 }
 
 // applyWrite applies the first of writes, and fills result. The others are the rest of its entry.
@@ -91,6 +103,9 @@ func (b *Batch) applyWrite(state *wire.RangeState, writes []*wire.Write, result 
 	mutations := operation.Evaluate(e, result)
 	for index := range mutations {
 		b.applyMutation(&mutations[index])
+		if cost.FreesSpace && mutations[index].Keyspace == keys.Objects {
+			entry.deletedKeyBytes += len(mutations[index].Body) // Like a tombstone, a promoted object takes space until a compaction.
+		}
 	}
 	if writes[0].AcknowledgesGarbage && e.RangeVersion >= clusterversion.V6 {
 		entry.readError = cmp.Or(entry.readError, b.setImportHistory(state, importhistory.AddCollection(state.ImportHistory, e.UnixNanoseconds)))
@@ -143,5 +158,6 @@ func (b *Batch) storeRecord(key []byte, next *writeop.Mutation) *bufferedWrite {
 		b.entry.deleteCount++
 		b.entry.deletedKeyBytes += len(key)
 	}
+	b.storedBytes += len(key) + len(next.Body)
 	return b.writes.addWrite(key, next)
 }

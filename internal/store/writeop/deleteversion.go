@@ -35,6 +35,12 @@ func (d *versionDeletion) GetCost() Cost {
 	return Cost{ReadsPrevious: true, ReadsHistory: true, CopiesPrevious: true, ReturnsPrevious: true, FreesSpace: true}
 }
 
+// IsPlainVersionDeletion reports whether write is a DeleteVersion that copies the removed version only to its result. That
+// is the only way to free the space of a version, so it passes a full disk as a plain delete does.
+func IsPlainVersionDeletion(write *wire.Write) bool {
+	return write.Arguments.GetDeleteVersion() != nil && !write.EnqueuePrevious && !HasChangeLabel(write)
+}
+
 func (d *versionDeletion) AppendKeyHashes(hashes []uint64) []uint64 {
 	return append(hashes, keys.Hash(d.Key))
 }

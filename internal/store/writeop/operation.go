@@ -74,11 +74,13 @@ type Cost struct {
 // ReadsDependentRecords reports whether the result of the operation depends on other records than the anchor's object.
 func (c Cost) ReadsDependentRecords() bool { return c.ReadsHistory || c.ReadsAttachments }
 
-// CountBytes returns the size of the parts of write whose length varies. Each attachment counts as a record of its own.
+// CountBytes returns the size of the parts of write whose length varies. Each attachment, and each acknowledged
+// change, counts as a record of its own.
 func CountBytes(write *wire.Write) int {
 	byteCount := len(write.Key) + len(write.Body)
 	if write.Arguments != nil {
-		byteCount += write.Arguments.SizeVT() + len(write.Arguments.Attachments)*(len(write.Key)+attachmentOverheadBytes)
+		byteCount += write.Arguments.SizeVT() + len(write.Arguments.Attachments)*(len(write.Key)+attachmentOverheadBytes) +
+			len(write.Arguments.AcknowledgedRevisions)*len(write.Key)
 	}
 	return byteCount
 }

@@ -1,0 +1,92 @@
+package scenarios
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/method"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+func TestChangeQueueIsNotFullOfAcknowledgedChanges(t *testing.T) {
+	s, random := newScenario(t, frequentCheckpoints), rand.NewChaCha8([32]byte{})
+	require.Nil(t, s.changeSetting("max-change-backlog", "1MiB", 0))
+	const keptCount = 100 // A probe reads fewer, and these sort first.
+	for index := range keptCount {
+		s.putObject(&zephyrv1.PutRequest{Key: fmt.Sprint("a", index), ChangeLabel: "label"})
+	}
+	location := make([]byte, keys.MaxLocationBytes)
+	for putCount := 0; s.getPutError(&zephyrv1.PutRequest{Location: location, ChangeLabel: "label"}) == nil; putCount++ {
+		require.Less(t, putCount, 3000)
+		_, _ = random.Read(location) // It never fails.
+		s.RunFor(2 * time.Millisecond)
+	}
+	s.RunFor(settleDelay)
+	require.Contains(t, s.getPutError(&zephyrv1.PutRequest{ChangeLabel: "label"}).GetMessage(), "the change queue is full")
+	for changes := range slices.Chunk(s.listChanges()[keptCount:], 500) {
+		s.acknowledgeChanges(changes...)
+	}
+	for range 5 {
+		s.RunFor(settleDelay)
+		require.Nil(t, s.getPutError(&zephyrv1.PutRequest{ChangeLabel: "label"}))
+	}
+}
+
+func (s *scenario) holdSpanQueries(cell uint32) {
+	s.holdMessages(func(packet *simloop.Packet) bool {
+		control := packet.Message.GetControl()
+		return control.GetListRangeSpans() != nil && control.Cell == cell
+	})
+}
+
+func TestSilentControllerDelaysNoListingOfSpans(t *testing.T) {
+	s := newScenario(t, simulation.Options{CellCount: 2})
+	s.putObject(&zephyrv1.PutRequest{Key: leftKey, ChangeLabel: "label"})
+	s.holdSpanQueries(2)
+	s.requireSpansWithChanges("..")
+	startedAt := s.Now()
+	for range 20 {
+		require.Equal(t, []string{".."}, s.listSpans(&zephyrv1.ListSpansRequest{HasChanges: true}))
+	}
+	require.Less(t, s.Now()-startedAt, 250*time.Millisecond)
+}
+
+func TestSpansFollowTheRoutesWithoutAnyController(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	s.putValue(leftKey)
+	s.putValue(rightKey)
+	s.holdSpanQueries(1)
+	for range 2 {
+		require.Equal(t, []string{".." + splitKey, splitKey + ".."}, s.listSpans(&zephyrv1.ListSpansRequest{}))
+	}
+}
+
+func TestPlainVersionDeletionPassesAFullDisk(t *testing.T) {
+	s, metadata := newScenario(t, simulation.Options{}), map[string]string{"name": strings.Repeat("v", 8000)}
+	version := s.putObject(&zephyrv1.PutRequest{Key: leftKey, Location: []byte("location"), UserMetadata: metadata, Versioning: zephyrv1.Versioning_VERSIONING_ENABLED}).Version
+	s.setFreeSpace(s.getLeader(leftKey), reserveBytes*2/5)
+	newRequest := func(request *zephyrv1.DeleteVersionRequest) *wire.Message {
+		request.Bucket, request.Key, request.Version = simulation.Bucket, leftKey, &version
+		return method.DeleteVersion.Wrap(request)
+	}
+	s.requireDiskFullError(newRequest(&zephyrv1.DeleteVersionRequest{EnqueuePrevious: true}))
+	s.requireDiskFullError(newRequest(&zephyrv1.DeleteVersionRequest{ChangeLabel: "label"}))
+	request := &zephyrv1.DeleteVersionRequest{RequestId: "id", FirstSentAt: timestamppb.New(s.process.WallTime())}
+	for _, expectedMetadata := range []map[string]string{metadata, nil} { // The record that answers the retry is small.
+		previous := &zephyrv1.Object{}
+		require.NoError(t, previous.UnmarshalVT(s.requireSuccess(s.startCall(s.writerCache, newRequest(request), callTimeout)).GetWriteReply().Previous))
+		require.Equal(t, []any{version, "location", expectedMetadata}, []any{previous.Version, string(previous.Location), previous.UserMetadata})
+	}
+}
