@@ -35,7 +35,7 @@ type Adoption struct {
 // which can then no longer open it. It also makes a stale copy the current directory. It logs each record
 // whose bytes are missing, and unless it may delete those, returns ErrMissingBlobs and leaves the directory as it is.
 func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, adoption Adoption) (unreferencedCount int, err error) {
-	ctx = withCollectorAccount(ctx)
+	ctx = withMaintenanceAccount(ctx)
 	c, owner, err := openUnbound(ctx, metadata, directory)
 	if err != nil {
 		return 0, err

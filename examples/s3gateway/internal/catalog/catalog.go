@@ -32,6 +32,9 @@ const (
 // collectorAccount keeps the collector out of the fair queues of the S3 buckets.
 const collectorAccount = "_s3gateway_collector"
 
+// maintenanceAccount has the other calls that a pass makes within a bucket, such as the many deletes of a lifecycle rule.
+const maintenanceAccount = "_s3gateway_maintenance"
+
 // metadataTimeout limits the Zephyr calls of one operation. It outlasts a failover.
 const metadataTimeout = 20 * time.Second
 

@@ -16,7 +16,7 @@ import (
 // CollectGarbage makes one pass over Zephyr's garbage queue, and frees what belonged to the records that
 // were replaced or deleted at least retention ago. It leaves the entries of other applications alone.
 func (c *Catalog) CollectGarbage(ctx context.Context, retention time.Duration) error {
-	ctx = withCollectorAccount(ctx)
+	ctx = withMaintenanceAccount(ctx)
 	var firstErr error
 	// The request names no bucket, because those of deleted S3 buckets have garbage too.
 	for entries, err := range c.listGarbage(ctx, client.ListGarbageRequest{Account: collectorAccount, MinAge: retention}) {

@@ -31,7 +31,7 @@ func (c *Catalog) verifyCompleteness(ctx context.Context, generation *client.Obj
 		return nil
 	}
 	slog.Info("the directory may be a copy; checking that it has the file of each record")
-	ctx = withCollectorAccount(ctx)
+	ctx = withMaintenanceAccount(ctx)
 	err := c.visitReferences(ctx, func(reference blobReference) error {
 		cause := c.verifyBlob(reference.location, reference.size)
 		if !isBlobLost(cause) {

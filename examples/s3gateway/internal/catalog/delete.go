@@ -168,23 +168,28 @@ func (a *deletionAttempt) prepareDelete(ctx context.Context, b *Bucket, startedA
 	} else if b.Versioning != 0 {
 		return client.ErrResourceExhausted
 	}
-	// The record of the bucket is older than that of the key, as it can be after the restore of a cell.
-	if b.Versioning == 0 && slices.Contains(a.conflicts, client.ReasonHasVersions) {
-		request.Versioning = client.VersioningEnabled
+	needsRevision := a.Condition != nil || a.intent == nil
+	var object *Object
+	var err error
+	if needsRevision || b.Versioning == 0 {
+		object, err = b.readVersion(ctx, a.Key, "")
 	}
-	if a.Condition != nil || a.intent == nil {
-		object, err := b.readVersion(ctx, a.Key, "")
-		if b.Versioning != 0 && errors.Is(err, client.ErrNotFound) {
-			if object, err = b.requestVersion(ctx, client.GetVersionRequest{Key: a.Key}); err == nil && object.Record.IsDeleteMarker {
-				return ErrMismatch // As in S3, no condition holds for a delete marker that is the latest version.
-			}
+	if b.Versioning != 0 && errors.Is(err, client.ErrNotFound) {
+		if object, err = b.requestVersion(ctx, client.GetVersionRequest{Key: a.Key}); err == nil && object.Record.IsDeleteMarker {
+			return ErrMismatch // As in S3, no condition holds for a delete marker that is the latest version.
 		}
+	}
+	if needsRevision {
 		if isSelected, err := a.evaluateCondition(object, err); !isSelected {
 			return err
 		}
-		if request.IfRevision = &object.Record.Revision; object.Lock != (Lock{}) {
-			request.Versioning = client.VersioningEnabled // Without an intent, b may be older than the lock.
-		}
+		request.IfRevision = &object.Record.Revision
+	} else if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	// Either shows that the record of the bucket is older than that of the key, as it can be after the restore of a cell.
+	if b.Versioning == 0 && (object != nil && object.Lock != (Lock{}) || slices.Contains(a.conflicts, client.ReasonHasVersions)) {
+		request.Versioning = client.VersioningEnabled
 	}
 	a.operation = &client.BatchOperation{Delete: request}
 	return nil

@@ -37,7 +37,7 @@ func (c *Catalog) claimLifecyclePass(ctx context.Context, interval time.Duration
 
 // ApplyLifecycleRules makes one pass over the rules of all buckets. A bucket that fails does not delay the others.
 func (c *Catalog) ApplyLifecycleRules(ctx context.Context, clock lifecycle.Clock) error {
-	ctx = withCollectorAccount(ctx)
+	ctx = withMaintenanceAccount(ctx)
 	buckets, firstErr := c.ListBuckets(ctx)
 	for _, bucket := range buckets {
 		for rule, selector := range bucket.Lifecycle.GetEnabledRules() {

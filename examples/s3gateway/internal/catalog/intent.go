@@ -162,7 +162,7 @@ func (b *Bucket) fenceIntents(ctx context.Context) error {
 // ExpireAttachments deletes the intents and the results of completions that are older than IntentLifetime at now.
 // The blobs of the intents enter the garbage queue. An attachment that fails stays, and does not delay the others.
 func (c *Catalog) ExpireAttachments(ctx context.Context, now time.Time) (firstErr error) {
-	ctx = withCollectorAccount(ctx)
+	ctx = withMaintenanceAccount(ctx)
 	for _, prefix := range []string{intentPrefix, completionPrefix} {
 		// The request names no bucket, because those of deleted S3 buckets have attachments too.
 		request := client.ListAttachmentsRequest{Account: collectorAccount, NamePrefix: prefix, ModifiedBefore: now.Add(-IntentLifetime)}

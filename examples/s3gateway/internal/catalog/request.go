@@ -89,18 +89,18 @@ func visitItems[Item any](pages iter.Seq2[[]Item, error], visit func(Item) error
 	return nil
 }
 
-// collectorAccountKey is the context key that withCollectorAccount sets.
-type collectorAccountKey struct{}
+// maintenanceAccountKey is the context key that withMaintenanceAccount sets.
+type maintenanceAccountKey struct{}
 
-// withCollectorAccount is for a pass over all buckets, which the limit on one bucket's account would delay for all.
-func withCollectorAccount(ctx context.Context) context.Context {
-	return context.WithValue(ctx, collectorAccountKey{}, true)
+// withMaintenanceAccount is for a pass over all buckets, which the limit on one bucket's account would delay for all.
+func withMaintenanceAccount(ctx context.Context) context.Context {
+	return context.WithValue(ctx, maintenanceAccountKey{}, true)
 }
 
 // getAccount returns the account of a call for the bucket with bucketName.
 func getAccount(ctx context.Context, bucketName string) string {
-	if ctx.Value(collectorAccountKey{}) != nil {
-		return collectorAccount
+	if ctx.Value(maintenanceAccountKey{}) != nil {
+		return maintenanceAccount
 	}
 	return bucketName
 }

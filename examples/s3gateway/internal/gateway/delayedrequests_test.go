@@ -157,6 +157,19 @@ func TestDelayedDeleteKeepsTheNullVersionOnceVersioningIsEnabled(t *testing.T) {
 	}
 }
 
+// The restore of a cell can take the record of a bucket back to before its versioning and its object lock.
+func TestDeleteDestroysNoVersionUnderAnOlderRecordOfItsBucket(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "held")
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	f.putObject("versioned", "body")
+	require.Empty(t, f.configureLock(f.first, nil)+f.setLegalHold(f.first, "null", "ON"))
+	require.NoError(t, f.collector.UpdateSettings(t.Context(), *f.bucket, func(settings *catalog.Settings) { *settings = catalog.Settings{} }))
+	f.deleteObject("key")
+	f.deleteObject("versioned")
+	require.Equal(t, "key=- key=held(null) versioned=- versioned=body", f.readHistory())
+}
+
 // deleteAtDiskReserve deletes an object without an intent, and runs interrupt before the write.
 func (f *fixture) deleteAtDiskReserve(interrupt func()) (errorCode string) {
 	f.putObject("key", "old")
