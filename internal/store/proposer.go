@@ -193,6 +193,7 @@ func (p *proposer) admitWrites(r *localReplica, batch *writeBatch) {
 			batch.copyCount++
 		}
 	}
+	p.throttle.recordAdmission(batch.cost, p.loop.Now())
 	isAlone := q.runningCost == 0 && batch.arrivedAt == p.loop.Now()
 	p.runningCost += cost
 	q.runningCost += cost

@@ -37,6 +37,8 @@ type writeThrottle struct {
 	maxBytesPerSecond float64
 	// chargedBytes is the sum of the charges to records since the last tick.
 	chargedBytes, lastInsertedBytes int64
+	// largeRequestRepaidAt is when the debt ends that the last large request has left.
+	largeRequestRepaidAt time.Duration
 }
 
 func newWriteThrottle(memoryBytes int64) *writeThrottle {
@@ -61,15 +63,31 @@ func (t *writeThrottle) tick(liveBytes, insertedBytes int64, commitDelay, now ti
 }
 
 // checkTokens decides about a request of the given cost that has waited for wait. Large requests leave the overdraft to
-// small ones for a while, so that a quiet account does not wait until the debt of a heavy one is repaid.
+// small ones for a while, so that a quiet account does not wait until the debt of a heavy one is repaid. One large
+// request can exceed the whole overdraft, so that of small ones starts behind it.
 func (t *writeThrottle) checkTokens(cost int, wait, now time.Duration) admission.Verdict {
-	switch debt := max(t.records.GetDelay(now), t.merges.GetDelay(now)); {
+	debt := t.getDebt(now)
+	if cost < largeRequestCost {
+		debt -= max(0, t.largeRequestRepaidAt-now)
+	}
+	switch {
 	case debt > maxOverdraft:
 		return admission.ResourceFull
 	case debt > 0 && cost >= largeRequestCost && wait < maxOverdraft:
 		return admission.FlowBlocked
 	default:
 		return admission.Started
+	}
+}
+
+func (t *writeThrottle) getDebt(now time.Duration) time.Duration {
+	return max(t.records.GetDelay(now), t.merges.GetDelay(now))
+}
+
+// recordAdmission follows the charges of a request of the given cost.
+func (t *writeThrottle) recordAdmission(cost int, now time.Duration) {
+	if cost >= largeRequestCost {
+		t.largeRequestRepaidAt = now + t.getDebt(now)
 	}
 }
 

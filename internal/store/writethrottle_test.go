@@ -45,6 +45,9 @@ func simulateThrottle(memoryBytes int64, tenants ...*tenant) (peakBytes int64) {
 			queue.Charge(getWriteWork(1, r.work.Account, throttle.correctCharge(write, &wire.WriteResult{Previous: previous[:r.previousBytes]})))
 			total += int64(dedup.GetRecordSize(r.previousBytes))
 		}
+		if verdict == admission.Started {
+			throttle.recordAdmission(r.work.Cost, now)
+		}
 		return verdict
 	}
 	for tick := 1; tick < 3*retentionTicks; tick++ {
@@ -121,4 +124,15 @@ func TestWritesAreAdmittedBelowTheRateThatTheCommitDelayPermits(t *testing.T) {
 		}
 	}
 	require.InEpsilon(t, 10*time.Second/commitDelayFactor, time.Duration(admittedBytes>>20)*commitDelay, 0.03)
+}
+
+func TestOneLargeRequestLeavesSmallOnesTheirOverdraft(t *testing.T) {
+	throttle, now := newWriteThrottle(throttleMemoryBytes), time.Second
+	throttle.merges.SetRate(1000, now)
+	throttle.merges.Charge(500)
+	throttle.recordAdmission(largeRequestCost, now)
+	require.Equal(t, admission.ResourceFull, throttle.checkTokens(largeRequestCost, time.Second, now))
+	require.Equal(t, admission.Started, throttle.checkTokens(1, 0, now))
+	throttle.merges.Charge(101)
+	require.Equal(t, admission.ResourceFull, throttle.checkTokens(1, 0, now))
 }
