@@ -63,7 +63,9 @@ func (p *planner) isMergeable(left, right *Range, maxBytes uint64) bool {
 	if size > nearlyEmptyBytes {
 		delay = p.policy.GetMaxMergeDelay()
 	}
-	return !left.IsSystem && left.IsCold && size <= maxBytes && p.Now-max(left.ColdSince, right.ColdSince) >= delay
+	// The right range is frozen until every store has confirmed that, and a slow one would miss the timeout.
+	isSlow := func(id uint32) bool { return p.getNode(id).IsLeaderIneligible }
+	return !left.IsSystem && left.IsCold && size <= maxBytes && p.Now-max(left.ColdSince, right.ColdSince) >= delay && !slices.ContainsFunc(left.Stores, isSlow)
 }
 
 func isColocated(left, right *Range) bool {

@@ -23,6 +23,7 @@ type reconfiguration struct {
 	leaderStoreID uint32
 	// minRate is the operations per second below which the move would relieve nothing, or 0.
 	minRate float64
+	catchUp catchUpTimer
 }
 
 // Reconfigure starts to move the range to the stores, witnesses and leader of request. It requires CanPropose.
@@ -131,7 +132,7 @@ func (l *Leader) advanceReconfiguration() {
 		l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
 		return
 	}
-	if slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool { return member.Role == roleLearner && !l.isCaughtUp(member) }) {
+	if !l.mayPromoteLearners() {
 		return
 	}
 	if l.reconfiguration.applyPlacement(next) {
