@@ -145,7 +145,7 @@ func (s *Store) newRecoveryManager() *recovery.Manager {
 	return recovery.NewManager(s.loop, recovery.Config{
 		SkipTicks: countTicks(min(skipDelay, s.config.DeadTimeout)), GetIdentity: s.config.Identity.Get,
 		Holders: s.log.file.GetPositionHolders(), SaveHolders: s.recoveryHost.savePositionHolders, OnProtected: s.protection.deliverMessages,
-		RetainPeer: s.peers.RetainStore, ReleasePeer: s.peers.ReleaseStore,
+		RetainPeer: s.peers.RetainStore, ReleasePeer: s.peers.ReleaseStore, IsLive: s.peers.IsLive,
 		GetDurablePosition: s.getDurablePosition, CountSilentTicks: s.peers.CountSilentTicks, CheckDurablePosition: s.checkDurablePosition,
 		LearnEpochs:            s.rebuilder.learnEpochs,
 		RecordDurablePosition:  s.peers.RecordDurablePosition,

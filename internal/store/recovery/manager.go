@@ -40,6 +40,8 @@ type Config struct {
 	GetControllerAddresses func() []string
 	// GetDurablePosition returns how far the store has synced its log.
 	GetDurablePosition func() *wire.DurableLogPosition
+	// IsLive reports whether the store exchanges heartbeats with another one, whose disk makes progress.
+	IsLive func(storeID uint32) bool
 	// CountSilentTicks returns for how long the store has heard nothing from another one, or 0.
 	CountSilentTicks func(storeID uint32) int
 	// CountDownTicks returns for how long another store has been live neither for this one nor for its peers, or 0.

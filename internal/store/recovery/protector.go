@@ -63,7 +63,8 @@ type holder struct {
 	// heldSequence is that of the newest position that the holder has synced, and sentSequence that of the last call.
 	heldSequence, sentSequence uint64
 	callCount                  int
-	// failingTicks counts the ticks that calls have been waiting or failing since the last answer.
+	// failingTicks counts the ticks since the last answer in which calls have been failing, or waiting for a store that
+	// is not live. A live holder may take two of its syncs.
 	failingTicks int
 	isFailing    bool
 }
@@ -159,7 +160,7 @@ func (p *protector) Tick() {
 		p.RequestProtection()
 	}
 	for _, h := range p.listHolders() {
-		if h.callCount > 0 || h.isFailing {
+		if h.isFailing || h.callCount > 0 && !p.config.IsLive(h.member.Id) {
 			h.failingTicks++
 		}
 		if h.callCount == 0 && (h.isFailing || p.tickCount%holderRepeatTicks == 0) {

@@ -61,6 +61,7 @@ func newProtectorFixture(holderIDs ...uint32) *protectorFixture {
 		Holders:            &wire.PositionHolders{Current: newMembers(holderIDs...)},
 		GetIdentity:        func() *wire.Identity { return &wire.Identity{NodeId: 100} },
 		GetDurablePosition: func() *wire.DurableLogPosition { return &wire.DurableLogPosition{BootEpoch: 2, Sequence: f.sequence} },
+		IsLive:             func(id uint32) bool { return !f.holders[id].isSilent },
 		LearnEpochs:        func(*wire.SystemEpochs) {},
 		CheckDurablePosition: func(position *wire.DurableLogPosition, _ string) bool {
 			f.isRetired = f.isRetired || position.GetBootEpoch() == 1

@@ -32,7 +32,7 @@ func (r *Replica) tickElection(hasWaitingRequests bool) {
 	if r.isLeaderQuiescent() && !hasWaitingRequests {
 		r.lifecycle = Quiescent
 		r.ResetLeaderTimeout()
-	} else if r.election.tickTimeout() {
+	} else if r.election.tickTimeout(r.env.CanProtect) {
 		r.campaign()
 	}
 }

@@ -19,6 +19,8 @@ const (
 	// transferWaitTicks ends before the leader proposes again. A later campaign would depose it, and
 	// then lose for lack of its entries.
 	transferWaitTicks = raft.QuorumTicks / 2
+	// maxVoteProtectionTicks outlasts two syncs of a position holder whose disk does not count as stalled.
+	maxVoteProtectionTicks = 50
 )
 
 type electionCause uint8
@@ -36,6 +38,8 @@ type electionTimer struct {
 	ticksLeft    int
 	failureCount int
 	cause        electionCause
+	// protectionTicksLeft is positive while the replica's vote waits for the store's position holders.
+	protectionTicksLeft int
 	// evidenceRequesters has a bit for each index in the descriptor whose replica has asked for evidence.
 	evidenceRequesters uint32
 	// isLeaderQuiescent means that the leader has announced the end of its heartbeats.
@@ -66,8 +70,21 @@ func (t *electionTimer) getRetryTicks() int {
 	return retryTicks << min(t.failureCount, maxRetryDoublings)
 }
 
-// tickTimeout reports whether the replica must campaign.
-func (t *electionTimer) tickTimeout() (isExpired bool) {
+// recordVote notes that the replica's vote in its current term is synced, or later that it is protected.
+func (t *electionTimer) recordVote(isUnprotected bool) {
+	if t.protectionTicksLeft = 0; isUnprotected {
+		t.protectionTicksLeft = maxVoteProtectionTicks
+	}
+}
+
+// tickTimeout reports whether the replica must campaign. A campaign would end an election that only waits for
+// position holders, and the other votes take about as long as the replica's own. So that wait extends the timeout.
+func (t *electionTimer) tickTimeout(canProtect func() bool) (isExpired bool) {
+	if t.protectionTicksLeft > 0 && canProtect() {
+		t.protectionTicksLeft--
+		t.ticksLeft++
+		return false
+	}
 	t.ticksLeft--
 	if t.ticksLeft > 0 {
 		return false

@@ -15,8 +15,8 @@ func TestRetryTimeoutDoublesUpToItsLimit(t *testing.T) {
 
 func TestCampaignAfterExpiredTransferIsFailover(t *testing.T) {
 	timer := electionTimer{cause: causeTransfer, ticksLeft: 2}
-	require.False(t, timer.tickTimeout())
+	require.False(t, timer.tickTimeout(nil))
 	require.Equal(t, transferVoteTicks, timer.getRetryTicks())
-	require.True(t, timer.tickTimeout())
+	require.True(t, timer.tickTimeout(nil))
 	require.Equal(t, retryTicks, timer.getRetryTicks())
 }

@@ -58,4 +58,8 @@ func (r *Replica) areAllMembersLive() bool {
 	return !slices.ContainsFunc(r.index.addresses, func(member memberAddress) bool { return !r.env.Peers.IsLive(member.storeID) })
 }
 
+func (r *Replica) areAllVotersLive() bool {
+	return !slices.ContainsFunc(r.GetDescriptor().Replicas, func(member *wire.Replica) bool { return routing.IsVoter(member) && !r.isLive(member) })
+}
+
 func (r *Replica) isLive(member *wire.Replica) bool { return r.env.Peers.IsLive(member.Store.Id) }

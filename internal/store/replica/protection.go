@@ -38,7 +38,7 @@ func (r *Replica) HandleUnprotectedSync(message *raft.Message) Actions {
 }
 
 // canWinElection reports whether the store's own vote would count.
-func (r *Replica) canWinElection() bool { return r.env.CanProtect() || r.areAllMembersLive() }
+func (r *Replica) canWinElection() bool { return r.env.CanProtect() || r.areAllVotersLive() }
 
 func (l *Leader) startProtectionTimer() {
 	if !l.protection.isRunning && l.replica.raft.GetUnprotectedIndex() != 0 {

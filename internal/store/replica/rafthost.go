@@ -26,6 +26,9 @@ func (r raftHost) IsIgnored(id uint32) bool { return r.isIgnored(id) }
 
 // HandleSynced takes the message of an [AwaitSync] or [AwaitProtection] action.
 func (r *Replica) HandleSynced(message *raft.Message) Actions {
+	if message.Type == raft.MsgVoteResponse && !message.IsRejection && message.Term == r.log.Term {
+		r.election.recordVote(message.IsUnprotected)
+	}
 	if message.Type == raft.MsgVoteResponse && !message.IsRejection && !r.IsStopped() && recovery.MustHoldVote(message.Term, r.log.GetPosition(r.log.Commit)) {
 		r.outbox.add(HoldVote{r.getStoreID(message.To), *message})
 		return r.getActions()

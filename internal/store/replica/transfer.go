@@ -93,7 +93,7 @@ func (l *Leader) findStallCause() (stallCause, *wire.Replica) {
 			return stallWitnesses, successor
 		}
 	}
-	if !r.env.CanProtect() && !r.areAllMembersLive() {
+	if !r.canWinElection() {
 		return stallHolders, l.findBestFollower(func(*wire.Replica) bool { return true })
 	}
 	return stallNone, nil
