@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -54,20 +57,30 @@ and refuses a node that is alive: use "zephyr drain" for that.
 
 With --cell, declare that no store of that cell ever runs again. "zephyr recover"
 then accepts the ranges that were migrating to it. The cell's own keys stay
-unavailable.`,
+unavailable. On a terminal, the command asks for the cell's number as confirmation.
+It fails unless every other cell that is not lost has recorded the loss.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	endpoint := addEndpointFlags(command, 30*time.Second, certs.RoleAdmin)
 	request := &zephyrv1.RemoveRequest{}
 	command.Flags().Uint32Var(&request.Cell, "cell", 0, "declare this cell lost")
+	isConfirmed := command.Flags().Bool("accept-data-loss", false, "with --cell, do not ask for confirmation")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Node, err = parseNodeOrCell(arguments, request.Cell); err != nil {
 			return err
 		}
+		if request.Cell != 0 && !*isConfirmed && isTerminal(command.InOrStdin()) &&
+			!readConfirmation(command, lostCellWarning, strconv.Itoa(int(request.Cell))) {
+			return errors.New("not confirmed; nothing changed")
+		}
 		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Remove, request)
 		if err != nil {
 			return err
+		}
+		if request.Cell != 0 && response.RetirementError != "" {
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("not all cells have recorded the loss of cell %d; start the silent cell "+
+				"or remove it too, and repeat the command: %s", request.Cell, response.RetirementError))
 		}
 		writer, name := command.OutOrStdout(), formatNodeOrCell(request.Node, request.Cell)
 		if endpoint.isJSON {
@@ -166,7 +179,19 @@ func findCell(ctx context.Context, endpoint *endpointFlags, rangeID uint64) (uin
 	return response.Ranges[index].Cell, nil
 }
 
-const dataLossWarning = "This can lose acknowledged writes and cannot be undone."
+const (
+	dataLossWarning = "This can lose acknowledged writes and cannot be undone."
+	lostCellWarning = "Switch off all machines of the cell first. If it still runs behind a partition, it can serve old objects and accept writes that are lost."
+)
+
+func isTerminal(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
+	}
+	_, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS)
+	return err == nil
+}
 
 // readConfirmation prints warning, and reports whether the next line of the input is expectedAnswer.
 func readConfirmation(command *cobra.Command, warning, expectedAnswer string) bool {

@@ -179,7 +179,11 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 	case *wire.Control_RetireNode:
 		handleRetireNode(c, r, body.RetireNode.GetNodeId())
 	case *wire.Control_DeclareCellLost:
-		c.migrations.handleDeclareCellLost(r, body.DeclareCellLost.GetCell())
+		if cell := body.DeclareCellLost.GetCell(); body.DeclareCellLost.GetIsDryRun() {
+			checkLostCell(c, r, cell)
+		} else {
+			c.migrations.handleDeclareCellLost(r, cell)
+		}
 	case *wire.Control_ReplaceCell:
 		c.replacements.handleCheck(r, body.ReplaceCell.GetCell())
 	case *wire.Control_ConfirmMigration:

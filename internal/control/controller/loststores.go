@@ -1,10 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
@@ -38,6 +41,31 @@ func checkLostStores(c *cellController, r request, done func()) {
 			}
 		})
 	}
+}
+
+// checkLostCell fails r if a store of the system range of cell answers. The operator's endpoint may be the one that is cut off.
+func checkLostCell(c *cellController, r request, cell uint32) {
+	addresses := c.directory.GetCell(cell).GetControllerAddresses()
+	var runningName string
+	pendingCount := len(addresses) + 1
+	finishProbe := func(reply *wire.Message) {
+		if description := reply.GetStoreDescription(); description.GetCell() == cell && description.GetStore().GetId() != 0 {
+			runningName = strings.Clone(cmp.Or(description.Name, description.Store.Address))
+		}
+		switch pendingCount--; {
+		case pendingCount > 0:
+		case runningName != "":
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `%s of cell %d is alive, and cell %d reaches it; use "zephyr drain --cell" to take a cell out of service`,
+				runningName, cell, c.term.Cell)
+		default:
+			r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ReplaceCell{ReplaceCell: &wire.ReplaceCellResponse{LostCells: c.members.record.LostCells}}})
+		}
+	}
+	query := &wire.StoreRequest{Operation: &wire.StoreRequest_Describe{Describe: &wire.Describe{StartKey: []byte(keys.UserEnd)}}}
+	for _, address := range addresses {
+		c.stores.peers.Get(address).Call(&wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: query}}, time.Second, finishProbe)
+	}
+	finishProbe(nil)
 }
 
 // hasMissingCache reports whether a cache has fallen silent without a clean stop, and has no successor at its address.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,33 +55,6 @@ func (s *service) Remove(
 		if len(response.InformedStores) == 0 || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			return nil, err
 		}
-		response.RetirementError = getMessage(err)
-	}
-	return connect.NewResponse(response), nil
-}
-
-// removeCell tells the controllers of the other cells that cell is lost.
-func (s *service) removeCell(ctx context.Context, statuses []*zephyrv1.CellStatus, cell uint32) (*connect.Response[zephyrv1.RemoveResponse], error) {
-	index := slices.IndexFunc(statuses, func(status *zephyrv1.CellStatus) bool { return status.Cell == cell })
-	switch {
-	case index < 0:
-		return nil, newUnknownCellError(cell)
-	case len(listRunningStores(statuses[index].Nodes)) > 0:
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(`%s of cell %d is alive; use "zephyr drain --cell" to take a cell out of service`,
-			listRunningStores(statuses[index].Nodes)[0].Name, cell))
-	case len(statuses) == 1:
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("no cell but %d is known", cell))
-	}
-	failures := mapConcurrently(slices.Delete(statuses, index, index+1), func(other *zephyrv1.CellStatus) error {
-		control := &wire.Control{Cell: other.Cell, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: cell}}}
-		_, err := s.callController(ctx, control, probeTimeout+electionTimeout)
-		return err
-	})
-	if !slices.Contains(failures, nil) {
-		return nil, failures[0]
-	}
-	response := &zephyrv1.RemoveResponse{}
-	if err := cmp.Or(failures...); err != nil {
 		response.RetirementError = getMessage(err)
 	}
 	return connect.NewResponse(response), nil

@@ -3459,8 +3459,11 @@ func (x *RetireNode) GetNodeId() uint32 {
 
 // DeclareCellLost tells a cell that another one never returns.
 type DeclareCellLost struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Records nothing, and is refused with FAILED_PRECONDITION if a store of the cell answers. The response is a ReplaceCellResponse
+	// with lost_cells. A controller of version 5 ignores the field.
+	IsDryRun      bool `protobuf:"varint,2,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3500,6 +3503,13 @@ func (x *DeclareCellLost) GetCell() uint32 {
 		return x.Cell
 	}
 	return 0
+}
+
+func (x *DeclareCellLost) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
 }
 
 // LookupRange asks another cell for its newest route of a key.
@@ -5301,9 +5311,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	" \x01(\tR\tdownStore\"%\n" +
 	"\n" +
 	"RetireNode\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"%\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"C\n" +
 	"\x0fDeclareCellLost\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\"\xaa\x01\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x02 \x01(\bR\bisDryRun\"\xaa\x01\n" +
 	"\vLookupRange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_before\x18\x02 \x01(\bR\bisBefore\x12C\n" +
