@@ -23,6 +23,9 @@ var ErrCellReplaced = errors.New("the store would serve outdated data")
 // replacedCellExitDelay keeps the controller running until it has committed the replacement, and every store has heard of it.
 const replacedCellExitDelay = 2 * time.Second
 
+// AnnounceStop makes the controller count the store as stopped when it admits a maintenance. The store serves on.
+func (s *Store) AnnounceStop() { s.link.AnnounceStop() }
+
 // Drain transfers leadership and calls done when no range that this store leads has a successor, or after drainStallTicks.
 func (s *Store) Drain(done func()) {
 	s.reporter.isStopping, s.handOffs.drain = true, &drain{done: done, minRangeCount: math.MaxInt}

@@ -90,6 +90,9 @@ func New(loop event.Loop, config Config) *Node {
 // IsReady reports whether the witness holds a lease, and so answers checks.
 func (n *Node) IsReady() bool { return n.hasLease() }
 
+// AnnounceStop makes the controller count the witness as stopped when it admits a maintenance. The witness serves on.
+func (n *Node) AnnounceStop() { n.link.AnnounceStop() }
+
 // Close stops the heartbeats and timers. The witness refuses all later messages.
 func (n *Node) Close() {
 	n.link.Close()

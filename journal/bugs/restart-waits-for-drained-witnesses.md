@@ -27,3 +27,7 @@ for good excludes the second history, and `zephyr remove` is that order.
 **Cost.** If half of a cell's witnesses are stopped less than about 20 s before all its stores, the cell waits until one of them starts or they are removed. `status` names them.
 
 **Test.** `TestKnownBugRestartedCellWaitsForDrainedWitnesses` shows the wait and its end.
+
+**A shorter wait.** The retirement of a witness is such an order too, and it only waited for half the dead timeout. The controller now retires a drained witness
+as soon as its connection closes, or after 3 s of silence. That needs no new rule in the stores. After a stop of the process, the wait remains only if the stores
+stop within 2 s. A silent machine still takes about 15 s, because the revocation waits for its leases. `TestRestartedCellDoesNotWaitForDrainedWitnessesThatHadStopped` shows it.

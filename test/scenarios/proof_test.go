@@ -361,6 +361,18 @@ func TestKnownBugRestartedCellWaitsForDrainedWitnesses(t *testing.T) {
 	s.requireWriteWithin(leftKey, maxSkipDuration)
 }
 
+func TestRestartedCellDoesNotWaitForDrainedWitnessesThatHadStopped(t *testing.T) {
+	s := newScenario(t, simulation.Options{WitnessCount: 6})
+	s.controller.stop()
+	drained := s.GetNodes(1, simulation.RoleWitness)[:3]
+	s.drainWitnesses(drained)
+	s.RunFor(5 * time.Second)
+	killNodes(drained...)
+	s.RunFor(2 * time.Second)
+	restartNodes(s.GetNodes(1, simulation.RoleStore)...)
+	s.requireWriteWithin(leftKey, maxSkipDuration)
+}
+
 // The running nodes have the same disks as in TestKnownBugRestartedCellWaitsForDrainedWitnesses.
 func TestCancelledDrainHidesNoRollback(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})

@@ -33,7 +33,7 @@ var holderMutants = []mutant{
 	{"recovering-store-takes-holders", recoveryPackage, replace("store/recovery", " || needsRecovery && !hasRecovered()", "")},
 	{"log-covers-term-of-fence", recoveryPackage, replace("store/recovery", " && lastPosition.Term() >= c.Term", "")},
 	{"store-without-replica-gets-holders", scenariosPackage, replace("control/controller", "if a.hasReportedAllRanges(store) {", "if true {")},
-	{"dead-store-becomes-holder", scenariosPackage, replace("control/controller", " || !n.isWorking() && !slices.Contains(currentIDs, n.Id)", "")},
+	{"dead-store-becomes-holder", scenariosPackage, replace("control/controller", " || (!isUsable(n) || n.isInMaintenance) && !slices.Contains(currentIDs, n.Id)", "")},
 	{"holder-shares-machine", cellControllerPackage, replace("control/controller", "n.Node.Machine == last.Node.Machine || ", "")},
 	{"zone-has-majority-of-holders", cellControllerPackage, replace("control/controller", "zoneCounts[n.Node.Zone] == maxHoldersPerZone", "false")},
 }

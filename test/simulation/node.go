@@ -50,6 +50,8 @@ type Node struct {
 	identity *member.IdentityFile
 	isReady  func() bool
 	drain    func(done func())
+	// AnnounceStop is what a store or witness does at SIGTERM, before it waits for its load balancers.
+	AnnounceStop func()
 	// release frees what a crashed run holds outside the Go heap.
 	release func()
 	// store is the current or the last run of a store, and nil for another role.
@@ -224,7 +226,7 @@ func (n *Node) startStore() error {
 	}
 	n.isDiskAltered = n.isDiskAltered && n.GetID() != 0
 	n.Process.Listen(rpc.Serve(s))
-	n.isReady, n.drain, n.store = s.IsReady, s.Drain, s
+	n.isReady, n.drain, n.store, n.AnnounceStop = s.IsReady, s.Drain, s, s.AnnounceStop
 	n.release = func() {
 		s.Close(func() {})
 		loop.finishAllJobs()
@@ -254,7 +256,7 @@ func (n *Node) startWitness() {
 	config.Node, config.Identity, config.JoinAddresses, config.Logger = n.Node, n.identity, n.getJoinAddresses(), n.logger
 	w := witness.New(n.Process, config)
 	n.Process.Listen(rpc.Serve(w))
-	n.isReady = w.IsReady
+	n.isReady, n.AnnounceStop = w.IsReady, w.AnnounceStop
 	n.drain = func(done func()) {
 		w.Close()
 		w.SaveDurablePositions(done)

@@ -13,8 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/settings"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
@@ -87,6 +89,11 @@ func FoundCell(ctx context.Context, config Config) (Result, error) {
 		if err := checkCellIsNew(ctx, loop, config.JoinAddresses, record.Cell); err != nil {
 			return Result{}, err
 		}
+		if clusterversion.Decode(record.ClusterVersion) >= clusterversion.V5 { // Version 4 has no settings.
+			if err := checkReplicaCount(ctx, loop, config); err != nil {
+				return Result{}, err
+			}
+		}
 	}
 	result := Result{ClusterID: record.ClusterId, Cell: record.Cell}
 	group, groupContext := errgroup.WithContext(ctx)
@@ -125,33 +132,54 @@ func probeJoinedCluster(ctx context.Context, loop *transport.Loop, joinAddresses
 	return probeAny(ctx, loop, joinAddresses)
 }
 
-// checkCellIsNew asks the root controller. A second cell with the same number would issue the
-// same node and range IDs as the first.
-func checkCellIsNew(ctx context.Context, loop *transport.Loop, joinAddresses []string, cell uint32) error {
+// callRoot returns the root controller's response to control.
+func callRoot(ctx context.Context, loop *transport.Loop, joinAddresses []string, control *wire.Control) (*wire.ControlResponse, error) {
 	replies := make(chan *wire.Message, 1)
 	loop.Post(func() {
 		caller := member.NewCaller(loop, func(uint32) []string { return slices.Clone(joinAddresses) })
-		control := &wire.Control{Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}
 		caller.Call(control, rootTimeout, func(reply *wire.Message) { replies <- reply })
 	})
 	select {
 	case <-ctx.Done():
-		return fmt.Errorf("list the cluster's cells: %w", ctx.Err())
+		return nil, ctx.Err()
 	case reply := <-replies:
-		directory := reply.GetControlResponse().GetListCells()
-		if directory == nil {
-			return fmt.Errorf("list the cluster's cells: %s", reply.GetError().GetMessage())
+		if failure := reply.GetError(); failure != nil {
+			return nil, errors.New(failure.Message)
 		}
-		if slices.ContainsFunc(directory.Records, func(record *wire.Cell) bool {
-			return record.Id == cell && record.State == wire.CellState_CELL_STATE_REMOVED
-		}) {
-			return fmt.Errorf("cell %d was removed from the cluster, and its number cannot be used again; choose another --cell", cell)
-		}
-		if slices.Contains(directory.Cells, cell) {
-			return newCellExistsError(cell)
-		}
-		return nil
+		return reply.GetControlResponse(), nil
 	}
+}
+
+// checkCellIsNew asks the root controller. A second cell with the same number would issue the
+// same node and range IDs as the first.
+func checkCellIsNew(ctx context.Context, loop *transport.Loop, joinAddresses []string, cell uint32) error {
+	response, err := callRoot(ctx, loop, joinAddresses, &wire.Control{Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}})
+	if err != nil {
+		return fmt.Errorf("list the cluster's cells: %w", err)
+	}
+	directory := response.GetListCells()
+	if slices.ContainsFunc(directory.GetRecords(), func(record *wire.Cell) bool {
+		return record.Id == cell && record.State == wire.CellState_CELL_STATE_REMOVED
+	}) {
+		return fmt.Errorf("cell %d was removed from the cluster, and its number cannot be used again; choose another --cell", cell)
+	}
+	if slices.Contains(directory.GetCells(), cell) {
+		return newCellExistsError(cell)
+	}
+	return nil
+}
+
+// checkReplicaCount refuses a cell that could hold no range with the cluster's number of replicas.
+func checkReplicaCount(ctx context.Context, loop *transport.Loop, config Config) error {
+	response, err := callRoot(ctx, loop, config.JoinAddresses, &wire.Control{Body: &wire.Control_GetSettings{GetSettings: &wire.GetSettings{}}})
+	if err != nil {
+		return fmt.Errorf("read the cluster's settings: %w", err)
+	}
+	storeCount := len(config.StoreAddresses)
+	if replicaCount := settings.ReplicaCount.Get(response.GetSettings(), storeCount); replicaCount > storeCount {
+		return fmt.Errorf("the setting replicas is %d, and --stores lists %d stores, expected %[1]d", replicaCount, storeCount)
+	}
+	return nil
 }
 
 func probeStores(ctx context.Context, loop *transport.Loop, addresses []string) ([]*wire.ProbeResponse, error) {

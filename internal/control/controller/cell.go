@@ -71,7 +71,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.departures = &departureLog{cell: c, members: c.members}
 	c.holders = &holderAssigner{cell: c, members: c.members}
 	c.drains = newDrainOrders(c.members)
-	c.revoker = &revoker{cell: c, members: c.members, excludedUntil: map[string]time.Duration{}}
+	c.revoker = &revoker{cell: c, members: c.members, exclusions: map[string]*delay{}}
 	c.revoker.start(state.membership == nil)
 	c.caches = newCacheSet(c)
 	c.rootClient = newRootClient(c)
@@ -177,7 +177,7 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 	case *wire.Control_Maintenance:
 		c.maintenance.handleRequest(r, body.Maintenance)
 	case *wire.Control_RetireNode:
-		handleRetireNode(c, r, body.RetireNode.GetNodeId())
+		handleRetireNode(c, r, body.RetireNode)
 	case *wire.Control_DeclareCellLost:
 		if cell := body.DeclareCellLost.GetCell(); body.DeclareCellLost.GetIsDryRun() {
 			checkLostCell(c, r, cell)

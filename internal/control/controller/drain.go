@@ -280,8 +280,11 @@ func (t cacheTarget) getProgress() *zephyrv1.DrainResponse {
 }
 
 // handleRetireNode ends the ID of a node that an operator has declared lost.
-func handleRetireNode(c *cellController, r request, id uint32) {
-	if n := c.members.find(id); n != nil {
+func handleRetireNode(c *cellController, r request, order *wire.RetireNode) {
+	if address := order.GetDepartedAddress(); address != "" {
+		c.departures.forgetCrash(&wire.Node{Address: address})
+	}
+	if n := c.members.find(order.GetNodeId()); n != nil {
 		if !n.IsRevoking && c.liveness.isSendingHeartbeats(n) {
 			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `%s sends heartbeats; use "zephyr drain" to take it out of service`, n.getName())
 			return
@@ -295,6 +298,7 @@ func handleRetireNode(c *cellController, r request, id uint32) {
 		if !n.isStore() {
 			c.revoker.declareExited(n)
 		}
+		c.maintenance.endWindowsOf(n)
 	}
 	c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
 }

@@ -34,8 +34,8 @@ const driftMarginDivisor = 5
 type revoker struct {
 	cell    *cellController
 	members *membership
-	// excludedUntil has, by address, the uptime until which a witness receives no range.
-	excludedUntil map[string]time.Duration
+	// exclusions has, by address, the delay during which a witness receives no range.
+	exclusions map[string]*delay
 }
 
 // start continues the revocations and the registrations of earlier controllers.

@@ -38,8 +38,10 @@ type node struct {
 	diskFault fault
 	// startedAt is Heartbeat.started_unix_nanoseconds, or 0 before the first heartbeat.
 	startedAt int64
-	// Until repairHeldUntil, which follows the end of a maintenance, silence does not cost the node its ID or its ranges.
-	repairHeldUntil time.Duration
+	// isStopPending is Heartbeat.is_stop_pending.
+	isStopPending bool
+	// During repairHold, which outlasts a maintenance, silence does not cost the node its ID or its ranges.
+	repairHold      delay
 	isInMaintenance bool
 	// isUnverified means that the node has joined in this term, and has not answered a ping yet.
 	isUnverified bool
@@ -84,8 +86,8 @@ type node struct {
 	cacheExclusion health.Exclusion
 	load           storeLoad
 	// isRepairDelayed means that the store is in maintenance or down with its whole zone, or was until recently.
-	isRepairDelayed    bool
-	zoneRecoveryEndsAt time.Duration
+	isRepairDelayed bool
+	zoneRecovery    delay
 	// These are from the last report.
 	holderIDs, silentHolderIDs, laggingStoreIDs []uint32
 	// lastActiveAt is when the store last reported a change.
@@ -150,7 +152,7 @@ func (t *livenessTracker) computeState(n *node) placement.State {
 		return placement.Dead
 	case n.conn == nil || n.isUnverified || downtime >= config.SuspectTimeout:
 		return placement.Suspect
-	case !n.isStore() && now < t.cell.revoker.excludedUntil[n.Node.Address]:
+	case !n.isStore() && t.cell.revoker.isExcluded(n.Node.Address):
 		return placement.Suspect
 	case n.isStore() && (!n.hasReportedAll || n.isStopping || n.isRecovering || now < n.catchUpEndsAt):
 		return placement.Suspect
@@ -181,7 +183,9 @@ func (t *livenessTracker) tick() {
 	for _, n := range slices.Clone(t.members.nodes) {
 		t.updateRepairDelay(n)
 		switch silence := c.uptime - n.lastSeenAt; {
-		case c.uptime < n.repairHeldUntil:
+		case t.hasDrainedWitnessStopped(n): // A restart of all stores would wait for it.
+			t.members.retire(n, "it is drained and has stopped")
+		case n.repairHold.isActive(c.uptime, c.config.DeadTimeout):
 		case !n.isStore() && silence >= c.config.DeadTimeout/2:
 			t.members.retire(n, "it is silent")
 		case silence >= c.config.DeadTimeout && (n.IsDraining || t.isReplaced(n) || silence >= retireTimeoutFactor*c.config.DeadTimeout) &&
@@ -192,6 +196,12 @@ func (t *livenessTracker) tick() {
 		t.updateState(n)
 		t.updateFullness(n)
 	}
+}
+
+func (t *livenessTracker) hasDrainedWitnessStopped(n *node) bool {
+	c := t.cell
+	hasStopped := n.hasConnected && n.conn == nil || c.uptime-n.lastSeenAt >= c.config.SuspectTimeout
+	return !n.isStore() && n.IsDraining && !n.IsRevoking && hasStopped && c.scheduler.assessment != nil && memberTarget{c, n}.getProgress().IsFinished
 }
 
 func (t *livenessTracker) updateFullness(n *node) {
@@ -234,6 +244,8 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 			IsBulkLoading: n.isBulkLoading, IsLeaderIneligible: m.isLeaderIneligible(n.Id), IsUnreachableFromCaches: n.cacheExclusion.IsActive(),
 			UnreachableStores: n.verdict.UnreachableStoreIDs, IsInMaintenance: n.isInMaintenance && !n.IsDraining,
 		}
+		summary.Holders = slices.DeleteFunc(slices.Clone(n.holderIDs), func(id uint32) bool { return m.find(id) == nil })
+		summary.SilentHolders, summary.RetiredHolderCount = n.silentHolderIDs, len(n.holderIDs)-len(summary.Holders)
 		if n.isStore() {
 			stores = append(stores, summary)
 		} else {

@@ -10,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/control/placement"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -138,7 +139,7 @@ func (s *maintenanceSet) start(scope *zephyrv1.MaintenanceRequest) {
 	window.MaintenanceWindow = &wire.MaintenanceWindow{Request: proto.CloneOf(scope), RenewedUnixNanoseconds: c.loop.WallTime().UnixNano()}
 	window.endsAt = c.uptime + getDuration(scope)
 	for _, n := range c.members.nodes {
-		if isInScope(n.Node, scope) {
+		if isInScope(n.Node, scope) && (n.isWorking() || !n.IsDraining) {
 			window.Runs = append(window.Runs, &wire.NodeRun{Address: n.Node.Address, StartedUnixNanoseconds: n.startedAt})
 		}
 	}
@@ -179,19 +180,38 @@ func (s *maintenanceSet) tick() {
 	}
 }
 
-// hasRestartEnded follows the nodes by their addresses, because a pod can return on another machine.
+// hasRestartEnded follows the nodes by their addresses, because a pod can return on another machine. A drained node that
+// stays down counts as restarted.
 func (s *maintenanceSet) hasRestartEnded(window *maintenanceWindow) (hasRestarted bool) {
-	for _, n := range s.cell.members.nodes {
-		index := slices.IndexFunc(window.Runs, func(run *wire.NodeRun) bool { return run.Address == n.Node.Address })
-		if index < 0 {
-			continue
+	c := s.cell
+	for _, run := range window.Runs {
+		isDown := true
+		for _, n := range c.members.nodes {
+			switch {
+			case n.Node.Address != run.Address || n.IsDraining && n.state == placement.Dead:
+			case !n.isWorking() || n.isStopPending:
+				return false
+			default:
+				isDown, hasRestarted = false, hasRestarted || n.startedAt != run.StartedUnixNanoseconds
+			}
 		}
-		if !n.isWorking() {
-			return false
-		}
-		hasRestarted = hasRestarted || n.startedAt != window.Runs[index].StartedUnixNanoseconds
+		hasRestarted = hasRestarted || isDown && c.drains.findDrainOrder(run.Address).GetIsDraining()
 	}
 	return hasRestarted
+}
+
+// endWindowsOf ends the maintenances of which an operator has removed the last store, or else the last node. They would
+// keep a replacement with the same machine name empty.
+func (s *maintenanceSet) endWindowsOf(removed *node) {
+	for _, window := range slices.Clone(s.windows) {
+		isCovered := func(n *node) bool {
+			return slices.ContainsFunc(window.Runs, func(run *wire.NodeRun) bool { return run.Address == n.Node.Address })
+		}
+		remains := func(n *node) bool { return isCovered(n) && !n.IsRevoking && (n.isStore() || !removed.isStore()) }
+		if isCovered(removed) && !slices.ContainsFunc(s.cell.members.nodes, remains) {
+			s.end(window, "an operator has removed "+removed.getName())
+		}
+	}
 }
 
 // describeHandOff returns the work that the running nodes of scope still have, or "".

@@ -101,7 +101,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 			n.Node = heartbeat.Node
 			m.save()
 		}
-		n.startedAt = heartbeat.StartedUnixNanoseconds
+		n.startedAt, n.isStopPending = heartbeat.StartedUnixNanoseconds, heartbeat.IsStopPending
 		c.liveness.probeMember(n)
 		if n.isStore() {
 			c.handleStoreHeartbeat(r, n, heartbeat.Store)

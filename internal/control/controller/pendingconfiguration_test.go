@@ -49,7 +49,7 @@ func TestRangeWithAPendingConfigurationIsUnderReplicated(t *testing.T) {
 			}
 			return &node{replicas: map[uint64]reportedReplica{rangeID: reported}}
 		}, nil)
-		return placement.AssessRange(summary, replicationFactor, func(uint32) bool { return true })
+		return placement.NewTopology(nil, nil).AssessRange(summary, replicationFactor, func(uint32) bool { return true })
 	}
 	joint := buildDescriptor(buildReplica(3, wire.ReplicaRole_REPLICA_ROLE_OUTGOING), buildReplica(4, wire.ReplicaRole_REPLICA_ROLE_INCOMING))
 	final := buildDescriptor(buildReplica(4, voter))

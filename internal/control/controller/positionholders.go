@@ -31,7 +31,7 @@ func (a *holderAssigner) getPositionHolderChange(store *node, report *wire.Store
 	if c.getReplicaCount() > 3 { // Five replicas tolerate two old disks, and position holders only one.
 		candidates = nil
 	} else if c.scheduler.isFullyReplicated() { // The ranges tolerate another loss, and a dead holder would not.
-		candidates = slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return n.state == placement.Dead })
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return n.getPlacementState() == placement.Dead })
 	}
 	holders, isUnchanged := &wire.PositionHolders{}, true
 	for _, n := range chooseHolders(store, candidates, report.PositionHolderIds) {
@@ -68,14 +68,16 @@ func (a *holderAssigner) hasReportedAllRanges(store *node) bool {
 }
 
 // chooseHolders returns five stores among nodes, by ascending ID, or none if the cell has too few machines. Each is on
-// a machine of its own. It keeps those of currentIDs unless a working store can replace a failed one, and adds only working ones.
+// a machine of its own. It keeps those of currentIDs unless a working store can replace one that has failed or that store cannot reach.
+// It adds only working ones that are not in maintenance.
 func chooseHolders(store *node, nodes []*node, currentIDs []uint32) (chosen []*node) {
+	isUsable := func(n *node) bool { return n.isWorking() && !slices.Contains(store.verdict.UnreachableStoreIDs, n.Id) }
 	candidates := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool {
-		return !n.isStore() || n.IsDraining || n.Node.Machine == "" || !n.isWorking() && !slices.Contains(currentIDs, n.Id)
+		return !n.isStore() || n.IsDraining || n.Node.Machine == "" || (!isUsable(n) || n.isInMaintenance) && !slices.Contains(currentIDs, n.Id)
 	})
 	getRank := func(n *node) int {
 		switch {
-		case !n.isWorking():
+		case !isUsable(n):
 			return 2
 		case slices.Contains(currentIDs, n.Id):
 			return 0

@@ -13,7 +13,7 @@ import (
 func TestChooseHolders(t *testing.T) {
 	for _, test := range []struct {
 		name string
-		// stores has the zone and the machine of the stores with the IDs from 1, and a suffix if one is dead or draining.
+		// stores has the zone and the machine of the stores with the IDs from 1, and a suffix for any other state than live.
 		stores               string
 		currentIDs, expected []uint32
 	}{
@@ -28,6 +28,10 @@ func TestChooseHolders(t *testing.T) {
 		{"a dead store is not added", "a1 b2 c3-dead a4 b5 c6", nil, nil},
 		{"a dead zone stays", "a1 b2 c3-dead a4 b5 c6-dead", []uint32{2, 3, 4, 5, 6}, []uint32{2, 3, 4, 5, 6}},
 		{"a dead holder is replaced", "a1 b2 c3-dead a4 b5 c6 c7", []uint32{2, 3, 4, 5, 6}, []uint32{2, 4, 5, 6, 7}},
+		{"an unreachable holder is replaced", "a1 b2 c3-unreachable a4 b5 c6 c7", []uint32{2, 3, 4, 5, 6}, []uint32{2, 4, 5, 6, 7}},
+		{"an unreachable holder stays without a spare store", "a1 b2 c3-unreachable a4 b5 c6", []uint32{2, 3, 4, 5, 6}, []uint32{2, 3, 4, 5, 6}},
+		{"an unreachable store is not added", "a1 b2 c3-dead a4 b5 c6 c7-unreachable", []uint32{2, 3, 4, 5, 6}, []uint32{2, 3, 4, 5, 6}},
+		{"a store in maintenance is not added", "a1 b2 c3-dead a4 b5 c6 c7-maintenance", []uint32{2, 3, 4, 5, 6}, []uint32{2, 3, 4, 5, 6}},
 		{"a draining holder is dropped", "a1 b2 c3-draining a4 b5 c6", []uint32{2, 3, 4, 5, 6}, nil},
 	} {
 		var nodes []*node
@@ -39,7 +43,10 @@ func TestChooseHolders(t *testing.T) {
 			if n.state = placement.Live; strings.HasSuffix(store, "dead") {
 				n.state = placement.Dead
 			}
-			nodes = append(nodes, n)
+			n.isInMaintenance = strings.HasSuffix(store, "maintenance")
+			if nodes = append(nodes, n); strings.HasSuffix(store, "unreachable") {
+				nodes[0].verdict.UnreachableStoreIDs = []uint32{n.Id}
+			}
 		}
 		var ids []uint32
 		for _, holder := range chooseHolders(nodes[0], nodes, test.currentIDs) {

@@ -108,7 +108,7 @@ func (s *recoverySet) start(plan *wire.RecoveryRecord) *recoveryAttempt {
 			}
 		}
 		for _, departed := range m.record.DepartedMembers {
-			if departed.Node.Role == wire.NodeRole_NODE_ROLE_STORE && m.find(departed.Id) == nil {
+			if departed.Node.Role == wire.NodeRole_NODE_ROLE_STORE && departed.Id != 0 && m.find(departed.Id) == nil {
 				fence.StoreIds = append(fence.StoreIds, departed.Id)
 			}
 		}

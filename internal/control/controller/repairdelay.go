@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
@@ -10,20 +11,34 @@ import (
 // usually fails by its network or power, and returns with its disks before its data could be copied.
 const zoneTimeoutFactor = 10
 
+// delay lasts for a duration from its last renewal. It keeps no deadline, because a setting can change the duration.
+type delay struct {
+	renewedAt time.Duration
+	isSet     bool
+}
+
+func (d *delay) renew(now time.Duration) { d.renewedAt, d.isSet = now, true }
+
+// isActive stays false after the end, even if the duration grows.
+func (d *delay) isActive(now, duration time.Duration) bool {
+	d.isSet = d.isSet && now < d.renewedAt+duration
+	return d.isSet
+}
+
 // updateRepairDelay sets the fields of n that hold back its repair. A maintenance does so until a dead timeout after its
 // end. So does the outage of a store's zone, for up to zoneTimeoutFactor dead timeouts, until one after the first store's return.
 func (t *livenessTracker) updateRepairDelay(n *node) {
 	now, deadTimeout := t.cell.uptime, t.cell.config.DeadTimeout
-	isDelayed := now < n.zoneRecoveryEndsAt
+	isDelayed := n.zoneRecovery.isActive(now, deadTimeout)
 	if n.isStore() && !n.isWorking() && t.isZoneDown(n.Node.Zone) {
-		n.zoneRecoveryEndsAt = now + deadTimeout
+		n.zoneRecovery.renew(now)
 		isDelayed = n.getDowntime(now) < zoneTimeoutFactor*deadTimeout
 	}
 	isInMaintenance := t.cell.maintenance.covers(n.Node)
 	if isInMaintenance && !n.IsDraining {
-		n.repairHeldUntil = now + deadTimeout
+		n.repairHold.renew(now)
 	}
-	isDelayed = isDelayed || now < n.repairHeldUntil && !n.IsRevoking
+	isDelayed = isDelayed || n.repairHold.isActive(now, deadTimeout) && !n.IsRevoking
 	if isDelayed != n.isRepairDelayed || isInMaintenance != n.isInMaintenance {
 		n.isRepairDelayed, n.isInMaintenance = isDelayed, isInMaintenance
 		t.cell.scheduler.requestPlan()

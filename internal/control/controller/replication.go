@@ -114,8 +114,9 @@ func (t *rangeTable) isStoreInAppliedConfiguration(storeID uint32) bool {
 
 // areAllReplicated examines every range, because the last assessment may predate a failure.
 func (t *rangeTable) areAllReplicated() bool {
+	topology := placement.NewTopology(t.cell.members.summarize())
 	return !slices.ContainsFunc(t.summaries, func(summary *placement.Range) bool {
-		return len(summary.Stores) > 0 && placement.AssessRange(summary, t.cell.getReplicaCount(), func(id uint32) bool {
+		return len(summary.Stores) > 0 && topology.AssessRange(summary, t.cell.getReplicaCount(), func(id uint32) bool {
 			n := t.cell.members.find(id)
 			return n != nil && n.hasCurrentReport()
 		}).IsUnderReplicated

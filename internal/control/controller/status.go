@@ -161,7 +161,7 @@ func newRangeStatus(route *wire.Route, summary *placement.Range, replicationFact
 		n := findNode(id)
 		return n != nil && n.isWorking()
 	}
-	health := placement.AssessRange(summary, replicationFactor, isWorking)
+	health := topology.AssessRange(summary, replicationFactor, isWorking)
 	health.IsAtRisk = len(topology.FindCriticalDomains(summary)) > 0
 	status := &zephyrv1.RangeStatus{
 		Id: d.RangeId, Cell: d.Cell, StartKey: d.StartKey, EndKey: d.EndKey, Generation: d.Generation, IsSystem: summary.IsSystem,

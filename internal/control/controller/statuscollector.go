@@ -201,7 +201,7 @@ func (s *StatusCollector) isCurrent(route *wire.Route) bool {
 func (s *StatusCollector) CanElectController() bool {
 	start, _ := keys.GetSystemSpan(s.cell)
 	route := s.routes.Find(start)
-	return route != nil && !placement.AssessRange(s.summarizeRange(route), minReplicationFactor, func(id uint32) bool {
+	return route != nil && !placement.NewTopology(nil, nil).AssessRange(s.summarizeRange(route), minReplicationFactor, func(id uint32) bool {
 		n := s.findNode(id)
 		return n != nil && n.isWorking()
 	}).IsUnavailable

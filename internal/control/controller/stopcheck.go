@@ -17,10 +17,18 @@ type stopCheck struct {
 	scope *zephyrv1.MaintenanceRequest
 	// laggingIDs has the stores that a working one reports as far behind.
 	laggingIDs []uint32
+	topology   *placement.Topology
 }
 
 func newStopCheck(c *cellController, scope *zephyrv1.MaintenanceRequest) *stopCheck {
-	check := &stopCheck{cell: c, scope: scope}
+	stores, witnesses := c.members.summarize()
+	for index := range stores { // A link counts as broken from its first report on, before it has a verdict.
+		stores[index].UnreachableStores = nil
+		for _, link := range c.members.find(stores[index].ID).brokenLinks {
+			stores[index].UnreachableStores = append(stores[index].UnreachableStores, link.storeID)
+		}
+	}
+	check := &stopCheck{cell: c, scope: scope, topology: placement.NewTopology(stores, witnesses)}
 	for _, n := range c.members.nodes {
 		if n.isWorking() {
 			check.laggingIDs = append(check.laggingIDs, n.laggingStoreIDs...)
@@ -33,7 +41,7 @@ func newStopCheck(c *cellController, scope *zephyrv1.MaintenanceRequest) *stopCh
 // counts only if it has one of them.
 func (k *stopCheck) findObstacle() string {
 	c := k.cell
-	if !c.coverage.isComplete() {
+	if !c.coverage.isFinal() {
 		return fmt.Sprintf("some ranges of cell %d have no reachable replica", c.term.Cell)
 	}
 	isAvailableAfter := func(id uint32) bool { return k.isAvailable(id) && !k.isStopped(id) }
@@ -61,10 +69,10 @@ func (k *stopCheck) isStopped(id uint32) bool {
 	return n != nil && isInScope(n.Node, k.scope)
 }
 
-// isAvailable reports whether the node works, has caught up, and is in no maintenance but that of the scope.
+// isAvailable reports whether the node works, has caught up, and is neither in maintenance nor about to stop, unless it is in the scope.
 func (k *stopCheck) isAvailable(id uint32) bool {
 	n := k.cell.members.find(id)
-	return n != nil && n.isWorking() && !slices.Contains(k.laggingIDs, id) && (!n.isInMaintenance || k.isStopped(id))
+	return n != nil && n.isWorking() && !slices.Contains(k.laggingIDs, id) && (!n.isInMaintenance && !n.isStopPending || k.isStopped(id))
 }
 
 // findShortage returns the quorum that r lacks if it has only the nodes for which isAvailable holds, or "".
@@ -74,21 +82,18 @@ func (k *stopCheck) findShortage(r *placement.Range, isAvailable func(id uint32)
 	}
 	listMissing := func(ids []uint32) []uint32 { return slices.DeleteFunc(slices.Clone(ids), isAvailable) }
 	describe := func(quorum string, ids []uint32) string { return quorum + k.describeNodes(listMissing(ids)) }
-	switch health := placement.AssessRange(r, len(r.Stores), isAvailable); {
+	switch health := k.topology.AssessRange(r, len(r.Stores), isAvailable); {
 	case len(r.Witnesses) > 0 && len(r.Witnesses)-len(listMissing(r.Witnesses)) < routing.WitnessQuorum:
 		return describe("two of its witnesses", r.Witnesses)
 	case health.IsUnavailable || health.IsWaitingForVoter:
 		return describe("a majority of its voters", r.Stores)
+	case health.IsDisconnected:
+		return "a voter that reaches a majority, because a link between the others is down"
+	case health.UnprotectedStore != 0:
+		n := k.cell.members.find(health.UnprotectedStore)
+		return describe("both a voter and three of the position holders of "+n.getName(), n.holderIDs)
 	case r.IsCopying && r.Target != nil && 2*len(listMissing(r.Target.Stores)) > len(r.Target.Stores):
 		return describe("a majority of the voters to which it is moving", r.Target.Stores)
-	case len(listMissing(r.Stores)) == 0:
-		return ""
-	}
-	// Without every voter, only protected acknowledgements count.
-	for _, id := range r.Stores {
-		if n := k.cell.members.find(id); isAvailable(id) && len(n.holderIDs) > 0 && 2*n.countAvailableHolders(isAvailable) <= len(n.holderIDs) {
-			return describe("both a voter and three of the position holders of "+n.getName(), n.holderIDs)
-		}
 	}
 	return ""
 }
@@ -102,6 +107,8 @@ func (k *stopCheck) describeNodes(ids []uint32) string {
 		case n == nil:
 		case n.isInMaintenance:
 			state = "in maintenance"
+		case k.cell.liveness.isSendingHeartbeats(n) && (n.isStopPending || n.isStopping):
+			state = "stopping"
 		case k.cell.liveness.isSendingHeartbeats(n):
 			state = "catching up"
 		}

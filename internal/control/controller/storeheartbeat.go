@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -13,6 +15,9 @@ func (c *cellController) handleStoreHeartbeat(r request, n *node, report *wire.S
 		return
 	}
 	n.recordHeartbeat(r.conn, c.uptime)
+	if !slices.Equal(n.holderIDs, report.PositionHolderIds) || !slices.Equal(n.silentHolderIDs, report.SilentHolderIds) {
+		c.scheduler.requestPlan() // The assessment depends on them.
+	}
 	n.recordReport(report, c.uptime)
 	n.refusesMigrations = report.RefusesMigrations && report.IsComplete && !c.isInService()
 	c.ranges.applyReport(n, report)

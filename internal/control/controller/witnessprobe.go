@@ -35,10 +35,16 @@ func (v *revoker) handleBlockingWitnesses(store *node, report *wire.StoreReport)
 	for _, id := range report.SoleBlockerIds {
 		if n := v.members.find(id); n != nil && !n.isStore() && !n.IsRevoking && !v.members.isFenced(store.Id) {
 			// Under its next ID it would replace itself, and block the range again.
-			v.excludedUntil[n.Node.Address] = v.cell.uptime + exclusionFactor*v.cell.config.DeadTimeout
+			v.exclusions[n.Node.Address] = &delay{renewedAt: v.cell.uptime, isSet: true}
 			v.members.retire(n, "it blocks writes, although it answers the controller")
 		}
 	}
+}
+
+// isExcluded reports whether the witness at address has recently been revoked as a sole blocker.
+func (v *revoker) isExcluded(address string) bool {
+	exclusion := v.exclusions[address]
+	return exclusion != nil && exclusion.isActive(v.cell.uptime, exclusionFactor*v.cell.config.DeadTimeout)
 }
 
 // probeWitness revokes a witness that blocks a store's writes, unless it answers the controller.

@@ -101,6 +101,8 @@ type Link struct {
 	isInFlight bool
 	isUrgent   bool
 	isClosed   bool
+	// isStopPending is Heartbeat.is_stop_pending.
+	isStopPending bool
 }
 
 // NewLink returns a link that sends its first heartbeat in a later iteration.
@@ -125,6 +127,12 @@ func (l *Link) ScheduleHeartbeat() {
 		l.scheduleHeartbeat(0)
 	}
 	l.isUrgent = true
+}
+
+// AnnounceStop tells the controller that the node has been ordered to stop, although it may serve for a while.
+func (l *Link) AnnounceStop() {
+	l.isStopPending = true
+	l.ScheduleHeartbeat()
 }
 
 // GetControllerAddresses returns the last known stores of the cell's system range, leader first.
@@ -227,7 +235,7 @@ func (l *Link) sendHeartbeat() {
 	}
 	l.bindLoop() // The identity may have been reset.
 	heartbeat := &wire.Heartbeat{Node: DescribeNode(l.loop, l.config.Node), Incarnation: identity.Incarnation, ClusterId: clusterID, NodeId: identity.NodeId}
-	heartbeat.SettingsRevision, heartbeat.StartedUnixNanoseconds = identity.Settings.GetRevision(), l.startedAt
+	heartbeat.SettingsRevision, heartbeat.StartedUnixNanoseconds, heartbeat.IsStopPending = identity.Settings.GetRevision(), l.startedAt, l.isStopPending
 	if l.config.Monitor != nil {
 		heartbeat.Health = l.config.Monitor.NewReport(nil)
 	}

@@ -39,61 +39,6 @@ type NodeUsage struct {
 	Load
 }
 
-// Health lists the faults of one range.
-type Health struct {
-	IsUnavailable, IsLeaderless, IsUnderReplicated, IsUnderWitnessed bool
-	// IsWaitingForVoter means that the range commits nothing. Unless IsUnavailable, it may still be readable.
-	IsWaitingForVoter bool
-	// IsAtRisk means that the range has a critical domain. AssessRange does not set it.
-	IsAtRisk bool
-}
-
-// String names the worst fault.
-func (h Health) String() string {
-	switch {
-	case h.IsUnavailable:
-		return "unavailable"
-	case h.IsLeaderless:
-		return "leaderless"
-	case h.IsUnderReplicated:
-		return "under-replicated"
-	case h.IsUnderWitnessed:
-		return "under-witnessed"
-	case h.IsAtRisk:
-		return "at-risk"
-	}
-	return "healthy"
-}
-
-// AssessRange returns the health of r. isWorking tells whether a node is draining or live.
-func AssessRange(r *Range, replicationFactor int, isWorking func(id uint32) bool) Health {
-	countWorking := func(ids []uint32) (count int) {
-		for _, id := range ids {
-			if r.isMemberWorking(id, isWorking(id)) {
-				count++
-			}
-		}
-		return count
-	}
-	voterCount := countWorking(r.Stores)
-	counted := r.Stores
-	for _, id := range r.AbsentStores {
-		counted = removeID(counted, id)
-	}
-	// An entry that no witness has needs every counted voter.
-	requiredCount := getQuorumSize(len(r.Stores))
-	if len(r.Witnesses) > 0 && countWorking(r.Witnesses) == 0 {
-		requiredCount = max(requiredCount, len(counted))
-	}
-	return Health{
-		IsWaitingForVoter: countWorking(counted) < requiredCount,
-		IsUnavailable:     voterCount <= len(r.Stores)/2 || len(r.OldStores) > 0 && countWorking(r.OldStores) <= len(r.OldStores)/2,
-		IsLeaderless:      r.Target == nil && (!isWorking(r.Leader) || r.IsLeaderUnconfirmed),
-		IsUnderReplicated: voterCount < max(replicationFactor, len(r.Stores)) || r.IsConfigurationPending,
-		IsUnderWitnessed:  !r.IsSystem && countWorking(r.Witnesses) < routing.WitnessCount,
-	}
-}
-
 // Assess counts the ranges of a cell by their health and by their nodes.
 func Assess(summary *Summary) *Assessment {
 	p := newPlanner(summary)
@@ -108,19 +53,18 @@ func Assess(summary *Summary) *Assessment {
 			*count++
 		}
 	}
-	isWorking := func(id uint32) bool { return p.getNode(id).State >= Draining }
 	for _, r := range summary.Ranges {
 		p.addHoldings(r)
 		countIf(&a.MoveCount, r.IsCopying)
 		if len(r.Stores) == 0 {
 			continue // It is still in another cell.
 		}
-		health := AssessRange(r, p.ReplicationFactor, isWorking)
+		health := p.AssessRange(r, p.ReplicationFactor, p.isWorking)
 		p.markBlockedRepair(r)
 		countIf(&a.RangeCount, !r.IsSystem)
 		countIf(&a.SystemRangeCount, r.IsSystem)
 		countIf(&a.UnderReplicatedCount, health.IsUnderReplicated)
-		countIf(&a.UnavailableCount, health.IsUnavailable || health.IsWaitingForVoter)
+		countIf(&a.UnavailableCount, !health.CanCommit())
 		countIf(&a.LeaderlessCount, health.IsLeaderless)
 		countIf(&a.UnderWitnessedCount, health.IsUnderWitnessed)
 		domains := p.FindCriticalDomains(r)

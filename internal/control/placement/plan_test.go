@@ -206,7 +206,7 @@ func TestRepairRespectsStatesAndBudgets(t *testing.T) {
 	assessment := Assess(&c.Summary)
 	require.Zero(t, assessment.UnderReplicatedCount)
 	require.Zero(t, assessment.Nodes[1].RangeCount+assessment.Nodes[2].RangeCount)
-	require.Equal(t, "healthy", AssessRange(system, 3, func(id uint32) bool { return id > 2 }).String(), "the counts leave out system ranges")
+	require.Equal(t, "healthy", NewTopology(nil, nil).AssessRange(system, 3, func(id uint32) bool { return id > 2 }).String(), "the counts leave out system ranges")
 	require.Empty(t, system.Witnesses)
 }
 

@@ -55,6 +55,10 @@ type Node struct {
 	IsInMaintenance bool
 	// UnreachableStores holds the working stores to which this one has no link.
 	UnreachableStores []uint32
+	// Holders holds the store's position holders that are members, and SilentHolders those that do not answer it.
+	// RetiredHolderCount counts its other holders.
+	Holders, SilentHolders []uint32
+	RetiredHolderCount     int
 }
 
 // Load is what one range costs. Rates are per second, and the size is that of one replica.

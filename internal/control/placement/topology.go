@@ -30,6 +30,8 @@ type Topology struct {
 	// domains is indexed by node.machineIndex and node.zoneIndex. Index 0 is the unknown domain, which no two nodes share.
 	domains                 []Domain
 	machineCount, zoneCount int
+	// hasPartialFault means that a working store lacks a link or a position holder.
+	hasPartialFault bool
 }
 
 // nodePool holds the nodes of one role, in the order of the summary.
@@ -47,6 +49,10 @@ type domainLimits struct{ perMachine, perZone int }
 func NewTopology(stores, witnesses []Node) *Topology {
 	t := &Topology{nodes: map[uint32]*node{}, domains: []Domain{{}}}
 	t.stores, t.witnesses = t.addNodes(stores), t.addNodes(witnesses)
+	t.hasPartialFault = slices.ContainsFunc(stores, func(n Node) bool {
+		return n.State >= Draining && (len(n.UnreachableStores)+len(n.SilentHolders)+n.RetiredHolderCount > 0 ||
+			slices.ContainsFunc(n.Holders, func(id uint32) bool { return !t.isWorking(id) }))
+	})
 	return t
 }
 
@@ -114,6 +120,20 @@ func (pool *nodePool) getLimits(memberCount int) domainLimits {
 	}
 	pool.limits[memberCount] = limits
 	return limits
+}
+
+// FindLostTolerance returns "machine" or "zone" if ranges on stores survive the loss of one with oldCount voters, and would not
+// with newCount. Otherwise it returns "".
+func FindLostTolerance(stores []Node, oldCount, newCount int) string {
+	pool := NewTopology(stores, nil).stores
+	oldLimits, newLimits := pool.getLimits(oldCount), pool.getLimits(newCount)
+	switch {
+	case oldLimits.perMachine < getQuorumSize(oldCount) && newLimits.perMachine >= getQuorumSize(newCount):
+		return "machine"
+	case oldLimits.perZone < getQuorumSize(oldCount) && newLimits.perZone >= getQuorumSize(newCount):
+		return "zone"
+	}
+	return ""
 }
 
 // countPlaceable returns how many members one range can have in the pool within limits. A greedy
@@ -224,8 +244,10 @@ func PickNodes(nodes []Node, memberCount int, keptIDs []uint32, costs map[uint32
 }
 
 // FindCriticalDomains returns the machines and zones whose loss would take a quorum that r has now: that of its
-// voters, of its voters before a move, or of its witnesses. It omits the cell's only machine and its only zone.
-func (t *Topology) FindCriticalDomains(r *Range) (domains []Domain) {
+// voters, of its voters before a move, of its witnesses, or of the position holders that it would need. It omits the cell's
+// only machine and its only zone.
+func (t *Topology) FindCriticalDomains(r *Range) []Domain {
+	domains := t.listIndirectlyCriticalDomains(r)
 	for _, members := range [][]uint32{r.Stores, r.OldStores, r.Witnesses} {
 		var buffer [8]uint32
 		working := buffer[:0]

@@ -274,13 +274,25 @@ func (p *Plan) newMembership() *wire.MembershipRecord {
 		}})
 	}
 	slices.SortFunc(record.Members, func(a, b *wire.MemberRecord) int { return int(a.Id) - int(b.Id) })
-	for _, store := range p.lostStores {
+	for _, store := range p.listDepartedStores() {
 		record.DepartedMembers = append(record.DepartedMembers, &wire.MemberRecord{Id: store.Id, Node: &wire.Node{
 			Role: wire.NodeRole_NODE_ROLE_STORE, Cell: s.cell, Address: store.Address,
 		}})
 	}
 	record.ForeignRecoveries = s.listRecoveries()
 	return record
+}
+
+// listDepartedStores returns the lost stores, and with ID 0 the other silent addresses, at which the cell may have had one.
+func (p *Plan) listDepartedStores() []*wire.Member {
+	departed := slices.Clone(p.lostStores)
+	for _, address := range slices.Sorted(maps.Keys(p.stateCollector.stores)) {
+		isLost := slices.ContainsFunc(p.lostStores, func(store *wire.Member) bool { return store.Address == address })
+		if p.stateCollector.stores[address] == nil && !isLost {
+			departed = append(departed, &wire.Member{Address: address})
+		}
+	}
+	return departed
 }
 
 // listRecoveries returns a wire.RecoveryList that supersedes every replica from before a recovery of its keys.

@@ -189,6 +189,9 @@ func (s *stateCollector) addCells(records ...*wire.Cell) {
 func (s *stateCollector) addRoot(d *wire.Descriptor) {
 	s.routes.Update(&wire.Route{Range: d})
 	s.epoch = max(s.epoch, routing.GetEpoch(d))
+	for _, replica := range d.Replicas {
+		s.addStore(replica.Store)
+	}
 	addresses := listReplicaAddresses(d)
 	if s.askStores(addresses...); d.Cell != s.cell {
 		s.addCells(&wire.Cell{Id: d.Cell, ControllerAddresses: addresses})

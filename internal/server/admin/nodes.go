@@ -29,7 +29,7 @@ func (s *service) Remove(
 	target, err := findNode(statuses, request.Msg.Node, func(n *zephyrv1.NodeStatus) bool { return !n.IsUp })
 	if departed := findDepartedNode(statuses, request.Msg.Node); connect.CodeOf(err) == connect.CodeNotFound && departed.NodeStatus != nil {
 		if target, err = findAwaitedStore(statuses, departed), nil; target.NodeStatus == nil {
-			return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
+			return s.removeDepartedNode(ctx, departed)
 		}
 	}
 	if err == nil {
@@ -58,6 +58,17 @@ func (s *service) Remove(
 		response.RetirementError = getMessage(err)
 	}
 	return connect.NewResponse(response), nil
+}
+
+// removeDepartedNode ends the listing of a node as dead after it has lost its ID. It then no longer holds up an upgrade.
+func (s *service) removeDepartedNode(ctx context.Context, departed cellNode) (*connect.Response[zephyrv1.RemoveResponse], error) {
+	if departed.State == "dead" {
+		order := &wire.Control_RetireNode{RetireNode: &wire.RetireNode{DepartedAddress: departed.Address}}
+		if _, err := s.callController(ctx, &wire.Control{Cell: departed.cell.Cell, Body: order}, electionTimeout); err != nil {
+			return nil, err
+		}
+	}
+	return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
 }
 
 // findAwaitedStore returns departed with its ID if a store that missed its removal still waits for it, or

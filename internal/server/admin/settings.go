@@ -10,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/control/placement"
 	"github.com/zephyrline/zephyr/internal/control/settings"
 )
 
@@ -63,7 +64,8 @@ func (s *service) readSettings(ctx context.Context, command string) (*wire.Setti
 	return response.GetSettings(), err
 }
 
-// checkReplicaCount refuses a count with which the ranges of a cell would stay under-replicated.
+// checkReplicaCount refuses a count with which the ranges of a cell would stay under-replicated, or no longer survive the
+// loss of a machine or zone.
 func (s *service) checkReplicaCount(ctx context.Context, replicaCount, minReplicaCount int) error {
 	if replicaCount == minReplicaCount {
 		return nil
@@ -72,15 +74,22 @@ func (s *service) checkReplicaCount(ctx context.Context, replicaCount, minReplic
 		if cell.Error != "" {
 			return connect.NewError(connect.CodeUnavailable, errors.New(cell.Error))
 		}
-		storeCount := 0
+		if cell.IsDraining {
+			continue
+		}
+		var stores []placement.Node
 		for _, node := range cell.Nodes {
 			if node.Role == "store" && (node.State == "live" || node.State == "suspect") {
-				storeCount++
+				stores = append(stores, placement.Node{ID: node.Id, Machine: node.Machine, Zone: node.Zone})
 			}
 		}
-		if storeCount < replicaCount && !cell.IsDraining {
+		if len(stores) < replicaCount {
 			return connect.NewError(connect.CodeFailedPrecondition,
-				fmt.Errorf("cell %d has %d stores in service, and %d replicas need %[3]d", cell.Cell, storeCount, replicaCount))
+				fmt.Errorf("cell %d has %d stores in service, and %d replicas need %[3]d", cell.Cell, len(stores), replicaCount))
+		}
+		if domain := placement.FindLostTolerance(stores, minReplicaCount, replicaCount); domain != "" {
+			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
+				"with %d replicas, one %s of cell %d would have the majority of each range; add stores to the other %[2]ss first", replicaCount, domain, cell.Cell))
 		}
 	}
 	return nil

@@ -131,6 +131,10 @@ func formatAdvice(a *zephyrv1.AwaitedStore) string {
 		return fmt.Sprintf("%d ranges on %s wait for witness %s: %s. Start it, or run `zephyr remove %[3]s` if it is gone and the stores' disks are current.",
 			a.RangeCount, strings.Join(a.WaitingStores, ", "), a.Name, a.Veto)
 	}
+	if a.RangeCount == 0 {
+		return fmt.Sprintf("The ranges on %s that lack a voter wait for the position holder %s: %s. Start %[2]s or repair its links, or run `zephyr remove %[2]s` if it is gone for good.",
+			strings.Join(a.WaitingStores, ", "), a.Name, a.Veto)
+	}
 	ending := fmt.Sprintf("It is skipped in %s.", (time.Duration(a.SkippedInMilliseconds) * time.Millisecond).Round(time.Second))
 	if a.Veto != "" {
 		ending = fmt.Sprintf("It is never skipped without an operator: %s.", a.Veto)

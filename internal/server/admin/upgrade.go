@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,7 +74,9 @@ func (s *service) getUpgradeStatus(ctx context.Context, cells []*zephyrv1.CellSt
 		if cell.Error != "" {
 			status.Obstacles = append(status.Obstacles, cell.Error)
 		}
-		for _, node := range cell.Nodes {
+		// A witness or cache leaves the list of nodes soon after a crash.
+		dead := slices.DeleteFunc(slices.Clone(cell.DepartedNodes), func(node *zephyrv1.NodeStatus) bool { return node.State != "dead" })
+		for _, node := range slices.Concat(cell.Nodes, dead) {
 			nodes = append(nodes, cellNode{cell.Cell, node})
 			status.ClusterVersion = max(status.ClusterVersion, node.Release.GetClusterVersion())
 		}
@@ -96,8 +99,8 @@ func describeObstacle(status *zephyrv1.GetUpgradeStatusResponse, node *zephyrv1.
 	switch {
 	case node.Error != "" && (isFinalized || state == "drained"): // It has no data of the new version before it returns.
 		return ""
-	case node.Error != "" && node.Role == "cache":
-		return "does not answer: start it, or wait for the dead timeout"
+	case node.Error != "" && node.Role == "cache" && state != "dead":
+		return `does not answer: start it, or run "zephyr remove" after the dead timeout`
 	case node.Error != "":
 		return `does not answer: start it, or run "zephyr remove"`
 	case node.Release.SupportedVersion < status.TargetVersion:

@@ -39,6 +39,14 @@ type service interface {
 	Close(done func())
 }
 
+// stopAnnouncer is a service that ranges need for their quorums.
+type stopAnnouncer interface {
+	// AnnounceStop tells the controller that Drain follows.
+	AnnounceStop()
+}
+
+var _, _ stopAnnouncer = &storeService{}, witnessService{}
+
 // environment is what a node provides to its service.
 type environment struct {
 	process *Process

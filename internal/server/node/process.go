@@ -98,6 +98,11 @@ func (p *Process) reportFatal(err error) {
 
 // Shutdown hands off the nodes' work and then closes them. The end of ctx cuts the hand-off short.
 func (p *Process) Shutdown(ctx context.Context) error {
+	for _, n := range p.nodes {
+		if announcer, isMember := n.service.(stopAnnouncer); isMember {
+			n.loops[0].Post(announcer.AnnounceStop)
+		}
+	}
 	p.waitForLoadBalancers(ctx)
 	drainContext, cancelDrain := context.WithTimeout(ctx, drainTimeout)
 	defer cancelDrain()

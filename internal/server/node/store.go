@@ -151,6 +151,12 @@ func (s *storeService) HandleClose(conn event.Conn, err error) {
 
 func (s *storeService) IsReady() bool { return s.store != nil && s.store.IsReady() }
 
+func (s *storeService) AnnounceStop() {
+	if s.store != nil {
+		s.store.AnnounceStop()
+	}
+}
+
 func (s *storeService) Drain(done func()) {
 	if s.store == nil {
 		done()

@@ -48,7 +48,7 @@ func SummarizeWaits(waits []Wait, tickInterval time.Duration) *wire.RecoveryStat
 			index, status.Waits = len(status.Waits), append(status.Waits, &wire.RecoveryWait{Store: wait.Store})
 		}
 		sum := status.Waits[index]
-		if key := [2]uint64{uint64(index), wait.RangeID}; !isCounted[key] {
+		if key := [2]uint64{uint64(index), wait.RangeID}; wait.RangeID != 0 && !isCounted[key] {
 			isCounted[key] = true
 			sum.RangeCount++
 		}

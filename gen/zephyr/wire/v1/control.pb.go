@@ -1633,6 +1633,8 @@ type Heartbeat struct {
 	RecoveryFenceVersion uint64 `protobuf:"varint,40,opt,name=recovery_fence_version,json=recoveryFenceVersion,proto3" json:"recovery_fence_version,omitempty"`
 	// The wall clock at the start of the node. It tells its runs apart.
 	StartedUnixNanoseconds int64 `protobuf:"varint,210,opt,name=started_unix_nanoseconds,json=startedUnixNanoseconds,proto3" json:"started_unix_nanoseconds,omitempty"`
+	// The store or witness has been ordered to stop, and serves only until its load balancers have noticed.
+	IsStopPending bool `protobuf:"varint,220,opt,name=is_stop_pending,json=isStopPending,proto3" json:"is_stop_pending,omitempty"`
 	// Of a cache or witness, from version 5 on. It has no links. A store's is in its report.
 	Health           *HealthReport `protobuf:"bytes,211,opt,name=health,proto3" json:"health,omitempty"`
 	SettingsRevision uint64        `protobuf:"varint,91,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
@@ -1745,6 +1747,13 @@ func (x *Heartbeat) GetStartedUnixNanoseconds() int64 {
 		return x.StartedUnixNanoseconds
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetIsStopPending() bool {
+	if x != nil {
+		return x.IsStopPending
+	}
+	return false
 }
 
 func (x *Heartbeat) GetHealth() *HealthReport {
@@ -3414,10 +3423,12 @@ func (x *ListRangesResponse) GetDownStore() string {
 // RetireNode ends the ID of a store or witness without waiting for a timeout. It is idempotent, and
 // is refused with FAILED_PRECONDITION while the node sends heartbeats.
 type RetireNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Instead of node_id: a node that the status lists as dead, although it has no ID or registration any more.
+	DepartedAddress string `protobuf:"bytes,2,opt,name=departed_address,json=departedAddress,proto3" json:"departed_address,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RetireNode) Reset() {
@@ -3455,6 +3466,13 @@ func (x *RetireNode) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *RetireNode) GetDepartedAddress() string {
+	if x != nil {
+		return x.DepartedAddress
+	}
+	return ""
 }
 
 // DeclareCellLost tells a cell that another one never returns.
@@ -5138,7 +5156,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\vepoch_fence\x18\xd3\x01 \x01(\v2\x1a.zephyr.wire.v1.EpochFenceR\n" +
 	"epochFence\x12:\n" +
 	"\n" +
-	"root_range\x18\xdc\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\"\xe9\x04\n" +
+	"root_range\x18\xdc\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\"\x92\x05\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -5151,7 +5169,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\x129\n" +
-	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x125\n" +
+	"\x18started_unix_nanoseconds\x18\xd2\x01 \x01(\x03R\x16startedUnixNanoseconds\x12'\n" +
+	"\x0fis_stop_pending\x18\xdc\x01 \x01(\bR\risStopPending\x125\n" +
 	"\x06health\x18\xd3\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
 	"\fRosterChange\"\x81\f\n" +
@@ -5308,10 +5327,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
 	"down_store\x18\n" +
-	" \x01(\tR\tdownStore\"%\n" +
+	" \x01(\tR\tdownStore\"P\n" +
 	"\n" +
 	"RetireNode\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"C\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
+	"\x10departed_address\x18\x02 \x01(\tR\x0fdepartedAddress\"C\n" +
 	"\x0fDeclareCellLost\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1c\n" +
 	"\n" +

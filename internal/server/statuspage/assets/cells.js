@@ -6,7 +6,7 @@ const severityByState = { live: "good", draining: "accent", drained: "muted", su
 
 export const sumField = (items, field) => items.reduce((total, item) => total + Number(item[field]), 0);
 export const listDownNodes = (cell) =>
-  [...cell.nodes, ...cell.departedNodes].filter((node) => !node.isUp && !node.isCatchingUp && node.state !== "drained" && node.state !== "removed");
+  [...cell.nodes, ...cell.departedNodes].filter((node) => !node.isUp && !node.isCatchingUp && !node.isInMaintenance && node.state !== "drained" && node.state !== "removed");
 const hasNoCache = (cell) => !cell.error && !cell.nodes.some((node) => node.role === "cache" && node.isUp);
 
 /** Returns a badge for each kind of problem in cells, the most severe first. */
@@ -26,6 +26,7 @@ export function createProblemBadges(cells) {
     [sumField(cells, "atRiskRangeCount"), "range", " at risk from one failure", "warning"],
     [cells.flatMap(listDownNodes).length, "node", " down", "warning"],
     [cells.flatMap((cell) => cell.nodes).filter((node) => node.isCatchingUp).length, "store", " catching up", "accent"],
+    [cells.flatMap((cell) => cell.maintenances).length, "maintenance", "", "accent"],
   ];
   return problems
     .filter(([count]) => count > 0)
@@ -44,6 +45,8 @@ export function createCellSection(cell) {
     createElement("span", "muted", summary.join(" · ")),
     ...(cell.isDraining ? [createBadge("draining", "accent")] : []),
     ...createProblemBadges([cell]),
+    ...cell.maintenances.map(({ machine, zone, remainingSeconds }) =>
+      createBadge(`${zone ? `zone ${zone}` : `machine ${machine}`} is in maintenance for ${Math.ceil(remainingSeconds / 60)} more min`, "accent")),
     ...cell.inconsistentRangeIds.map((id) => createBadge(`range ${id} differs between replicas`, "critical")),
     ...cell.criticalDomains.map(({ isZone, name, rangeCount }) =>
       createBadge(`losing ${isZone ? "zone" : "machine"} ${name || "-"} stops ${formatCount(rangeCount, "range")}`, "warning")),
@@ -58,7 +61,9 @@ export function createCellSection(cell) {
   const table = createTable([
     ["Node", "", (node) => node.name],
     ["Role", "muted", (node) => node.role],
-    ["State", "", (node) => createBadge(node.state, severityByState[node.state] ?? "muted")],
+    ["State", "", (node) => (node.isInMaintenance
+      ? createBadge(node.isUp ? "in maintenance" : "stopped for maintenance", "accent")
+      : createBadge(node.state, severityByState[node.state] ?? "muted"))],
     ["Address", "code muted", (node) => node.address],
     ["Location", "muted", (node) => [node.zone, node.machine].filter(Boolean).join(" / ")],
     createColumn("Ranges", ["store", "witness"], () => lacksRanges, (node) => node.rangeCount),
