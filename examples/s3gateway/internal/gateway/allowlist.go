@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	"encoding/xml"
 	"fmt"
 	"net/url"
 	"slices"
@@ -73,30 +71,6 @@ func validateRequest(ctx fiber.Ctx) error {
 	}
 	ctx.RequestCtx().SetUserValue(admissionKey{}, &admission{operation: selected, target: resourceName{bucket, key, ctx.Query("versionId")}})
 	return nil
-}
-
-// validateElements refuses the settings in an XML body that versitygw would ignore. It follows the reading of the body.
-func (o *operation) validateElements(request *fasthttp.RequestCtx) error {
-	if o.elements == nil {
-		return nil
-	}
-	var name, text string // name is that of the latest element while it has no child.
-	for decoder := xml.NewDecoder(bytes.NewReader(request.Request.Body())); ; {
-		token, _ := decoder.Token() // versitygw reports a syntax error.
-		switch token := token.(type) {
-		case nil:
-			return nil
-		case xml.StartElement:
-			name, text = token.Name.Local, ""
-		case xml.CharData:
-			text += string(token)
-		case xml.EndElement:
-			if name != "" && !matchesAny(name, strings.TrimSpace(text), o.elements) {
-				return newNotImplementedError("%s does not support the element %q with this value", o.name, name)
-			}
-			name = ""
-		}
-	}
 }
 
 func getResourceKind(bucket, key string) resourceKind {

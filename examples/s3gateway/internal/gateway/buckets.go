@@ -20,6 +20,9 @@ var invalidLabelPattern = regexp.MustCompile(`\.\.|\.-|-\.`)
 
 func (b *s3Backend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) (err error) {
 	defer translateError(&err)
+	if err := getOperation(ctx).validateElements(getRequest(ctx)); err != nil { // GetBucketAcl precedes every other operation.
+		return err
+	}
 	var settings catalog.Settings
 	if settings.Tags, err = backend.ParseCreateBucketTags(input.CreateBucketConfiguration.Tags); err != nil {
 		return err

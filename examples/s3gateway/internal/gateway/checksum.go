@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"reflect"
@@ -63,6 +64,15 @@ func validateChecksumHeaders(request *fasthttp.RequestCtx) error {
 		}
 	}
 	return nil
+}
+
+// verifyContentMD5 is for a completion, the one request with a body whose Content-MD5 versitygw ignores.
+func verifyContentMD5(request *fasthttp.RequestCtx) error {
+	reader, err := utils.NewHashReader(bytes.NewReader(request.Request.Body()), string(request.Request.Header.Peek("Content-MD5")), utils.HashTypeContentMD5)
+	if err == nil {
+		_, err = io.Copy(io.Discard, reader)
+	}
+	return err
 }
 
 // chooseAlgorithm returns the algorithm that is not empty, and fails if they conflict.

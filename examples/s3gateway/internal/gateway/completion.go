@@ -26,6 +26,9 @@ func (b *s3Backend) CompleteMultipartUpload(
 	ctx context.Context, input *s3.CompleteMultipartUploadInput,
 ) (output s3response.CompleteMultipartUploadResult, versionID string, err error) {
 	defer translateError(&err)
+	if err := verifyContentMD5(getRequest(ctx)); err != nil {
+		return output, "", err
+	}
 	completion := catalog.Completion{Key: *input.Key, UploadID: *input.UploadId, Condition: getWriteCondition(ctx)}
 	completion.SelectParts = func(upload *catalog.Upload, uploaded []catalog.Part) ([]catalog.Part, catalog.Checksum, error) {
 		parts, err := selectParts(uploaded, input)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/xml"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -64,8 +63,7 @@ func (b *s3Backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInpu
 	}, result.Err
 }
 
-// deleteObjects replaces versitygw's, which ignores an unknown element, and so would delete an object without a
-// condition or version ID that is misspelled.
+// deleteObjects replaces versitygw's, to give each object the conditions of a DeleteObject request.
 func (b *s3Backend) deleteObjects(ctx fiber.Ctx, target resourceName) (response controllers.Response, err error) {
 	var document struct {
 		Quiet   bool
@@ -108,12 +106,10 @@ type deletionField struct {
 	Value   string `xml:",chardata"`
 }
 
+// parseDeletion takes fields that match deletionSchema.
 func parseDeletion(fields []deletionField) (request deletionRequest, err error) {
-	for index, field := range fields {
+	for _, field := range fields {
 		name := field.XMLName.Local
-		if slices.ContainsFunc(fields[:index], func(earlier deletionField) bool { return earlier.XMLName.Local == name }) {
-			return request, newNotImplementedError("DeleteObjects does not support a repetition of the element %q", name)
-		}
 		switch name {
 		case "Key":
 			request.key = field.Value
@@ -131,8 +127,6 @@ func parseDeletion(fields []deletionField) (request deletionRequest, err error) 
 		case "Size":
 			request.ifSize = new(int64)
 			*request.ifSize, err = strconv.ParseInt(field.Value, 10, 64)
-		default:
-			return request, newNotImplementedError("DeleteObjects does not support the element %q", name)
 		}
 		if err != nil {
 			return request, newInvalidArgumentError(fmt.Sprintf("the element %s is invalid: %v", name, err))

@@ -26,8 +26,8 @@ type operation struct {
 	isCopy bool
 	// parameters are the optional query parameters, and headers the permitted semantic headers.
 	parameters, headers []string
-	// elements, unless it is nil, are the permitted elements without children in the XML body.
-	elements []string
+	// schema is nil if the operation has no XML body, or if its controller checks that.
+	schema *documentSchema
 	// controller is nil if versitygw executes the operation.
 	controller controller
 }
@@ -86,15 +86,15 @@ var operations = []operation{
 	{name: "GetBucketAcl", method: http.MethodGet, resource: bucketResource, selectors: []string{"acl"}, controller: (*s3Backend).getACL},
 	{name: "GetBucketVersioning", method: http.MethodGet, resource: bucketResource, selectors: []string{"versioning"}},
 	{name: "PutBucketVersioning", method: http.MethodPut, resource: bucketResource, selectors: []string{"versioning"},
-		headers: bodyHeaders, elements: []string{"VersioningConfiguration", "Status", "MfaDelete=Disabled"}},
+		headers: bodyHeaders, schema: &versioningSchema},
 	{name: "GetBucketTagging", method: http.MethodGet, resource: bucketResource, selectors: []string{"tagging"},
 		controller: (*s3Backend).getBucketTagging},
-	{name: "PutBucketTagging", method: http.MethodPut, resource: bucketResource, selectors: []string{"tagging"}, headers: bodyHeaders},
+	{name: "PutBucketTagging", method: http.MethodPut, resource: bucketResource, selectors: []string{"tagging"},
+		headers: bodyHeaders, schema: &taggingSchema},
 	{name: "DeleteBucketTagging", method: http.MethodDelete, resource: bucketResource, selectors: []string{"tagging"}},
 	{name: "GetObjectLockConfiguration", method: http.MethodGet, resource: bucketResource, selectors: []string{"object-lock"}},
 	{name: "PutObjectLockConfiguration", method: http.MethodPut, resource: bucketResource, selectors: []string{"object-lock"},
-		headers:  bodyHeaders,
-		elements: []string{"ObjectLockConfiguration", "ObjectLockEnabled", "Rule", "DefaultRetention", "Mode", "Days", "Years"}},
+		headers: bodyHeaders, schema: &lockSchema},
 	{name: "GetBucketLifecycleConfiguration", method: http.MethodGet, resource: bucketResource, selectors: []string{"lifecycle"},
 		controller: (*s3Backend).getLifecycle},
 	{name: "PutBucketLifecycleConfiguration", method: http.MethodPut, resource: bucketResource, selectors: []string{"lifecycle"},
@@ -104,11 +104,11 @@ var operations = []operation{
 
 	{name: "CreateBucket", method: http.MethodPut, resource: bucketResource,
 		headers: slices.Concat(aclHeaders, bodyHeaders,
-			lockEnablingHeaders, []string{"x-amz-object-ownership=BucketOwnerEnforced"})},
+			lockEnablingHeaders, []string{"x-amz-object-ownership=BucketOwnerEnforced"}), schema: &bucketSchema},
 	{name: "HeadBucket", method: http.MethodHead, resource: bucketResource},
 	{name: "DeleteBucket", method: http.MethodDelete, resource: bucketResource},
 	{name: "DeleteObjects", method: http.MethodPost, resource: bucketResource, selectors: []string{"delete"},
-		headers: slices.Concat(bodyHeaders, []string{bypassHeader}), controller: (*s3Backend).deleteObjects},
+		headers: slices.Concat(bodyHeaders, []string{bypassHeader}), schema: &deletionSchema, controller: (*s3Backend).deleteObjects},
 	{name: "GetBucketLocation", method: http.MethodGet, resource: bucketResource, selectors: []string{"location"}},
 	{name: "ListObjectVersions", method: http.MethodGet, resource: bucketResource, selectors: []string{"versions"},
 		parameters: slices.Concat(listParameters, []string{"key-marker", "version-id-marker", "max-keys"})},
@@ -126,7 +126,7 @@ var operations = []operation{
 	{name: "UploadPart", method: http.MethodPut, resource: objectResource, selectors: []string{"uploadId", "partNumber"},
 		headers: bodyHeaders},
 	{name: "CompleteMultipartUpload", method: http.MethodPost, resource: objectResource, selectors: []string{"uploadId"},
-		headers: slices.Concat(writeConditionHeaders, []string{"x-amz-checksum-*", "x-amz-mp-object-size"})},
+		headers: slices.Concat(writeConditionHeaders, []string{"x-amz-checksum-*", "x-amz-mp-object-size"}), schema: &completionSchema},
 	{name: "AbortMultipartUpload", method: http.MethodDelete, resource: objectResource, selectors: []string{"uploadId"}},
 	{name: "ListParts", method: http.MethodGet, resource: objectResource, selectors: []string{"uploadId"},
 		parameters: []string{"part-number-marker", "max-parts"}},
@@ -139,18 +139,17 @@ var operations = []operation{
 	{name: "GetObjectTagging", method: http.MethodGet, resource: objectResource, selectors: []string{"tagging"},
 		parameters: versionParameters, controller: (*s3Backend).getObjectTagging},
 	{name: "PutObjectTagging", method: http.MethodPut, resource: objectResource, selectors: []string{"tagging"},
-		parameters: versionParameters, headers: bodyHeaders, controller: (*s3Backend).putObjectTagging},
+		parameters: versionParameters, headers: bodyHeaders, schema: &taggingSchema, controller: (*s3Backend).putObjectTagging},
 	{name: "DeleteObjectTagging", method: http.MethodDelete, resource: objectResource, selectors: []string{"tagging"},
 		parameters: versionParameters, controller: (*s3Backend).deleteObjectTagging},
 	{name: "GetObjectRetention", method: http.MethodGet, resource: objectResource, selectors: []string{"retention"},
 		parameters: versionParameters},
 	{name: "PutObjectRetention", method: http.MethodPut, resource: objectResource, selectors: []string{"retention"},
-		parameters: versionParameters, headers: slices.Concat(bodyHeaders, []string{bypassHeader}),
-		elements: []string{"Retention", "Mode", "RetainUntilDate"}},
+		parameters: versionParameters, headers: slices.Concat(bodyHeaders, []string{bypassHeader}), schema: &retentionSchema},
 	{name: "GetObjectLegalHold", method: http.MethodGet, resource: objectResource, selectors: []string{"legal-hold"},
 		parameters: versionParameters},
 	{name: "PutObjectLegalHold", method: http.MethodPut, resource: objectResource, selectors: []string{"legal-hold"},
-		parameters: versionParameters, headers: bodyHeaders},
+		parameters: versionParameters, headers: bodyHeaders, schema: &legalHoldSchema},
 
 	{name: "CopyObject", method: http.MethodPut, resource: objectResource, isCopy: true,
 		headers: slices.Concat(newObjectHeaders, writeConditionHeaders, copyHeaders,
