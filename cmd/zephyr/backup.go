@@ -93,7 +93,6 @@ the garbage collectors have kept the bytes of the backup's objects.` + backupURL
 	flags.BoolVar(&options.AllowsGaps, "allow-partial", false, "accept a backup that lacks some spans of keys, or has them only from an earlier backup")
 	flags.BoolVar(&options.IsRepositoryReadOnly, "read-only", false, "record no restore at the URL, and confirm that no later restore from it will serve this cluster's clients")
 	flags.BoolVar(&options.IsVerificationOnly, "verify-only", false, "check all files of the backup, without a cluster")
-	flags.BoolVar(&options.AreBytesKept, "confirm-bytes-kept", false, "confirm that no garbage collector has freed or will free bytes that the backup refers to")
 	bucketOptions, mode := addBucketFlags(command), addRestoreModeFlags(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -135,7 +134,7 @@ the garbage collectors have kept the bytes of the backup's objects.` + backupURL
 			}
 			return printCellResult(command, result, endpoint.isJSON)
 		case flags.Changed("bucket"):
-			bucketOptions.RestoreOptions, bucketOptions.Metadata, bucketOptions.Timeout = options, endpoint.metadata, endpoint.timeout
+			bucketOptions.RestoreOptions, bucketOptions.Metadata = options, endpoint.metadata
 			result, err := backupclient.RestoreBucket(command.Context(), files, *bucketOptions)
 			if err != nil {
 				return err

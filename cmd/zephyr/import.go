@@ -100,15 +100,20 @@ func newImportVersionsCommand() *cobra.Command {
 first within a key. A line is as for "zephyr import", with "modified_at", and optionally
 "source_version" and "is_delete_marker". One without "source_version" is the null version.
 
-All input is checked before anything is written. Repeating the command completes an
-interrupted run. It skips a key whose latest version is not in the input, and then
-exits with 1.`,
+All input is checked before anything is written. Repeating the command with the same input
+completes an interrupted run. It skips a key whose latest version is not in the input, or whose
+latest version a client has removed since the first run began, and then exits with 1.
+
+The writes go directly to the stores, so their native ports must be reachable.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	endpoint := addEndpointFlags(command, 25*time.Second, certs.RoleClient)
-	command.Flags().Lookup("timeout").Usage = "time limit of each request, retries included"
-	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the checked input, which needs about its size")
-	allowsUnorderedTimes := command.Flags().Bool("allow-unordered-times", false, "trust the order of a key's lines even where their modified_at rises")
+	endpoint, flags := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin), command.Flags()
+	flags.Lookup("timeout").Usage = "time limit of each request, retries included"
+	var config importer.VersionsConfig
+	flags.StringVar(&config.TemporaryDirectory, "temp-dir", os.TempDir(), "`DIR` for the checked input, which needs about its size")
+	flags.Var((*positiveCount)(&config.MaxRate), "max-rate", "write at most this many versions per second, to protect other traffic (default: no limit)")
+	flags.BoolVar(&config.RecreatesDeleted, "recreate-deleted", false, "continue each key after its latest version, even if a client has removed later ones before")
+	flags.BoolVar(&config.AllowsUnorderedTimes, "allow-unordered-times", false, "trust the order of a key's lines even where their modified_at rises")
 
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		inputs, closeInputs, err := openInputs(command, paths)
@@ -116,10 +121,12 @@ exits with 1.`,
 			return err
 		}
 		defer closeInputs()
-		result, err := importer.RunVersions(command.Context(), importer.VersionsConfig{
-			Metadata: endpoint.metadata, Timeout: endpoint.timeout, TemporaryDirectory: *directory, Progress: command.ErrOrStderr(),
-			AllowsUnorderedTimes: *allowsUnorderedTimes,
-		}, inputs)
+		if config.Loader, err = importer.Connect(endpoint.admin, endpoint.certificateDirectory, endpoint.timeout); err != nil {
+			return err
+		}
+		defer config.Loader.Close()
+		config.Admin, config.Metadata, config.Progress = endpoint.admin, endpoint.metadata, command.ErrOrStderr()
+		result, err := importer.RunVersions(command.Context(), config, inputs)
 		if err != nil {
 			return err
 		}
@@ -136,7 +143,8 @@ exits with 1.`,
 // checkSkippedKeys accepts a nil result.
 func checkSkippedKeys(result *importer.VersionsResult) error {
 	if result != nil && result.SkippedKeyCount > 0 {
-		return fmt.Errorf("%d keys were skipped, because they have versions that are not in the input", result.SkippedKeyCount)
+		return fmt.Errorf("%d keys were skipped, because they have versions that are not in the input, or clients have deleted versions of theirs; "+
+			"--recreate-deleted writes deleted versions again", result.SkippedKeyCount)
 	}
 	return nil
 }

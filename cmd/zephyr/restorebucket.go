@@ -18,13 +18,15 @@ func addBucketFlags(command *cobra.Command) *backupclient.BucketOptions {
 	flags.StringVar(&options.Import.TemporaryDirectory, "temp-dir", os.TempDir(), "with --bucket, `DIR` for a copy of its objects")
 	flags.Var((*positiveCount)(&options.Import.MaxRate), "max-rate", "with --bucket, load at most this many objects per second (default: no limit)")
 	flags.BoolVar(&options.Import.RecreatesDeleted, "recreate-deleted", false, "with --bucket, also load objects that were deleted after an earlier restore or import")
+	flags.BoolVar(&options.AreBytesKept, "confirm-bytes-kept", false, "with --bucket, confirm that no garbage collector has freed or will free bytes that the backup refers to")
+	flags.BoolVar(&options.AllowsSharedBytes, "allow-shared-bytes", false, "with --as, confirm that no write with enqueue_previous will free bytes that both buckets refer to")
 	command.MarkFlagsMutuallyExclusive("bucket", "verify-only")
 	return options
 }
 
 func checkBucketFlags(command *cobra.Command) error {
 	flags := command.Flags()
-	for _, name := range []string{"as", "resume", "temp-dir", "max-rate", "recreate-deleted"} {
+	for _, name := range []string{"as", "resume", "temp-dir", "max-rate", "recreate-deleted", "allow-shared-bytes", "confirm-bytes-kept"} {
 		if flags.Changed(name) && !flags.Changed("bucket") {
 			return newUsageError("--%s needs --bucket", name)
 		}
@@ -52,7 +54,7 @@ func printBucketResult(command *cobra.Command, result *backupclient.BucketResult
 		fmt.Fprintf(writer, "restored %d attachments\n", result.AttachmentCount)
 	}
 	if result.OmittedAttachmentCount > 0 {
-		fmt.Fprintf(writer, "left out %d attachments, because the bucket already had objects, or because they have a location and --as is set\n", result.OmittedAttachmentCount)
+		fmt.Fprintf(writer, "left out %d attachments, because clients have written their keys, or because they have a location and --as is set\n", result.OmittedAttachmentCount)
 	}
 	if result.RemovedGarbageCount > 0 {
 		fmt.Fprintf(writer, "removed %d entries of the garbage queue that name their bytes\n", result.RemovedGarbageCount)

@@ -15,6 +15,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/store/salvage"
 )
@@ -145,11 +146,17 @@ took effect or whose clients were refused, so review it first.
 The whole file is checked before anything is written. Each key gets the last of its
 writes whose condition holds, unless the key has changed since the restore. So the
 command can be repeated. It names the keys whose conditions it cannot decide, and leaves
-them as they are.`,
+them as they are. It also leaves the keys that the restore has not loaded, such as those
+of a surviving cell.
+
+It exits with 1 if a range cannot tell whether a client has deleted a key that it would
+create. The writes go directly to the stores, so their native ports must be reachable.`,
 		Args: cobra.ExactArgs(1),
 	}
-	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleClient)
+	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
 	command.Flags().Lookup("timeout").Usage = "time limit of each request, retries included"
+	var options backupclient.UnprovenOptions
+	command.Flags().BoolVar(&options.RecreatesDeleted, "recreate-deleted", false, "also create the keys that a client may have deleted since the restore")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		file, err := os.Open(arguments[0])
@@ -157,17 +164,25 @@ them as they are.`,
 			return err
 		}
 		defer file.Close()
-		options := backupclient.UnprovenOptions{Metadata: endpoint.metadataWriter, Timeout: endpoint.timeout, Progress: command.ErrOrStderr()}
+		if options.Loader, err = importer.Connect(endpoint.admin, endpoint.certificateDirectory, endpoint.timeout); err != nil {
+			return err
+		}
+		defer options.Loader.Close()
+		options.Admin, options.Progress = endpoint.admin, command.ErrOrStderr()
 		result, err := backupclient.ImportUnproven(command.Context(), file, options)
 		if err != nil {
 			return fmt.Errorf("import %s: %w", arguments[0], err)
 		}
 		if endpoint.isJSON {
-			return printJSON(command.OutOrStdout(), result)
+			err = printJSON(command.OutOrStdout(), result)
+		} else {
+			fmt.Fprintf(command.OutOrStdout(), "wrote %d keys; left %d without an effective write, %d that have changed since the restore, %d that it has not loaded, and %d undecided\n",
+				result.WrittenCount, result.UnaffectedCount, result.ChangedCount, result.UnrestoredCount, result.UndecidedCount)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "wrote %d keys; left %d without an effective write, %d that have changed since the restore, and %d undecided\n",
-			result.WrittenCount, result.UnaffectedCount, result.ChangedCount, result.UndecidedCount)
-		return nil
+		if err == nil && result.UnknownCount > 0 {
+			err = fmt.Errorf("%d keys were not created, because clients may have deleted them since the restore; --recreate-deleted creates those that are absent", result.UnknownCount)
+		}
+		return err
 	}
 	return command
 }

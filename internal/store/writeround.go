@@ -106,6 +106,8 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 		p.redirectWrites(l, batch, wire.Code_CODE_RANGE_MISMATCH)
 		return 0
 	}
+	state := l.replica.GetState()
+	isRestoring := isBeingRestored(state)
 	for index, write := range batch.writes {
 		if batch.results[index] != nil {
 			continue
@@ -114,7 +116,7 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
 			continue
 		}
-		if d.RestoringCell != 0 || write.Arguments != nil && isBeingRestored(l.replica.GetState()) && writeop.Decode(write).GetCost().ReadsDependentRecords() {
+		if d.RestoringCell != 0 || isRestoring && needsRestoredRecords(state, write) {
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE, Reason: wire.Reason_REASON_RESTORE_INCOMPLETE}
 			continue
 		}
@@ -136,6 +138,12 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 		entry.batches = append(entry.batches, batch)
 	}
 	return byteCount
+}
+
+// needsRestoredRecords reports whether write depends on records that the unfinished restore of state may have yet to load.
+func needsRestoredRecords(state *wire.RangeState, write *wire.Write) bool {
+	cost := writeop.Decode(write).GetCost()
+	return cost.ReadsDependentRecords() || cost.RequiresNoHistory && state.ImportHistory.Restore.MayHaveHistories
 }
 
 // findEarlierResult returns the answer to a write with a request hash, or nil if it must be proposed.

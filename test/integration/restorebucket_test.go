@@ -80,7 +80,9 @@ func TestBucketRestoresIntoALiveCluster(t *testing.T) {
 	require.Empty(t, listObjects("clips"))
 	require.NoError(t, os.Rename(paths[0]+".moved", paths[0]))
 
-	require.Contains(t, runRestore("--bucket", "clips").requireSuccess(t), "removed 30 entries of the garbage queue")
+	runRestore("--bucket", "clips").requireFailure(t, 1, "has 30 entries with locations to restore")
+	require.Empty(t, listObjects("clips"))
+	require.Contains(t, runRestore("--bucket", "clips", "--confirm-bytes-kept").requireSuccess(t), "removed 30 entries of the garbage queue")
 	requireRestored("clips", keyCount)
 	restored, err := dialed.Get(newContext(t), client.GetRequest{Bucket: "clips", Key: "07"})
 	require.NoError(t, err)
@@ -94,7 +96,10 @@ func TestBucketRestoresIntoALiveCluster(t *testing.T) {
 	require.Contains(t, runRestore("--bucket", "clips", "--resume").requireSuccess(t), "29 existed and 1 have been deleted")
 	require.Len(t, listObjects("clips"), keyCount-1)
 
-	runRestore("--bucket", "clips", "--as", "copy").requireSuccess(t)
+	runRestore("--bucket", "clips", "--as", "copy", "--confirm-bytes-kept").requireFailure(t, 1, "bucket copy would refer to the same bytes as bucket clips")
+	runRestore("--bucket", "clips", "--as", "copy", "--allow-shared-bytes").requireFailure(t, 1, "has 1 entries with locations to restore")
+	require.Empty(t, listObjects("copy"))
+	require.Contains(t, runRestore("--bucket", "clips", "--as", "copy", "--allow-shared-bytes", "--confirm-bytes-kept").requireSuccess(t), "removed 1 entries")
 	requireRestored("copy", 0)
 	require.Len(t, listObjects("clip"), 1)
 	require.Len(t, listObjects("clips-2"), 1)
@@ -146,13 +151,13 @@ func TestBucketRestoresWithItsVersions(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Empty(t, listAllGarbage(t, dialed, client.ListGarbageRequest{}))
-	require.Contains(t, runRestore(source, "clips").requireSuccess(t), "removed 7 entries of the garbage queue")
+	require.Contains(t, runRestore(source, "clips", "--confirm-bytes-kept").requireSuccess(t), "removed 7 entries of the garbage queue")
 	require.Equal(t, expected, listBucketVersions(t, dialed, "clips"))
 	changes, err := dialed.ListChanges(newContext(t), client.ListChangesRequest{})
 	require.NoError(t, err)
 	require.Len(t, changes.Changes, len(expected), "a restore adds no change")
 
-	runRestore(source, "deleted", "--as", "marked").requireSuccess(t)
+	runRestore(source, "deleted", "--as", "marked", "--allow-shared-bytes").requireSuccess(t)
 	versions := listBucketVersions(t, dialed, "marked")
 	require.Len(t, versions, 3)
 	require.True(t, versions[0].Object.IsDeleteMarker, "the key has no object, as in the backup")
@@ -198,7 +203,7 @@ func TestBucketRestoreRemovesAGarbageQueueOfSeveralPages(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	require.NoError(t, cluster.Kill(cluster.findRange(backupBucket, "000000").Leader))
-	output := cluster.runClientCommand("restore", "--from", url, "--bucket", backupBucket).requireSuccess(t)
+	output := cluster.runClientCommand("restore", "--from", url, "--bucket", backupBucket, "--confirm-bytes-kept").requireSuccess(t)
 	require.Contains(t, output, fmt.Sprintf("removed %d entries", keyCount))
 	require.Empty(t, listAllGarbage(t, dialed, client.ListGarbageRequest{}))
 	require.Len(t, cluster.readContent(), keyCount)

@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
-	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -25,11 +26,13 @@ type BucketOptions struct {
 	Bucket, TargetBucket string
 	// Resumes skips the check that the target is empty.
 	Resumes bool
-	// Import needs neither the fields that RestoreOptions has nor BeforeLoad.
+	// AreBytesKept is the operator's statement that no garbage collector has freed or will free bytes that the backup refers to.
+	AreBytesKept bool
+	// AllowsSharedBytes is the operator's statement that no write will free bytes that TargetBucket shares with Bucket.
+	AllowsSharedBytes bool
+	// Import needs neither the fields that RestoreOptions has nor its functions.
 	Import   importer.Config
 	Metadata zephyrv1connect.MetadataServiceClient
-	// Timeout is how long one call of Metadata may take, retries included.
-	Timeout time.Duration
 }
 
 // BucketResult describes a restored bucket.
@@ -40,19 +43,25 @@ type BucketResult struct {
 	Versions *importer.VersionsResult `json:"versions,omitzero"`
 	// RemovedGarbageCount entries of the garbage queue have named the bytes of restored objects.
 	RemovedGarbageCount int `json:"removed_garbage_count"`
-	// AttachmentCount attachments have been restored or have existed. The others were not safe to restore.
+	// AttachmentCount attachments have been restored or have existed, and OmittedAttachmentCount were not safe to restore.
+	// Neither counts those of the keys that an earlier run has finished.
 	AttachmentCount        int64 `json:"attachment_count"`
 	OmittedAttachmentCount int64 `json:"omitted_attachment_count"`
 }
 
 type bucketRestorer struct {
 	BucketOptions
-	files repository.Repository
+	files    repository.Repository
+	manifest *zephyrv1.BackupManifest
 	// parts are narrowed to the bucket.
-	parts  []*zephyrv1.BackupPart
-	result BucketResult
-	// restoresAttachmentLocations is set by prepareLoad.
-	restoresAttachmentLocations bool
+	parts       []*zephyrv1.BackupPart
+	result      BucketResult
+	attachments *importer.WriteJob
+	// hasLocations is set once the restorer has read a record to restore that has a location.
+	hasLocations bool
+	// garbage counts the entries of the target that plan reclaims. Both are set before the first change.
+	garbage garbageCount
+	plan    importer.Plan
 }
 
 // errStopped ends a visit early.
@@ -67,7 +76,7 @@ func RestoreBucket(ctx context.Context, files repository.Repository, options Buc
 	}
 	span := getBucketSpan(options.Bucket, keys.Objects)
 	bounds := storage.Span{Start: backup.EncodeBound(span.Start), End: backup.EncodeBound(span.End)}
-	r := &bucketRestorer{BucketOptions: options, files: files, result: BucketResult{Number: manifest.Number}}
+	r := &bucketRestorer{BucketOptions: options, files: files, manifest: manifest, result: BucketResult{Number: manifest.Number}}
 	r.TargetBucket = cmp.Or(r.TargetBucket, r.Bucket)
 	summary, err := summarizeSpan(ctx, files, manifest, bounds)
 	if err == nil {
@@ -90,13 +99,72 @@ func RestoreBucket(ctx context.Context, files repository.Repository, options Buc
 		return nil, err
 	}
 	fmt.Fprintf(r.Progress, "restoring bucket %s of backup %d\n", r.Bucket, manifest.Number)
-	err = backup.VisitKeyspace(ctx, files, r.parts, keys.History, nil, func(_, _ []byte) error { return errStopped })
-	if errors.Is(err, errStopped) {
-		err = r.restoreVersions(ctx)
-	} else if err == nil {
-		err = r.restoreObjects(ctx)
+	r.Import.Admin, r.Import.Loader, r.Import.Progress = r.Admin, r.Loader, r.Progress
+	if r.attachments, err = importer.NewWriteJob(r.Import); err != nil {
+		return nil, err
 	}
-	return &r.result, err
+	defer r.attachments.Close()
+	return &r.result, r.restore(ctx)
+}
+
+// restore reads each keyspace of the backup, which verifies its files, before the first change.
+func (r *bucketRestorer) restore(ctx context.Context) error {
+	for _, keyspace := range keys.Queues {
+		if err := backup.VisitKeyspace(ctx, r.files, r.parts, keyspace, nil, func(_, _ []byte) error { return nil }); err != nil {
+			return err
+		}
+	}
+	if err := r.readAttachments(ctx); err != nil {
+		return err
+	}
+	config := r.Import
+	config.CheckLoad = func(plan importer.Plan) error { return r.checkLoad(ctx, plan) }
+	config.BeforeLoad = func(plan importer.Plan) error { return r.prepareLoad(ctx, plan) }
+	err := backup.VisitKeyspace(ctx, r.files, r.parts, keys.History, nil, func(_, _ []byte) error { return errStopped })
+	if errors.Is(err, errStopped) {
+		err = r.restoreVersions(ctx, config)
+	} else if err == nil {
+		err = r.restoreObjects(ctx, config)
+	}
+	if err != nil {
+		return err
+	}
+	return r.countReclaimedGarbage(ctx)
+}
+
+// checkLoad is the last step before the first change.
+func (r *bucketRestorer) checkLoad(ctx context.Context, plan importer.Plan) error {
+	if err := r.checkBytesAreNotShared(ctx); err != nil {
+		return err
+	}
+	if err := r.checkBytesAreKept(ctx, plan); err != nil || r.attachments.WriteCount == 0 {
+		return err
+	}
+	if err := r.attachments.Prepare(ctx, "restoring the attachments of a bucket", plan.Run); err != nil {
+		return err
+	}
+	if plan.Run != nil { // The import of the objects has checked the bucket.
+		return r.attachments.CheckDeletesAreKnown(r.attachments.HasBegun())
+	}
+	keyspaces := []*keys.Keyspace{keys.Objects, keys.History}
+	if r.attachments.HasBegun() { // Before a first run, an empty bucket may have uploads in progress.
+		keyspaces = append(keyspaces, keys.Attachments)
+	}
+	key, err := r.findFirstKey(ctx, r.TargetBucket, keyspaces...)
+	return cmp.Or(err, r.attachments.CheckDeletesAreKnown(key != nil))
+}
+
+// prepareLoad precedes the first object or version.
+func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) error {
+	if r.TargetBucket != r.Bucket {
+		if err := r.removeOriginalGarbage(ctx, plan); err != nil {
+			return err
+		}
+	}
+	if r.attachments.WriteCount == 0 {
+		return nil
+	}
+	return r.restoreAttachments(ctx, plan)
 }
 
 func getBucketSpan(bucket string, keyspace *keys.Keyspace) storage.Span {
@@ -104,70 +172,93 @@ func getBucketSpan(bucket string, keyspace *keys.Keyspace) storage.Span {
 	return storage.Span{Start: keyspace.GetBound(span.Start), End: keyspace.GetBound(span.End)}
 }
 
-// checkTargetIsEmpty returns an error if the target bucket has an object or a version, unless r.Resumes is set.
-func (r *bucketRestorer) checkTargetIsEmpty(ctx context.Context) (err error) {
-	keyspaces := []*keys.Keyspace{keys.Objects, keys.History}
-	for index := 0; index < len(keyspaces) && err == nil && !r.Resumes; index++ {
-		err = r.Loader.VisitRecords(ctx, getBucketSpan(r.TargetBucket, keyspaces[index]), func(storageKey, _ []byte) error {
-			return fmt.Errorf("bucket %s is not empty: it has a version of %s, and nothing was changed; --as names another bucket, "+
-				"and --resume continues an interrupted restore", r.TargetBucket, keys.Format(keys.GetOwnerKey(storageKey)))
+// findFirstKey returns a key of bucket that has a record in one of keyspaces, or nil.
+func (r *bucketRestorer) findFirstKey(ctx context.Context, bucket string, keyspaces ...*keys.Keyspace) (key []byte, err error) {
+	for index := 0; index < len(keyspaces) && err == nil; index++ {
+		err = r.Loader.VisitRecords(ctx, getBucketSpan(bucket, keyspaces[index]), func(storageKey, _ []byte) error {
+			key = keys.GetOwnerKey(storageKey)
+			return errStopped
 		})
+	}
+	if errors.Is(err, errStopped) {
+		return key, nil
+	}
+	return nil, err
+}
+
+// checkTargetIsEmpty returns an error if the target bucket has an object or a version, unless r.Resumes is set.
+func (r *bucketRestorer) checkTargetIsEmpty(ctx context.Context) error {
+	key, err := r.findFirstKey(ctx, r.TargetBucket, keys.Objects, keys.History)
+	if key != nil && !r.Resumes {
+		return fmt.Errorf("bucket %s is not empty: it has a version of %s, and nothing was changed; --as names another bucket, "+
+			"and --resume continues an interrupted restore", r.TargetBucket, keys.Format(key))
 	}
 	return err
 }
 
-func (r *bucketRestorer) restoreObjects(ctx context.Context) error {
-	config := r.Import
-	config.Admin, config.Loader, config.Progress, config.BeforeLoad = r.Admin, r.Loader, r.Progress, func() error { return r.prepareLoad(ctx) }
+func (r *bucketRestorer) restoreObjects(ctx context.Context, config importer.Config) error {
 	result, err := importer.RunStored(ctx, config, fmt.Sprint("backup ", r.result.Number), func(_ []byte, visit func(key, value []byte) error) error {
 		var targetKey []byte
 		return backup.VisitKeyspace(ctx, r.files, r.parts, keys.Objects, nil, func(storageKey, value []byte) error {
 			_, key := keys.Decode(storageKey)
-			targetKey = keys.Append(targetKey[:0], r.TargetBucket, string(key))
+			targetKey, r.hasLocations = keys.Append(targetKey[:0], r.TargetBucket, string(key)), r.hasLocations || len(keys.GetLocation(value)) > 0
 			return visit(targetKey, value)
 		})
 	})
-	if r.result.Objects = &result; err == nil && result.ObjectCount == 0 {
-		if err := r.prepareLoad(ctx); err != nil || r.result.AttachmentCount > 0 {
-			return err
-		}
+	if r.result.Objects = &result; err != nil || result.ObjectCount > 0 {
+		return err
+	}
+	if r.attachments.WriteCount == 0 {
 		return fmt.Errorf("backup %d has no object in bucket %s; --number selects an earlier one", r.result.Number, r.Bucket)
 	}
-	return err
+	if err := r.checkLoad(ctx, importer.Plan{}); err != nil {
+		return err
+	}
+	return r.prepareLoad(ctx, importer.Plan{})
 }
 
 // restoreVersions makes one write per version, because only a range can assign the number that is in the key of a version's record.
-func (r *bucketRestorer) restoreVersions(ctx context.Context) error {
-	visitWrites := func(visit func(writes []*zephyrv1.BatchOperation) error) error {
-		for history, err := range r.listHistories(ctx) {
-			if err != nil {
-				return err
-			}
-			writes, err := history.newWrites(r.TargetBucket)
-			if err == nil {
-				err = visit(writes)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	var versionCount int64
-	err := importer.ReportProgress(r.Progress, "read", 0, func(count *atomic.Int64) error {
-		return visitWrites(func(writes []*zephyrv1.BatchOperation) error {
-			versionCount = count.Add(int64(len(writes)))
-			return context.Cause(ctx)
-		})
-	})
-	if err == nil {
-		err = r.prepareLoad(ctx)
-	}
+func (r *bucketRestorer) restoreVersions(ctx context.Context, config importer.Config) error {
+	job, err := importer.NewWriteJob(config)
 	if err != nil {
 		return err
 	}
-	config := importer.VersionsConfig{Metadata: r.Metadata, Timeout: r.Timeout, MaxRate: r.Import.MaxRate, Progress: r.Progress}
-	result, err := importer.WriteHistories(ctx, config, versionCount, visitWrites)
+	defer job.Close()
+	err = importer.ReportProgress(r.Progress, "read", 0, func(count *atomic.Int64) error { return r.readVersions(ctx, job, count) })
+	if err != nil {
+		return err
+	} else if job.WriteCount == 0 { // The history has only heads, whose versions a partial backup lacks.
+		return r.restoreObjects(ctx, config)
+	}
+	if err := job.Prepare(ctx, "restoring a bucket with a version history", nil); err != nil {
+		return err
+	}
+	key, err := r.findFirstKey(ctx, r.TargetBucket, keys.Objects, keys.History)
+	if err != nil {
+		return err
+	}
+	if err := job.CheckDeletesAreKnown(key != nil); err != nil {
+		return err
+	}
+	result, err := importer.WriteHistories(ctx, importer.VersionsConfig{Config: config, Metadata: r.Metadata}, job)
 	r.result.Versions = &result
 	return err
+}
+
+func (r *bucketRestorer) readVersions(ctx context.Context, job *importer.WriteJob, count *atomic.Int64) error {
+	for history, err := range r.listHistories(ctx) {
+		if err != nil {
+			return err
+		}
+		writes, err := history.newWrites(r.TargetBucket)
+		if err != nil {
+			return err
+		}
+		r.hasLocations = r.hasLocations || slices.ContainsFunc(writes, func(write *wire.Write) bool { return len(keys.GetLocation(write.Body)) > 0 })
+		count.Add(int64(len(writes)))
+		if err := cmp.Or(job.AddTask(writes), context.Cause(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -6,38 +6,77 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
 )
 
 // maxPendingEntries bounds the garbage entries that wait for their acknowledgement.
 const maxPendingEntries = 1000
 
-// removeGarbage acknowledges the entries that have the key and the location of a restored version or attachment. A collector
-// would otherwise delete its bytes.
-func (r *bucketRestorer) removeGarbage(ctx context.Context) error {
-	for _, bucket := range slices.Compact([]string{r.Bucket, r.TargetBucket}) {
-		if err := r.removeBucketGarbage(ctx, bucket); err != nil {
-			return fmt.Errorf("remove the restored objects from the garbage queue of bucket %s: %w", bucket, err)
-		}
-	}
-	return nil
+// garbageCount describes entries of the garbage queue.
+type garbageCount struct {
+	count              int
+	oldestAt, newestAt time.Time
 }
 
-// removeBucketGarbage reads the stored records, because ListGarbage withholds those of keys with unacknowledged changes.
-func (r *bucketRestorer) removeBucketGarbage(ctx context.Context, bucket string) error {
+// countGarbage counts the entries of visitGarbage. It leaves out those that were enqueued after maxEnqueuedAt, unless that is zero.
+func (r *bucketRestorer) countGarbage(ctx context.Context, bucket string, plan importer.Plan, maxEnqueuedAt time.Time) (garbage garbageCount, _ error) {
+	err := r.visitGarbage(ctx, bucket, plan, func(_ *zephyrv1.ObjectVersion, enqueuedAt time.Time) error {
+		if !maxEnqueuedAt.IsZero() && enqueuedAt.After(maxEnqueuedAt) {
+			return nil
+		}
+		if garbage.count++; garbage.count == 1 || enqueuedAt.Before(garbage.oldestAt) {
+			garbage.oldestAt = enqueuedAt
+		}
+		if enqueuedAt.After(garbage.newestAt) {
+			garbage.newestAt = enqueuedAt
+		}
+		return nil
+	})
+	return garbage, err
+}
+
+// countReclaimedGarbage follows the load, whose writes and records have each deleted the entries of their own key and location.
+func (r *bucketRestorer) countReclaimedGarbage(ctx context.Context) error {
+	if r.garbage.count == 0 {
+		return nil
+	}
+	remaining, err := r.countGarbage(ctx, r.TargetBucket, r.plan, r.garbage.newestAt)
+	r.result.RemovedGarbageCount += r.garbage.count - remaining.count
+	return err
+}
+
+// removeOriginalGarbage acknowledges the entries of the original bucket that have the locations of a copy. They are under
+// other keys than the copy's writes, so they go first: a client that takes a key in between leaks its bytes, and frees none.
+func (r *bucketRestorer) removeOriginalGarbage(ctx context.Context, plan importer.Plan) error {
+	var entries []*zephyrv1.ObjectVersion
+	err := r.visitGarbage(ctx, r.Bucket, plan, func(entry *zephyrv1.ObjectVersion, _ time.Time) (err error) {
+		if entries = append(entries, entry); len(entries) == maxPendingEntries {
+			entries, err = nil, r.acknowledgeGarbage(ctx, entries)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.acknowledgeGarbage(ctx, entries)
+}
+
+// visitGarbage calls visit for the entries of bucket that have the key and the location of a version or attachment that plan
+// restores. It reads the stored records, because ListGarbage withholds some.
+func (r *bucketRestorer) visitGarbage(ctx context.Context, bucket string, plan importer.Plan, visit func(*zephyrv1.ObjectVersion, time.Time) error) error {
 	nextHistory, stop := iter.Pull2(r.listHistories(ctx))
 	defer stop()
 	history := &keyHistory{} // No key is empty.
 	attachments, stopAttachments := r.newVersionCursor(ctx, keys.Attachments)
 	defer stopAttachments()
 	attached := &keyHistory{} // Its values are the attachments of its key.
-	var entries []*zephyrv1.ObjectVersion
 	err := r.Loader.VisitRecords(ctx, getBucketSpan(bucket, keys.Garbage), func(garbageKey, garbageValue []byte) (err error) {
 		_, key := keys.Decode(keys.GetOwnerKey(garbageKey))
 		for history != nil && history.key < string(key) {
@@ -45,7 +84,7 @@ func (r *bucketRestorer) removeBucketGarbage(ctx context.Context, bucket string)
 				return err
 			}
 		}
-		if r.restoresAttachmentLocations && attached.key != string(key) {
+		if r.TargetBucket == r.Bucket && attached.key != string(key) {
 			for attachments.value != nil && attachments.key < string(key) {
 				attachments.advance()
 			}
@@ -54,25 +93,23 @@ func (r *bucketRestorer) removeBucketGarbage(ctx context.Context, bucket string)
 		if history == nil && attachments.value == nil && len(attached.values) == 0 || attachments.err != nil {
 			return cmp.Or(attachments.err, errStopped)
 		}
-		value, _ := keys.DecodeGarbageValue(garbageValue)
+		value, enqueuedAt := keys.DecodeGarbageValue(garbageValue)
 		location := keys.GetLocation(value)
-		if history != nil && history.key == string(key) && history.hasLocation(location) || len(location) > 0 && attached.hasLocation(location) {
-			entries = append(entries, &zephyrv1.ObjectVersion{Bucket: bucket, Key: string(key), Version: keys.GetRevision(value)})
+		isRestored := history != nil && history.key == string(key) && history.hasLocation(location) || len(location) > 0 && attached.hasLocation(location)
+		if !isRestored || plan.Skipped.Contains(keys.Encode(r.TargetBucket, string(key))) {
+			return nil
 		}
-		if len(entries) == maxPendingEntries {
-			entries, err = nil, r.acknowledgeGarbage(ctx, entries)
-		}
-		return err
+		return visit(&zephyrv1.ObjectVersion{Bucket: bucket, Key: string(key), Version: keys.GetRevision(value)}, enqueuedAt)
 	})
 	if err != nil && !errors.Is(err, errStopped) {
-		return err
+		return fmt.Errorf("compare the garbage queue of bucket %s with the backup: %w", bucket, err)
 	}
-	return r.acknowledgeGarbage(ctx, entries)
+	return nil
 }
 
 func (r *bucketRestorer) acknowledgeGarbage(ctx context.Context, entries []*zephyrv1.ObjectVersion) error {
 	for batch := range keys.BatchAcknowledgements(entries) {
-		err := adminclient.CallWithRetries(ctx, r.Timeout, func(ctx context.Context) error {
+		err := adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {
 			_, err := r.Metadata.AckGarbage(ctx, connect.NewRequest(&zephyrv1.AckGarbageRequest{Entries: batch}))
 			return err
 		})

@@ -6,11 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/client/importer"
 )
 
 // keyHistory is what a backup has of one key.
@@ -20,6 +21,8 @@ type keyHistory struct {
 	values [][]byte
 	// hasObject is set if values[0] is the current object.
 	hasObject bool
+	// locations has those of values, once hasLocation has been called.
+	locations map[string]bool
 }
 
 // versionCursor reads the objects of a bucket, its noncurrent versions and delete markers, or its attachments.
@@ -84,37 +87,36 @@ func (r *bucketRestorer) listHistories(ctx context.Context) iter.Seq2[*keyHistor
 }
 
 func (h *keyHistory) hasLocation(location []byte) bool {
-	return slices.ContainsFunc(h.values, func(value []byte) bool {
-		return bytes.Equal(keys.GetLocation(value), location) && !keys.DecodeVersionFields(value).IsDeleteMarker
-	})
+	if h.locations == nil {
+		h.locations = map[string]bool{}
+		for _, value := range h.values {
+			if !keys.DecodeVersionFields(value).IsDeleteMarker {
+				h.locations[string(keys.GetLocation(value))] = true
+			}
+		}
+	}
+	return h.locations[string(location)]
 }
 
 // newWrites returns the writes that create h in bucket, newest first. Imports and writes during a restore can leave two states
 // that no versioned write creates. A second null version becomes a numbered one, and a key without a latest version gets a delete marker.
-func (h *keyHistory) newWrites(bucket string) (writes []*zephyrv1.BatchOperation, _ error) {
+func (h *keyHistory) newWrites(bucket string) (writes []*wire.Write, _ error) {
 	var hasNullVersion bool
 	for index, value := range h.values {
 		object := &zephyrv1.Object{}
 		if err := object.UnmarshalVT(value); err != nil {
 			return nil, fmt.Errorf("decode a version of %q: %w", h.key, err)
 		}
-		versioning := zephyrv1.Versioning_VERSIONING_ENABLED
-		marker := &zephyrv1.DeleteRequest{Bucket: bucket, Key: h.key, Versioning: versioning, ModifiedAt: object.ModifiedAt}
+		request := &zephyrv1.PutRequest{Bucket: bucket, Key: h.key, Versioning: zephyrv1.Versioning_VERSIONING_ENABLED, ModifiedAt: object.ModifiedAt}
 		if index == 0 && !h.hasObject && !object.IsDeleteMarker {
-			writes = append(writes, &zephyrv1.BatchOperation{Request: &zephyrv1.BatchOperation_Delete{Delete: marker}})
+			writes = append(writes, importer.EncodeVersion(request, true))
 		}
 		if !object.IsVersioned && !hasNullVersion {
-			versioning, hasNullVersion = zephyrv1.Versioning_VERSIONING_SUSPENDED, true
+			request.Versioning, hasNullVersion = zephyrv1.Versioning_VERSIONING_SUSPENDED, true
 		}
-		if object.IsDeleteMarker {
-			marker.Versioning, marker.SourceVersion = versioning, object.SourceVersion
-			writes = append(writes, &zephyrv1.BatchOperation{Request: &zephyrv1.BatchOperation_Delete{Delete: marker}})
-			continue
-		}
-		writes = append(writes, &zephyrv1.BatchOperation{Request: &zephyrv1.BatchOperation_Put{Put: &zephyrv1.PutRequest{
-			Bucket: bucket, Key: h.key, Versioning: versioning, SourceVersion: object.SourceVersion, ModifiedAt: object.ModifiedAt,
-			Size: object.Size, Checksum: object.Checksum, Location: object.Location, Attributes: object.Attributes, UserMetadata: object.UserMetadata,
-		}}})
+		request.SourceVersion, request.Size, request.Checksum, request.Location = object.SourceVersion, object.Size, object.Checksum, object.Location
+		request.Attributes, request.UserMetadata = object.Attributes, object.UserMetadata
+		writes = append(writes, importer.EncodeVersion(request, object.IsDeleteMarker))
 	}
 	return writes, nil
 }

@@ -14,7 +14,8 @@ func TestHistoryWithoutLatestVersionIsRestoredBelowADeleteMarker(t *testing.T) {
 	writes, err := history.newWrites("b")
 	require.NoError(t, err)
 	require.Len(t, writes, 3)
-	require.Equal(t, zephyrv1.Versioning_VERSIONING_ENABLED, writes[0].GetDelete().GetVersioning())
-	require.Equal(t, zephyrv1.Versioning_VERSIONING_SUSPENDED, writes[1].GetPut().GetVersioning())
-	require.Equal(t, zephyrv1.Versioning_VERSIONING_ENABLED, writes[2].GetPut().GetVersioning(), "a key has one null version")
+	require.Equal(t, zephyrv1.Versioning_VERSIONING_ENABLED, writes[0].Arguments.Versioning)
+	require.True(t, writes[0].IsDelete && !writes[1].IsDelete && !writes[2].IsDelete)
+	require.Equal(t, zephyrv1.Versioning_VERSIONING_SUSPENDED, writes[1].Arguments.Versioning)
+	require.Equal(t, zephyrv1.Versioning_VERSIONING_ENABLED, writes[2].Arguments.Versioning, "a key has one null version")
 }

@@ -233,7 +233,7 @@ func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCe
 			}
 			closed = append(closed, target)
 			for _, loaded := range target.ImportHistory.GetSpans() {
-				if id := loaded.Run.InputId; !bytes.Equal(id, inputID) && string(id) != emptyInputID { // The range would keep objects that the newer backup lacks.
+				if id := loaded.Run.InputId; !bytes.Equal(id, inputID) && string(id) != emptyInputID && string(id) != unprovenInputID { // The range would keep objects that the newer backup lacks.
 					return fmt.Errorf("range %d has records of another backup; repeat the command with --number %s", target.Range.RangeId, getBackupNumber(loaded.Run.InputId))
 				}
 			}
@@ -261,6 +261,9 @@ func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCe
 		}
 		if err == nil {
 			err = l.loadStream(ctx, loader, stream{span: span, parts: parts}, run, recordCount)
+		}
+		if err == nil && l.manifest.IsPartial {
+			err = openUnprovenSpan(ctx, loader, span, run)
 		}
 		if err == nil {
 			err = openRanges(ctx, loader, span, run)

@@ -16,6 +16,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
@@ -33,8 +34,6 @@ type RestoreOptions struct {
 	// Number selects a backup. 0 is that of an interrupted restore, or else the newest.
 	Number     uint32
 	AllowsGaps bool
-	// AreBytesKept is the operator's statement that no garbage collector has freed or will free bytes that the backup refers to.
-	AreBytesKept bool
 	// IsRepositoryReadOnly keeps a restore of a whole cluster from recording its first version for later ones.
 	IsRepositoryReadOnly bool
 	// IsVerificationOnly reads all files, and does not contact the cluster.
@@ -148,6 +147,12 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	if err := r.updateAllRanges(ctx, update); err != nil {
 		return err
 	}
+	if r.manifest.IsPartial {
+		err := r.runStreams(ctx, r.visitAllStreams, func(ctx context.Context, s stream) error { return openUnprovenSpan(ctx, r.Loader, s.span, r.run) })
+		if err != nil {
+			return err
+		}
+	}
 	if err := r.loadParts(ctx); errors.Is(err, importer.ErrTooManyDeletes) {
 		return fmt.Errorf("%w; restore into a new cluster, and keep clients away until that succeeds", err)
 	} else if err != nil {
@@ -188,6 +193,8 @@ func (r *restorer) chooseMarker(ctx context.Context, state clusterState) (*wire.
 		return nil, fmt.Errorf("earlier restores from the URL have reached version %#x; delete those files below restores/ whose clusters have served no client", floor)
 	}
 	marker := state.chooseMarker(r.manifest, r.summary, floor, r.Loader.Now())
+	// The counts exclude the records of patch files.
+	marker.MayHaveHistories = r.summary.HistoryCount+r.summary.PatchRecordCount > 0 && clusterversion.GetRangeVersion(state[0].Range) >= clusterversion.V6
 	return marker, state.checkRestoreTarget(marker.Version)
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
@@ -16,7 +17,7 @@ import (
 const maxBatchRecordBytes, maxBatchBoundBytes = 1 << 20, 64 << 10
 
 // bucketCheck compares one span of the sorted input with the cluster, in batches. It fails if a key is
-// repeated, or if a bucket of the input holds an object that the input does not, unless the import was interrupted.
+// repeated, or if a bucket of the input holds a version history or an object that the input does not, unless the import was interrupted.
 type bucketCheck struct {
 	loader   *Loader
 	inputs   []Input
@@ -106,6 +107,10 @@ func (c *bucketCheck) endBatchAt(key []byte) {
 func (c *bucketCheck) checkBatch(ctx context.Context, count *atomic.Int64) error {
 	span := storage.Span{Start: c.bounds[0], End: c.bounds[len(c.bounds)-1]}
 	previousExistingCount, unmatched, resumeKey := c.existingCount, c.records, span.Start
+	var historyBounds [][]byte
+	for _, bound := range c.bounds {
+		historyBounds = append(historyBounds, keys.History.GetBound(bound))
+	}
 	err := c.loader.retry(ctx, &resumeKey, func() (err error) {
 		for len(c.bounds) > 0 {
 			resumeKey = c.bounds[0]
@@ -127,7 +132,29 @@ func (c *bucketCheck) checkBatch(ctx context.Context, count *atomic.Int64) error
 	if count.Add(c.recordCount); c.existingCount-previousExistingCount < c.recordCount {
 		c.addIncompleteSpan(span)
 	}
-	return err
+	if err != nil || c.progress.isInterrupted || clusterversion.GetRangeVersion(c.target.Range) < clusterversion.V5 {
+		return err
+	}
+	return c.checkNoHistory(ctx, historyBounds)
+}
+
+// checkNoHistory returns an error if the spans of bounds, which are in keys.History, have a record.
+func (c *bucketCheck) checkNoHistory(ctx context.Context, bounds [][]byte) error {
+	var target *wire.ImportTarget
+	resumeKey := bounds[0]
+	return c.loader.retry(ctx, &resumeKey, func() (err error) {
+		for len(bounds) > 0 {
+			resumeKey = bounds[0]
+			if target, err = c.loader.prepareImport(ctx, &wire.PrepareImport{Key: resumeKey, ReadBounds: bounds}, target); err != nil {
+				return err
+			}
+			for key := range listRecords(target.ReadRecords) {
+				return c.countObject(keys.GetOwnerKey(key), false)
+			}
+			bounds = trimBounds(bounds, target.ReadEnd)
+		}
+		return nil
+	})
 }
 
 // countObject records an existing object. isMatch means that it equals one of the input.

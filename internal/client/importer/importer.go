@@ -61,9 +61,17 @@ type Config struct {
 	// RecreatesDeleted loads every absent object, whatever earlier runs have loaded or clients have deleted
 	// before this run begins to load.
 	RecreatesDeleted bool
-	// BeforeLoad, unless it is nil, is called after all checks and before the first change, if any object is to be loaded.
-	BeforeLoad func() error
-	Progress   io.Writer
+	// CheckLoad follows all other checks and precedes the first change. BeforeLoad is called once the ranges record
+	// deletes, and before anything is loaded. Both may be nil, and are called only if a key is to be loaded.
+	CheckLoad, BeforeLoad func(Plan) error
+	Progress              io.Writer
+}
+
+// Plan describes a run that is about to load.
+type Plan struct {
+	Run *wire.ImportRun
+	// Skipped has the keys that an earlier run has loaded, or that a client has deleted.
+	Skipped importhistory.SpanSet
 }
 
 // Result counts the objects of the input. ExistingCount of them were there from an earlier run.
@@ -106,11 +114,7 @@ func importRecords(ctx context.Context, config Config, inputs []Input, readInput
 	}
 	// The checks also read ranges without a key of the input, whose recoveries are not known.
 	config.Loader = config.Loader.WithRecoveryCounts(earlier.recoveryCounts)
-	defer func() {
-		if errors.Is(err, ErrRecovered) {
-			err = fmt.Errorf("%w; repeat the command", err)
-		}
-	}()
+	defer func() { err = addRecoveryAdvice(err) }()
 	parts[0].isFirst, parts[len(parts)-1].isLast = true, true
 	err = ReportProgress(config.Progress, "checked", result.ObjectCount, func(count *atomic.Int64) error {
 		return bulkjob.ForEach(ctx, parts, maxConcurrentStreams, func(ctx context.Context, part *bucketCheck) error { return part.run(ctx, sorted, count) })
@@ -134,18 +138,10 @@ func importRecords(ctx context.Context, config Config, inputs []Input, readInput
 	result.ChangedCount = changedCount
 	span := storage.Span{Start: parts[0].span.Start, End: parts[len(parts)-1].span.End}
 	if result.ExistingCount+result.ChangedCount < result.ObjectCount {
-		if config.BeforeLoad != nil {
-			if err := config.BeforeLoad(); err != nil {
-				return result, err
-			}
+		if err := earlier.openSpan(ctx, config, config.Loader, span, newBucketFilter(parts)); err != nil {
+			return result, err
 		}
 		err = ReportProgress(config.Progress, "loaded", remainingCount, func(count *atomic.Int64) error {
-			// A repetition also opens its span, so that a range which drops that span fences this run.
-			opened := importhistory.NewSpan(nil, importhistory.Open, span)
-			opened.BucketFilter = newBucketFilter(parts)
-			if err := earlier.markRanges(ctx, config.Loader, &wire.Import{Run: earlier.run, MarkedSpan: opened, IgnoresTruncation: config.RecreatesDeleted}); err != nil {
-				return err
-			}
 			if err := scatterParts(ctx, config.Loader.WithSplitRetries(config.Admin), parts, cells); err != nil {
 				return err
 			}

@@ -37,6 +37,10 @@ type progress struct {
 	recoveryCounts RecoveryCounts
 	// loaded has the keys that run must skip.
 	loaded importhistory.SpanSet
+	// oldestTarget is a range of rangeSpans with the lowest version.
+	oldestTarget *wire.ImportTarget
+	// hasBegun means that an earlier run has opened or loaded a span.
+	hasBegun bool
 	// isInterrupted means that an earlier run has begun, and that loaded lacks a key of the input.
 	isInterrupted bool
 	// isOpen means that a range still records deletes for the input.
@@ -54,6 +58,9 @@ func readProgress(ctx context.Context, loader *Loader, sorted *sortedRuns) (p pr
 	_, err = sorted.seekKeys(func(key []byte) (spanEnd []byte, err error) {
 		err = loader.VisitRanges(ctx, key, append(bytes.Clone(key), 0), func(target *wire.ImportTarget) error {
 			spanEnd, p.recoveryCounts = target.SpanEnd, p.recoveryCounts.Append(bytes.Clone(key), target)
+			if p.oldestTarget == nil || target.Range.StateMachineVersion < p.oldestTarget.Range.StateMachineVersion {
+				p.oldestTarget = target
+			}
 			histories, p.rangeSpans = append(histories, target.ImportHistory), append(p.rangeSpans, storage.Span{Start: key, End: spanEnd})
 			return nil
 		})
@@ -79,7 +86,8 @@ func readProgress(ctx context.Context, loader *Loader, sorted *sortedRuns) (p pr
 	missingKey, missingErr := sorted.findKeyOutside(p.loaded)
 	forgottenKey, forgottenErr := sorted.findKeyOutside(importhistory.NewSpanSet(append(remembered, begun...)))
 	p.unopenedKey, err = sorted.findKeyOutside(begun)
-	p.isInterrupted = len(begun) > 0 && missingKey != nil
+	p.hasBegun = len(begun) > 0
+	p.isInterrupted = p.hasBegun && missingKey != nil
 	p.mayHaveLoaded = forgottenKey != nil || len(importhistory.ListSpans(p.run, histories, importhistory.Loaded)) > 0
 	return p, errors.Join(err, missingErr, forgottenErr)
 }
@@ -126,6 +134,24 @@ func (p progress) checkDeletesAreKnown(hasObjects bool) error {
 		return nil
 	}
 	return fmt.Errorf("%s, so nothing was changed; %s", reason, recreationAdvice)
+}
+
+// openSpan makes the ranges record the deletes in span, between the two functions of config. A repetition also opens its
+// span, so that a range which drops that span fences this run.
+func (p progress) openSpan(ctx context.Context, config Config, loader *Loader, span storage.Span, bucketFilter []byte) error {
+	plan := Plan{Run: p.run, Skipped: p.loaded}
+	if config.CheckLoad != nil {
+		if err := config.CheckLoad(plan); err != nil {
+			return err
+		}
+	}
+	opened := importhistory.NewSpan(nil, importhistory.Open, span)
+	opened.BucketFilter = bucketFilter
+	err := p.markRanges(ctx, loader, &wire.Import{Run: p.run, MarkedSpan: opened, IgnoresTruncation: config.RecreatesDeleted})
+	if err == nil && config.BeforeLoad != nil {
+		err = config.BeforeLoad(plan)
+	}
+	return err
 }
 
 // markRanges applies update, which has a MarkedSpan, to each range that has a key of the input.

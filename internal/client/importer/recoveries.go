@@ -16,6 +16,13 @@ import (
 // lost their spans from its history too, so a new run finds out what is missing.
 var ErrRecovered = errors.New("it was recovered during this run, and may have lost loaded records")
 
+func addRecoveryAdvice(err error) error {
+	if errors.Is(err, ErrRecovered) {
+		return fmt.Errorf("%w; repeat the command", err)
+	}
+	return err
+}
+
 // RecoveryCounts has the recoveries that a run has seen at its start, by ascending start keys. Each count applies up to the next key.
 type RecoveryCounts []RecoveryCount
 

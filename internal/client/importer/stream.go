@@ -228,7 +228,7 @@ func (s *streamLoader) sendRecords() (err error) {
 	}
 	start, end, recordCount := 0, 0, 0
 	for key, value := range listRecords(s.records) {
-		end += protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(value))
+		end += getRecordBytes(key, value)
 		if recordCount++; end-start < maxEntryBytes && end < len(s.records) {
 			continue
 		}
@@ -282,6 +282,11 @@ func (s *streamLoader) discardPart(cause error) {
 	}
 	s.reportSent(0)
 	s.previousKey, s.target, s.records, s.upload = nil, nil, s.records[:0], nil
+}
+
+// getRecordBytes returns the size of one record of wire.Import.Records.
+func getRecordBytes(key, value []byte) int {
+	return protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(value))
 }
 
 // listRecords yields the keys and values of valid wire.Import.Records.

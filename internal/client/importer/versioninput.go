@@ -7,18 +7,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/textinput"
 )
 
-// versionParser checks the lines of [RunVersions], and turns each into a zephyr.v1.PutRequest or DeleteRequest.
+// versionParser checks the lines of [RunVersions], and turns each into a write.
 type versionParser struct {
 	*lineParser
 	allowsUnorderedTimes bool
@@ -33,14 +32,15 @@ type versionParser struct {
 	sourceVersions map[string]bool
 }
 
-// spoolVersions writes each line of inputs to output, as a zephyr.v1.BatchOperation with its length. It fails with the first bad line.
-func spoolVersions(ctx context.Context, inputs []Input, allowsUnorderedTimes bool, output io.Writer) (versionCount int64, _ error) {
+// parseVersions calls visit with the writes of each key of inputs, newest first. It fails with the first bad line.
+func parseVersions(ctx context.Context, inputs []Input, allowsUnorderedTimes bool, visit func(history []*wire.Write) error) error {
+	var history []*wire.Write
 	p := &versionParser{lineParser: newLineParser(), allowsUnorderedTimes: allowsUnorderedTimes, seenBuckets: map[string]bool{}}
 	p.readOtherField = p.readVersionField
 	for index, input := range inputs {
 		decoded, err := textinput.Decode(input.Reader)
 		if err != nil {
-			return 0, fmt.Errorf("%s: %w", input.Name, err)
+			return fmt.Errorf("%s: %w", input.Name, err)
 		}
 		lines, position := bufio.NewScanner(decoded), origin{inputIndex: uint64(index), lineNumber: 1}
 		for lines.Buffer(nil, maxLineBytes); lines.Scan(); position.lineNumber++ {
@@ -50,20 +50,26 @@ func spoolVersions(ctx context.Context, inputs []Input, allowsUnorderedTimes boo
 			}
 			write, err := p.parseVersion(line)
 			if err != nil {
-				return 0, fmt.Errorf("%s: %w", position.format(inputs), err)
+				return fmt.Errorf("%s: %w", position.format(inputs), err)
 			}
-			if _, err := protodelim.MarshalTo(output, write); err != nil || ctx.Err() != nil {
-				return 0, cmp.Or(err, context.Cause(ctx))
+			if len(history) > 0 && !bytes.Equal(history[0].Key, write.Key) {
+				if err := cmp.Or(visit(history), context.Cause(ctx)); err != nil {
+					return err
+				}
+				history = nil
 			}
-			versionCount++
+			history = append(history, write)
 		}
 		if errors.Is(lines.Err(), bufio.ErrTooLong) {
-			return 0, fmt.Errorf("%s: the line has more than %d bytes; expected one JSON object per line", position.format(inputs), maxLineBytes)
+			return fmt.Errorf("%s: the line has more than %d bytes; expected one JSON object per line", position.format(inputs), maxLineBytes)
 		} else if lines.Err() != nil {
-			return 0, fmt.Errorf("%s: %w", input.Name, lines.Err())
+			return fmt.Errorf("%s: %w", input.Name, lines.Err())
 		}
 	}
-	return versionCount, nil
+	if len(history) == 0 {
+		return nil
+	}
+	return visit(history)
 }
 
 func (p *versionParser) readVersionField(name string) error {
@@ -86,8 +92,7 @@ func (p *versionParser) readVersionField(name string) error {
 	return fmt.Errorf("unknown field %q; expected bucket, key, modified_at, source_version, is_delete_marker, size, checksum, location, attributes or user_metadata", name)
 }
 
-// parseVersion returns a write that is valid until the next call.
-func (p *versionParser) parseVersion(line []byte) (*zephyrv1.BatchOperation, error) {
+func (p *versionParser) parseVersion(line []byte) (*wire.Write, error) {
 	put := &p.put
 	p.sourceVersion, p.isMarker, put.ModifiedAt, put.Versioning, put.SourceVersion = nil, false, nil, 0, ""
 	parsed, err := p.parseLine(line)
@@ -106,12 +111,7 @@ func (p *versionParser) parseVersion(line []byte) (*zephyrv1.BatchOperation, err
 	if err := cmp.Or(keys.ValidatePut(put), p.checkOrder(put)); err != nil {
 		return nil, err
 	}
-	if !p.isMarker {
-		return &zephyrv1.BatchOperation{Request: &zephyrv1.BatchOperation_Put{Put: put}}, nil
-	}
-	return &zephyrv1.BatchOperation{Request: &zephyrv1.BatchOperation_Delete{Delete: &zephyrv1.DeleteRequest{
-		Bucket: put.Bucket, Key: put.Key, Versioning: put.Versioning, SourceVersion: put.SourceVersion, ModifiedAt: put.ModifiedAt,
-	}}}, nil
+	return EncodeVersion(put, p.isMarker), nil
 }
 
 // checkOrder returns an error unless the version of put may follow the earlier lines.

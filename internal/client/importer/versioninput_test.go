@@ -2,15 +2,16 @@ package importer
 
 import (
 	"fmt"
-	"io"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 func TestVersionsOfAKeyMustBeNewestFirst(t *testing.T) {
-	spoolYears := func(allowsUnorderedTimes bool, yearsOfKeys ...[]int) error {
+	parseYears := func(allowsUnorderedTimes bool, yearsOfKeys ...[]int) error {
 		var text strings.Builder
 		for keyIndex, years := range yearsOfKeys {
 			for index, year := range years {
@@ -18,11 +19,10 @@ func TestVersionsOfAKeyMustBeNewestFirst(t *testing.T) {
 					keyIndex, index, index == 2, year)
 			}
 		}
-		_, err := spoolVersions(t.Context(), []Input{{Name: "input", Reader: strings.NewReader(text.String())}}, allowsUnorderedTimes, io.Discard)
-		return err
+		return parseVersions(t.Context(), []Input{{Name: "input", Reader: strings.NewReader(text.String())}}, allowsUnorderedTimes, func([]*wire.Write) error { return nil })
 	}
-	require.NoError(t, spoolYears(false, []int{2022, 2021, 2021}, []int{2025, 2020}))
-	require.ErrorContains(t, spoolYears(false, []int{2020, 2025}), `input, line 2: key "k0" has a version of 2025-01-01T00:00:00Z after one of 2020-01-01T00:00:00Z`)
-	require.ErrorContains(t, spoolYears(false, []int{2025, 2020, 2022}), "line 3")
-	require.NoError(t, spoolYears(true, []int{2025, 2020, 2022}))
+	require.NoError(t, parseYears(false, []int{2022, 2021, 2021}, []int{2025, 2020}))
+	require.ErrorContains(t, parseYears(false, []int{2020, 2025}), `input, line 2: key "k0" has a version of 2025-01-01T00:00:00Z after one of 2020-01-01T00:00:00Z`)
+	require.ErrorContains(t, parseYears(false, []int{2025, 2020, 2022}), "line 3")
+	require.NoError(t, parseYears(true, []int{2025, 2020, 2022}))
 }

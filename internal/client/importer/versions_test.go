@@ -14,6 +14,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 // fakeHistory serves the versions of the key "k", one per page and followed by another key.
@@ -23,13 +24,14 @@ type fakeHistory struct {
 	versions []*zephyrv1.Object
 }
 
-func (h *fakeHistory) addVersion(put *zephyrv1.PutRequest) *zephyrv1.Object {
-	h.versions = slices.Insert(h.versions, 0, &zephyrv1.Object{Key: put.Key, Size: put.Size, ModifiedAt: put.ModifiedAt})
-	return h.versions[0]
-}
-
-func (h *fakeHistory) Put(_ context.Context, request *connect.Request[zephyrv1.PutRequest]) (*connect.Response[zephyrv1.PutResponse], error) {
-	return connect.NewResponse(&zephyrv1.PutResponse{Object: h.addVersion(request.Msg)}), nil
+// applyWrite adds the version of a put, unless its condition fails.
+func (h *fakeHistory) applyWrite(_ context.Context, write *wire.Write) (*wire.WriteResult, error) {
+	if condition := write.Arguments.IfLatestVersion; condition != nil && *condition != uint64(len(h.versions)) {
+		return &wire.WriteResult{Code: wire.Code_CODE_FAILED_PRECONDITION}, nil
+	}
+	object := &zephyrv1.Object{Key: "k", Version: uint64(len(h.versions) + 1), ModifiedAt: timestamppb.New(time.Unix(0, *write.Arguments.ModifiedUnixNanoseconds))}
+	h.versions = slices.Insert(h.versions, 0, object)
+	return &wire.WriteResult{Version: object.Version}, object.UnmarshalVT(write.Body)
 }
 
 func (h *fakeHistory) GetVersion(context.Context, *connect.Request[zephyrv1.GetVersionRequest]) (*connect.Response[zephyrv1.GetVersionResponse], error) {
@@ -49,23 +51,24 @@ func (h *fakeHistory) ListVersions(
 
 func TestResumeAmongVersionsWithEqualTimesAndLocations(t *testing.T) {
 	const versionCount = 4
-	newPut := func(size uint64) *zephyrv1.PutRequest {
-		return &zephyrv1.PutRequest{Bucket: "clips", Key: "k", Size: size, ModifiedAt: timestamppb.New(time.Unix(1e9, 0))}
+	newPut := func(size uint64) *wire.Write {
+		return EncodeVersion(&zephyrv1.PutRequest{Bucket: "clips", Key: "k", Size: size, ModifiedAt: timestamppb.New(time.Unix(1e9, 0))}, false)
 	}
 	for storedCount := uint64(1); storedCount <= versionCount+1; storedCount++ {
 		target := &fakeHistory{}
 		for size := range storedCount {
-			target.addVersion(newPut(size))
+			_, err := target.applyWrite(t.Context(), newPut(size))
+			require.NoError(t, err)
 		}
-		var history []*zephyrv1.BatchOperation
+		var history []*wire.Write
 		for size := range uint64(versionCount) {
-			history = slices.Insert(history, 0, &zephyrv1.BatchOperation{Request: &zephyrv1.BatchOperation_Put{Put: newPut(size)}})
+			history = slices.Insert(history, 0, newPut(size))
 		}
-		config := VersionsConfig{Metadata: target, Timeout: time.Minute, Progress: io.Discard}
-		result, err := WriteHistories(t.Context(), config, versionCount, func(visit func([]*zephyrv1.BatchOperation) error) error { return visit(history) })
-		require.NoError(t, err)
+		w := newHistoryWriter(VersionsConfig{Metadata: target, Config: Config{Loader: &Loader{Timeout: time.Minute}, Progress: io.Discard}})
+		require.NoError(t, w.writeHistory(t.Context(), target.applyWrite, history, false))
 		if storedCount > versionCount {
-			require.Equal(t, VersionsResult{VersionCount: versionCount, SkippedKeyCount: 1}, result)
+			require.EqualValues(t, 1, w.skippedKeyCount.Load())
+			require.Zero(t, w.writtenCount.Load())
 			continue
 		}
 		var sizes []uint64
@@ -73,6 +76,6 @@ func TestResumeAmongVersionsWithEqualTimesAndLocations(t *testing.T) {
 			sizes = append(sizes, version.Size)
 		}
 		require.Equal(t, []uint64{3, 2, 1, 0}, sizes, "after %d stored versions", storedCount)
-		require.Zero(t, result.SkippedKeyCount)
+		require.Zero(t, w.skippedKeyCount.Load())
 	}
 }

@@ -821,7 +821,7 @@ type RestoreMarker struct {
 	HasNoDeletes bool `protobuf:"varint,5,opt,name=has_no_deletes,json=hasNoDeletes,proto3" json:"has_no_deletes,omitempty"`
 	// Set, with is_complete, if an operator has ended the restore before all was loaded.
 	IsAbandoned bool `protobuf:"varint,6,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
-	// The backup may have version histories, so the range takes no write until is_complete. It needs a range of version 6.
+	// The backup may have version histories, so the range takes no put or delete until is_complete. It needs a range of version 6.
 	MayHaveHistories bool `protobuf:"varint,30,opt,name=may_have_histories,json=mayHaveHistories,proto3" json:"may_have_histories,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -1,0 +1,261 @@
+package integration
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/backupclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// writeInterceptor returns the reply to the write with number, counted from 0. send forwards that write.
+type writeInterceptor func(number int, send func() *wire.Message) *wire.Message
+
+type writeInterceptingNetwork struct {
+	importer.Network
+	intercept  writeInterceptor
+	writeCount *atomic.Int64
+}
+
+func (n writeInterceptingNetwork) StartCall(store *wire.Member, request *wire.StoreRequest) func() *wire.Message {
+	if request.GetImportWrite() == nil {
+		return n.Network.StartCall(store, request)
+	}
+	return func() *wire.Message {
+		return n.intercept(int(n.writeCount.Add(1)-1), func() *wire.Message { return n.Network.StartCall(store, request)() })
+	}
+}
+
+func (c *testCluster) newInterceptedConfig(intercept writeInterceptor) importer.VersionsConfig {
+	loader := c.connectLoader(func(*wire.Import) error { return nil })
+	loader.Network = writeInterceptingNetwork{loader.Network, intercept, &atomic.Int64{}}
+	httpClient, err := adminclient.NewHTTPClientForRole("", "")
+	require.NoError(c.t, err)
+	return importer.VersionsConfig{
+		Config:   importer.Config{Admin: c.admin, Loader: loader, TemporaryDirectory: c.t.TempDir(), Progress: io.Discard},
+		Metadata: zephyrv1connect.NewMetadataServiceClient(httpClient, adminclient.GetBaseURL(c.Endpoints()[0], "")),
+	}
+}
+
+func (c *testCluster) runInterceptedVersionsImport(input string, intercept writeInterceptor) (importer.VersionsResult, error) {
+	return importer.RunVersions(newContext(c.t), c.newInterceptedConfig(intercept), []importer.Input{{Reader: strings.NewReader(input)}})
+}
+
+func (c *testCluster) runInterceptedBucketRestore(directory string, intercept writeInterceptor) (*backupclient.BucketResult, error) {
+	config := c.newInterceptedConfig(intercept)
+	return backupclient.RestoreBucket(newContext(c.t), repository.Directory(directory), backupclient.BucketOptions{
+		RestoreOptions: backupclient.RestoreOptions{Admin: c.admin, Loader: config.Loader, Progress: io.Discard},
+		Bucket:         backupBucket, AreBytesKept: true, Import: config.Config, Metadata: config.Metadata,
+	})
+}
+
+// callBeforeWrite returns an interceptor that calls action once, before it forwards any write from firstNumber on.
+func callBeforeWrite(firstNumber int, action func()) writeInterceptor {
+	callOnce := sync.OnceFunc(action)
+	return func(number int, send func() *wire.Message) *wire.Message {
+		if number >= firstNumber {
+			callOnce()
+		}
+		return send()
+	}
+}
+
+// formatHistory returns the input for one key whose oldest version is the null version, and every second one a delete marker.
+func formatHistory(bucket string) (input string) {
+	for _, fields := range []string{`"source_version":"3","is_delete_marker":true`, `"source_version":"2","location":"dHdv"`, `"source_version":"1","is_delete_marker":true`, `"location":"bnVsbA=="`} {
+		input += fmt.Sprintf(`{"bucket":%q,"key":"k","modified_at":"2001-01-01T00:00:00Z",%s}`+"\n", bucket, fields)
+	}
+	return input
+}
+
+const historyLength = 4
+
+func deleteLatestVersion(ctx context.Context, c *client.Client, bucket string) error {
+	latest, err := c.GetVersion(ctx, client.GetVersionRequest{Bucket: bucket, Key: "k"})
+	if err == nil {
+		_, err = c.DeleteVersion(ctx, client.DeleteVersionRequest{Bucket: bucket, Key: "k", Version: &latest.Object.Version, EnqueuePrevious: true})
+	}
+	return err
+}
+
+func TestVersionsImportWritesNothingAfterAClient(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
+	dialed := cluster.dialClient()
+	put := func(bucket string, versioning client.Versioning) error {
+		_, err := dialed.Put(newContext(t), client.PutRequest{Bucket: bucket, Key: "k", Location: []byte("client"), Versioning: versioning})
+		return err
+	}
+	remove := func(bucket string, versioning client.Versioning) error {
+		_, err := dialed.Delete(newContext(t), client.DeleteRequest{Bucket: bucket, Key: "k", Versioning: versioning})
+		return err
+	}
+	for name, test := range map[string]struct {
+		firstNumber, lastNumber int
+		write                   func(bucket string) error
+	}{
+		"put":          {0, historyLength, func(bucket string) error { return put(bucket, client.VersioningEnabled) }},
+		"null-put":     {0, historyLength, func(bucket string) error { return put(bucket, client.VersioningSuspended) }},
+		"marker":       {0, historyLength, func(bucket string) error { return remove(bucket, client.VersioningEnabled) }},
+		"null-marker":  {0, historyLength, func(bucket string) error { return remove(bucket, client.VersioningSuspended) }},
+		"delete":       {0, 1, func(bucket string) error { return remove(bucket, 0) }},
+		"last-removed": {1, historyLength, func(bucket string) error { return deleteLatestVersion(newContext(t), dialed, bucket) }},
+	} {
+		for number := test.firstNumber; number <= test.lastNumber; number++ {
+			bucket := fmt.Sprint(name, "-", number)
+			var expected []client.VersionEntry
+			writeAndList := func() {
+				assert.NoError(t, test.write(bucket), bucket)
+				expected = listBucketVersions(t, dialed, bucket)
+			}
+			result, err := cluster.runInterceptedVersionsImport(formatHistory(bucket), callBeforeWrite(number, writeAndList))
+			require.NoError(t, err, bucket)
+			require.EqualValues(t, number, result.WrittenCount, bucket)
+			if require.Equal(t, number < historyLength, result.SkippedKeyCount == 1, bucket); number == historyLength {
+				writeAndList()
+			}
+			cluster.runClientCommand("versions", "import", writeInput(t, formatHistory(bucket))).requireFailure(t, 1, `skipped: "`+bucket+`/k"`)
+			require.Equal(t, expected, listBucketVersions(t, dialed, bucket), bucket)
+		}
+	}
+	cluster.runClientCommand("versions", "import", writeInput(t, formatHistory("last-removed-2")), "--recreate-deleted").requireSuccess(t)
+	require.Len(t, listBucketVersions(t, dialed, "last-removed-2"), historyLength)
+	require.Len(t, listAllGarbage(t, dialed, client.ListGarbageRequest{Bucket: "last-removed-3"}), 1)
+	cluster.runClientCommand("versions", "import", writeInput(t, formatHistory("last-removed-3")), "--recreate-deleted").requireSuccess(t)
+	for range historyLength {
+		require.NoError(t, deleteLatestVersion(newContext(t), dialed, "last-removed-3"))
+	}
+	require.Len(t, listAllGarbage(t, dialed, client.ListGarbageRequest{Bucket: "last-removed-3"}), 2, "the import has taken the first entry back")
+}
+
+func TestDelayedWriteOfVersionsImportHasNoEffect(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
+	dialed := cluster.dialClient()
+	for number := range historyLength {
+		// The write waits for a repetition, after which a client restores the state that the write expects.
+		bucket := fmt.Sprint("paused-", number)
+		result, err := cluster.runInterceptedVersionsImport(formatHistory(bucket), callBeforeWrite(number, func() {
+			assert.Zero(t, cluster.runClientCommand("versions", "import", writeInput(t, formatHistory(bucket))).exitCode)
+			for range historyLength - number {
+				assert.NoError(t, deleteLatestVersion(newContext(t), dialed, bucket))
+			}
+		}))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, result.SkippedKeyCount)
+		require.Len(t, listBucketVersions(t, dialed, bucket), number)
+
+		// The reply is lost. No retry window limits how long that may take.
+		bucket = fmt.Sprint("unanswered-", number)
+		result, err = cluster.runInterceptedVersionsImport(formatHistory(bucket), func(sentNumber int, send func() *wire.Message) *wire.Message {
+			if reply := send(); sentNumber != number {
+				return reply
+			}
+			return rpc.NewError(wire.Code_CODE_DEADLINE_EXCEEDED, "the test has dropped the reply")
+		})
+		require.NoError(t, err)
+		require.Zero(t, result.SkippedKeyCount)
+		require.Len(t, listBucketVersions(t, dialed, bucket), historyLength)
+	}
+}
+
+func TestImportRefusesABucketWithOnlyDeleteMarkers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
+	cluster.splitRange(backupBucket, "m")
+	cluster.runClientCommand("delete", "clips/zz", "--versioning", "enabled").requireSuccess(t)
+	cluster.runClientCommand("import", writeInput(t, threeObjects)).requireFailure(t, 1, "bucket clips is not empty: clips/zz")
+	cluster.requireKeys()
+}
+
+func TestBucketRestoreUndoesNoWriteBesideItsAttachments(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	run := func(commandLine string) {
+		assert.Zero(t, cluster.runClientCommand(strings.Fields(commandLine)...).exitCode, commandLine)
+	}
+	for _, key := range []string{"committed", "swept", "untouched"} {
+		run("attachments put clips/" + key + " intent --location " + key)
+	}
+	for _, key := range []string{"deleted", "replaced", "restored"} {
+		run("put clips/" + key + " --location " + key)
+	}
+	run("backup --to file://" + directory)
+	run("attachments delete clips/untouched intent --enqueue-previous")
+	for _, key := range []string{"deleted", "replaced", "restored"} {
+		run("delete --enqueue-previous clips/" + key)
+	}
+	result, err := cluster.runInterceptedBucketRestore(directory, callBeforeWrite(0, func() {
+		run(`put clips/committed --location committed --attachment {"name":"intent","action":"ATTACHMENT_ACTION_DELETE","if_exists":true}`)
+		run("attachments delete clips/swept intent --enqueue-previous")
+		run("delete clips/deleted")
+		run("put clips/replaced --location client")
+	}))
+	require.NoError(t, err)
+	cluster.requireKeys("committed", "replaced", "restored")
+	require.Equal(t, []string{"untouched:intent=@untouched"}, listAttachmentNames(t, cluster.dialClient(), client.ListAttachmentsRequest{}))
+	require.Equal(t, []string{"deleted", "replaced", "swept"}, cluster.listGarbageLocations(), "only what is restored leaves the queue")
+	require.EqualValues(t, 2, result.OmittedAttachmentCount)
+	require.Equal(t, 2, result.RemovedGarbageCount)
+}
+
+func (c *testCluster) listGarbageLocations() (locations []string) {
+	for _, entry := range listAllGarbage(c.t, c.dialClient(), client.ListGarbageRequest{}) {
+		locations = append(locations, string(entry.Object.Location))
+	}
+	return locations
+}
+
+func TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed(t *testing.T) {
+	t.Parallel()
+	cluster, url := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
+	cluster.runClientCommand("put", "clips/a", "--location", "blob").requireSuccess(t)
+	cluster.runClientCommand("backup", "--to", url).requireSuccess(t)
+	cluster.runClientCommand("delete", "clips/a", "--enqueue-previous").requireSuccess(t)
+	version := listAllGarbage(t, cluster.dialClient(), client.ListGarbageRequest{})[0].Object.Version
+	cluster.runClientCommand("garbage", "ack", "clips/a", fmt.Sprint(version)).requireSuccess(t)
+	cluster.splitRange(backupBucket, "")
+	cluster.runClientCommand("restore", "--from", url, "--bucket", "clips").requireFailure(t, 1, "a collector may have freed bytes of bucket clips since the backup began")
+	cluster.requireKeys()
+	cluster.runClientCommand("restore", "--from", url, "--bucket", "clips", "--confirm-bytes-kept").requireSuccess(t)
+	cluster.requireKeys("a")
+}
+
+func TestRestoreAcceptsNoWriteThatMissesAHistory(t *testing.T) {
+	t.Parallel()
+	source, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	source.runClientCommand("versions", "import", writeInput(t, formatHistory(backupBucket))).requireSuccess(t)
+	source.runClientCommand("backup", "--to", "file://"+directory).requireSuccess(t)
+
+	target := startCluster(t, localcluster.Options{Caches: 1})
+	require.NoError(t, target.runInterceptedRestore(directory, callBeforeFirstRecords(func() error {
+		assert.NotZero(t, target.runClientCommand("put", "clips/k", "--timeout", "1s").exitCode)
+		return nil
+	})))
+	require.Equal(t, listBucketVersions(t, source.dialClient(), backupBucket), listBucketVersions(t, target.dialClient(), backupBucket))
+
+	target = startCluster(t, localcluster.Options{Caches: 1})
+	writeOnce := sync.OnceFunc(func() { assert.Zero(t, target.runClientCommand("put", "clips/k", "--versioning", "enabled").exitCode) })
+	require.ErrorContains(t, target.runInterceptedRestore(directory, func(load *wire.Import) error {
+		if load.Restore != nil {
+			writeOnce()
+		}
+		return nil
+	}), "since the restore began; restore into a new cluster")
+	require.Len(t, listBucketVersions(t, target.dialClient(), backupBucket), 1)
+}
