@@ -98,7 +98,7 @@ func (h *keyHistory) hasLocation(location []byte) bool {
 	return h.locations[string(location)]
 }
 
-// newWrites returns the writes that create h in bucket, newest first. Imports and writes during a restore can leave two states
+// newWrites returns the writes that create h in bucket, newest first. Before version 6, imports and writes during a restore could leave two states
 // that no versioned write creates. A second null version becomes a numbered one, and a key without a latest version gets a delete marker.
 func (h *keyHistory) newWrites(bucket string) (writes []*wire.Write, _ error) {
 	var hasNullVersion bool

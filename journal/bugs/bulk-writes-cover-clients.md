@@ -1,0 +1,23 @@
+# `versions import` and a bucket's restore wrote above clients' versions, and again after deletes
+
+**Found by** independent model-run tests of backups and of the new calls.
+
+**How it showed.** Beside clients, both commands covered delete markers with old objects, hid puts below old markers, and removed null versions
+for good, often with exit code 0. A paused run did the same to its own repetition. A repeated run created versions again that a client had removed, with freed locations.
+
+**Cause.** The commands took a key's current object for their progress. `if_absent` holds above a delete marker, a delete had no condition, and
+after a `DeleteVersion` a key looks as if it had never been written.
+
+**Fix.** Each write has `if_latest_version`, and names its run. The range checks that run against [the import history](import-undoes-deletes.md) when the write applies.
+The command opens its span before its first change, and marks finished keys as loaded twice a second. At version 6 the history records the removal of a latest
+version, also if that promotes another. It no longer records a delete marker, which every import now sees in the key itself.
+
+Two simpler designs fail. With the condition alone, a paused write applies once a client has removed what its repetition wrote. A check of the history in the
+command has the same gap between its read and its write. The API has no place for a run, so the writes go to the stores, as those of `zephyr import` do.
+
+**Cost.** `versions import` needs the admin certificate, the native ports and cluster version 6. The limits of accounts do not apply to it, so it has `--max-rate`. It shares
+the limits of the import history: about 1,000 deletes ahead of it and 2,000 inputs per range. A bucket's restore copies its versions to `--temp-dir`.
+
+**What remains.** Another input knows nothing of this one's deletes. A `DeleteVersion` of a version that has not arrived yet has no effect, and is not recorded.
+
+**Tests.** `TestVersionsImportWritesNothingAfterAClient`, `TestDelayedWriteOfVersionsImportHasNoEffect`, `TestImportedWriteFollowsNoDeleteThatItCouldUndo`, and the promise check.
