@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,7 @@ prints one row per operation, and exits with 1 if any has failed.`,
 		if err != nil {
 			return err
 		}
+		setBatchIdentities(request, time.Now())
 		response, err := callEndpoint(command.Context(), endpoint, endpoint.metadata.Batch, request)
 		if err != nil {
 			return err

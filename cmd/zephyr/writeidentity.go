@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 )
 
 // identityFlags are the flags that identify a write across its attempts.
@@ -39,4 +41,26 @@ func (f *identityFlags) getIdentity(now time.Time) (string, *timestamppb.Timesta
 		now = f.firstSentAt
 	}
 	return cmp.Or(f.requestID, rand.Text()), timestamppb.New(now), nil
+}
+
+// setBatchIdentities gives defaults to the writes of batch that have no request_id. A cache would date them when it
+// reads them, which may be long after the command has failed.
+func setBatchIdentities(batch *zephyrv1.BatchRequest, now time.Time) {
+	setDefaults := func(requestID *string, firstSentAt **timestamppb.Timestamp) {
+		if *requestID == "" {
+			*requestID, *firstSentAt = rand.Text(), cmp.Or(*firstSentAt, timestamppb.New(now))
+		}
+	}
+	for _, operation := range batch.Operations {
+		switch request := operation.Request.(type) {
+		case *zephyrv1.BatchOperation_Put:
+			setDefaults(&request.Put.RequestId, &request.Put.FirstSentAt)
+		case *zephyrv1.BatchOperation_Delete:
+			setDefaults(&request.Delete.RequestId, &request.Delete.FirstSentAt)
+		case *zephyrv1.BatchOperation_Update:
+			setDefaults(&request.Update.RequestId, &request.Update.FirstSentAt)
+		case *zephyrv1.BatchOperation_DeleteVersion:
+			setDefaults(&request.DeleteVersion.RequestId, &request.DeleteVersion.FirstSentAt)
+		}
+	}
 }

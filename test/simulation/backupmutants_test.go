@@ -15,7 +15,7 @@ var backupMutants = []mutant{
 	{"client-uses-seed-of-replaced-cell", scenariosPackage, replace("client/clientcore", "if r.seedSubstitutes != nil {", "if false {")},
 	{"replacement-awaits-removed-replica", scenariosPackage, replace("control/controller", "d.Generation && c.ranges.isReported(d.RangeId) &&", "d.Generation &&")},
 	{"replacement-awaits-split-off-keys", scenariosPackage, replace("control/controller", "record.route.Range.Generation == d.Generation && c.ranges.isReported", "c.ranges.isReported")},
-	{"closed-range-takes-writes", scenariosPackage, replace("store", "d.RestoringCell != 0 || write.Arguments", "write.Arguments")},
+	{"closed-range-takes-writes", scenariosPackage, replace("store", "d.RestoringCell != 0 || isRestoring", "isRestoring")},
 	{"export-of-frozen-range", scenariosPackage, replace("store/exporter", "d.FrozenFor != nil || ", "")},
 	{"export-of-stopped-replica", exporterPackage, replace("store/exporter", "if source.IsStopped() {", "if false {")},
 	{"export-before-apply", scenariosPackage, replace("store", "r.GetApplied().Index() >= round.CommitIndex", "true")},
