@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,10 +38,18 @@ Repeating the command is safe, and completes an interrupted run.`,
 		if err != nil {
 			return err
 		}
-		rangeCount, err := adminclient.Scatter(ctx, endpoint.admin, boundaries, cells)
+		admin := &adminclient.RefusalSkipper{AdminServiceClient: endpoint.admin}
+		rangeCount, err := adminclient.Scatter(ctx, admin, boundaries, cells)
 		if err != nil {
 			return err
 		}
+		cells = slices.DeleteFunc(cells, func(cell uint32) bool {
+			refusal := admin.GetRefusal(cell)
+			if refusal != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "left out cell %d: %v\n", cell, refusal)
+			}
+			return refusal != nil
+		})
 		if endpoint.isJSON {
 			return printJSON(command.OutOrStdout(), map[string]int{"range_count": rangeCount, "cell_count": len(cells)})
 		}

@@ -149,7 +149,9 @@ type CellStatus struct {
 	CriticalDomains  []*CriticalDomain    `protobuf:"bytes,81,rep,name=critical_domains,json=criticalDomains,proto3" json:"critical_domains,omitempty"`
 	Maintenances     []*MaintenanceStatus `protobuf:"bytes,210,rep,name=maintenances,proto3" json:"maintenances,omitempty"`
 	// Unset if no leader reports an unacknowledged change.
-	ChangeQueue   *ChangeQueueStatus `protobuf:"bytes,120,opt,name=change_queue,json=changeQueue,proto3" json:"change_queue,omitempty"`
+	ChangeQueue *ChangeQueueStatus `protobuf:"bytes,120,opt,name=change_queue,json=changeQueue,proto3" json:"change_queue,omitempty"`
+	// The cells that the controller knows as lost, through "zephyr remove --cell".
+	LostCells     []uint32 `protobuf:"varint,180,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +350,13 @@ func (x *CellStatus) GetMaintenances() []*MaintenanceStatus {
 func (x *CellStatus) GetChangeQueue() *ChangeQueueStatus {
 	if x != nil {
 		return x.ChangeQueue
+	}
+	return nil
+}
+
+func (x *CellStatus) GetLostCells() []uint32 {
+	if x != nil {
+		return x.LostCells
 	}
 	return nil
 }
@@ -2309,7 +2318,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\x1a\x16zephyr/v1/limits.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\x96\t\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xb6\t\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -2340,7 +2349,9 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x13at_risk_range_count\x18P \x01(\rR\x10atRiskRangeCount\x12D\n" +
 	"\x10critical_domains\x18Q \x03(\v2\x19.zephyr.v1.CriticalDomainR\x0fcriticalDomains\x12A\n" +
 	"\fmaintenances\x18\xd2\x01 \x03(\v2\x1c.zephyr.v1.MaintenanceStatusR\fmaintenances\x12?\n" +
-	"\fchange_queue\x18x \x01(\v2\x1c.zephyr.v1.ChangeQueueStatusR\vchangeQueue\"\x9e\x01\n" +
+	"\fchange_queue\x18x \x01(\v2\x1c.zephyr.v1.ChangeQueueStatusR\vchangeQueue\x12\x1e\n" +
+	"\n" +
+	"lost_cells\x18\xb4\x01 \x03(\rR\tlostCells\"\x9e\x01\n" +
 	"\x11ChangeQueueStatus\x12\x1f\n" +
 	"\vrange_count\x18\x01 \x01(\rR\n" +
 	"rangeCount\x12\x1d\n" +

@@ -37,16 +37,20 @@ type CellResult struct {
 // RestoreCell gives the keys of lostCell new ranges in the other cells, and opens each once it has loaded its keys
 // from a backup. If files is nil, it opens them as they are. A range is closed until then, so no client's write is at stake.
 func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint32, options RestoreOptions) (result CellResult, err error) {
-	var manifest *zephyrv1.BackupManifest
+	cells, err := options.Loader.ListCells(ctx, options.Admin)
+	if err != nil {
+		return result, err
+	}
+	loader := &cellRestorer{streamLoader: newStreamLoader(options, files, nil, cells), lostCell: lostCell}
 	if files != nil {
-		if manifest, err = backup.FindRootManifest(ctx, files, options.Number); err != nil {
+		if loader.manifest, err = backup.FindRootManifest(ctx, files, options.Number); err != nil {
 			return result, err
 		}
-		result.Number = manifest.Number
-		if err := checkOwnBackup(ctx, manifest, options); err != nil {
+		result.Number = loader.manifest.Number
+		if err := checkOwnBackup(ctx, loader.manifest, options); err != nil {
 			return result, err
 		}
-		if err := checkBeforeReplacement(ctx, files, manifest, lostCell, options); err != nil {
+		if err := loader.checkBeforeReplacement(ctx); err != nil {
 			return result, err
 		}
 	}
@@ -58,11 +62,9 @@ func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint
 	if err != nil {
 		return result, err
 	}
-	cells, err := options.Loader.ListCells(ctx, options.Admin)
-	if err != nil {
+	if loader.cells, err = options.Loader.ListCells(ctx, options.Admin); err != nil { // Only now does it exclude lostCell.
 		return result, err
 	}
-	loader := newStreamLoader(options, files, manifest, cells)
 	// A listing can miss a range that is splitting or migrating, so only one without gaps ends the loop.
 	for {
 		spans, err := listClosedSpans(ctx, lostCell, options)
@@ -74,7 +76,7 @@ func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint
 				return openEmptyRanges(ctx, options.Loader, span, lostCell)
 			})
 		} else {
-			err = loader.restoreClosedSpans(ctx, spans, lostCell)
+			err = loader.restoreClosedSpans(ctx, spans)
 		}
 		if errors.Is(err, importer.ErrRecovered) {
 			fmt.Fprintf(options.Progress, "loading again, because of %v\n", err)
@@ -101,50 +103,60 @@ func checkOwnBackup(ctx context.Context, manifest *zephyrv1.BackupManifest, opti
 	})
 }
 
-// cellListing is what one listing of all ranges shows of a lost cell.
-type cellListing struct {
-	// closed are the ranges that replace its keys and are not open yet, and remaining are those that it still has.
-	closed, remaining []storage.Span
-	// unreported are the keys for which no cell lists a range.
-	unreported      []storage.Span
-	incompleteCells map[uint32]bool
+// cellRestorer loads the closed ranges of lostCell.
+type cellRestorer struct {
+	*streamLoader
+	lostCell uint32
+	// verified has the user keys whose files this run has read.
+	verified importhistory.SpanSet
 }
 
-func listLostCell(ctx context.Context, lostCell uint32, options RestoreOptions) (listing cellListing, err error) {
-	coveredEnd := userStart
-	addGapBefore := func(key []byte) {
-		if gap := (storage.Span{Start: coveredEnd, End: key}); !gap.IsEmpty() {
-			listing.unreported = append(listing.unreported, gap)
-		}
-	}
-	listing.incompleteCells, err = visitRanges(ctx, options.Admin, options.Loader.Timeout, userSpan, func(listed *zephyrv1.RangeStatus) {
-		addGapBefore(listed.StartKey)
-		coveredEnd = storage.GetMaxKey(coveredEnd, listed.EndKey)
-		if span := (storage.Span{Start: listed.StartKey, End: listed.EndKey}); listed.RestoringCell == lostCell {
-			listing.closed = append(listing.closed, span)
-		} else if listed.Cell == lostCell {
-			listing.remaining = append(listing.remaining, span)
-		}
-	})
-	addGapBefore(userEnd)
-	return listing, err
-}
-
-// checkBeforeReplacement refuses a backup that lacks keys of lostCell, while the cell could still return. It passes if the
-// keys are not known yet, because another cell does not answer either. restoreClosedSpans has the exact check.
-func checkBeforeReplacement(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest, lostCell uint32, options RestoreOptions) error {
-	if !manifest.IsPartial || options.AllowsGaps {
-		return nil
-	}
+// checkBeforeReplacement refuses a backup that lacks keys of the cell or has a damaged file of them, while the cell could still
+// return. Beside another lost cell, only the replacement shows which keys those are.
+func (l *cellRestorer) checkBeforeReplacement(ctx context.Context) error {
 	var listing cellListing
-	err := adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) (err error) {
-		listing, err = listLostCell(ctx, lostCell, options)
+	err := adminclient.CallWithRetries(ctx, l.Loader.Timeout, func(ctx context.Context) (err error) {
+		listing, err = listLostCell(ctx, l.lostCell, l.RestoreOptions)
 		return err
 	})
-	if err == nil && len(listing.incompleteCells) == 1 && listing.incompleteCells[lostCell] {
-		_, err = measureLostSpans(ctx, files, manifest, slices.Concat(listing.remaining, listing.unreported), false)
+	if err != nil {
+		return err
 	}
-	return err
+	spans := slices.Concat(listing.closed, listing.remaining)
+	if !listing.hasOtherLostCell {
+		spans = append(spans, listing.unreported...)
+	}
+	var requestCount atomic.Uint64
+	return l.verifySpans(ctx, spans, func(stream) []byte {
+		if len(listing.leaderKeys) == 0 {
+			return nil
+		}
+		return listing.leaderKeys[requestCount.Add(1)%uint64(len(listing.leaderKeys))]
+	})
+}
+
+// verifySpans returns an error unless the backup has intact files for all keys of spans. chooseKey is that of verifyStreams.
+func (l *cellRestorer) verifySpans(ctx context.Context, spans []storage.Span, chooseKey func(stream) []byte) error {
+	spans = importhistory.NewSpanSet(slices.DeleteFunc(slices.Clone(spans), l.verified.Covers))
+	totalBytes, err := measureLostSpans(ctx, l.files, l.manifest, spans, l.AllowsGaps)
+	if err == nil {
+		err = l.verifyStreams(ctx, l.newSpanVisitor(spans, totalBytes), totalBytes, chooseKey)
+	}
+	if err != nil {
+		return err
+	}
+	l.verified = importhistory.NewSpanSet(append(spans, l.verified...))
+	return nil
+}
+
+// newSpanVisitor yields the streams of spans, which have totalBytes.
+func (l *cellRestorer) newSpanVisitor(spans []storage.Span, totalBytes uint64) streamVisitor {
+	return func(ctx context.Context, visit func(stream) error) (err error) {
+		for index := 0; index < len(spans) && err == nil; index++ {
+			err = l.visitStreams(ctx, spans[index], l.getStreamBytes(totalBytes), visit)
+		}
+		return err
+	}
 }
 
 // measureLostSpans returns the bytes that manifest has of spans, or an error if it lacks any of their keys.
@@ -165,40 +177,20 @@ func measureLostSpans(
 	return totalBytes, nil
 }
 
-// listClosedSpans returns the bounds of the ranges that replace keys of lostCell, and are not open yet. It fails unless
-// it can account for every key, except while another cell is lost too.
-func listClosedSpans(ctx context.Context, lostCell uint32, options RestoreOptions) (spans []storage.Span, err error) {
-	err = adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
-		listing, err := listLostCell(ctx, lostCell, options)
-		spans = listing.closed
-		if isComplete := len(listing.incompleteCells) == 0; err == nil && isComplete && len(listing.unreported) > 0 {
-			return connect.NewError(connect.CodeUnavailable, errors.New("no cell reports a range for some keys"))
-		} else if err != nil || isComplete {
-			return err
-		}
-		// This call needs the answer of each cell that is not lost.
-		_, err = options.Admin.ReplaceCell(ctx, connect.NewRequest(&zephyrv1.ReplaceCellRequest{Cell: lostCell}))
+// restoreClosedSpans loads nothing before it has verified all files, because a range with records takes no other backup.
+func (l *cellRestorer) restoreClosedSpans(ctx context.Context, spans []storage.Span) error {
+	if err := l.verifySpans(ctx, spans, func(s stream) []byte { return s.span.Start }); err != nil {
 		return err
-	})
-	return spans, err
-}
-
-func (l *streamLoader) restoreClosedSpans(ctx context.Context, spans []storage.Span, lostCell uint32) error {
+	}
 	totalBytes, err := measureLostSpans(ctx, l.files, l.manifest, spans, l.AllowsGaps)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(l.Progress, "restoring %d ranges from backup %d\n", len(spans), l.manifest.Number)
-	visitAll := func(ctx context.Context, visit func(stream) error) (err error) {
-		for index := 0; index < len(spans) && err == nil; index++ {
-			err = l.visitStreams(ctx, spans[index], l.getStreamBytes(totalBytes), visit)
-		}
-		return err
-	}
 	err = bulkjob.ForEach(ctx, spans, len(l.cells), func(ctx context.Context, span storage.Span) error {
 		cells := l.cells
 		err := l.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
-			if target.Range.RestoringCell != lostCell || len(target.ImportHistory.GetSpans()) > 0 {
+			if target.Range.RestoringCell != l.lostCell || len(target.ImportHistory.GetSpans()) > 0 {
 				cells = []uint32{0} // A migration would copy the records of an earlier run.
 			}
 			return nil
@@ -213,8 +205,8 @@ func (l *streamLoader) restoreClosedSpans(ctx context.Context, spans []storage.S
 	}
 	var recordCount atomic.Int64
 	return bulkjob.ReportProgress(l.Progress, func() string { return fmt.Sprintf("loaded %d records", recordCount.Load()) }, func() error {
-		return l.runStreams(ctx, visitAll, func(ctx context.Context, s stream) error {
-			return l.restoreClosedStream(ctx, s, lostCell, &recordCount)
+		return l.runStreams(ctx, l.newSpanVisitor(spans, totalBytes), func(ctx context.Context, s stream) error {
+			return l.restoreClosedStream(ctx, s, l.lostCell, &recordCount)
 		})
 	})
 }

@@ -57,7 +57,7 @@ func TestScatterMigratesOnceForTheStreamsThatACellLoadsTogether(t *testing.T) {
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(admin.splitKeys))), partCount-1)
 }
 
-// lostCellAdmin has the keys below "m" in cell 1, and no answer from incompleteCells. It refuses to replace a cell.
+// lostCellAdmin has the keys below "m" in cell 1, and no answer from incompleteCells. Cells 2 and 3 are lost. It refuses to replace a cell.
 type lostCellAdmin struct {
 	zephyrv1connect.AdminServiceClient
 	incompleteCells []uint32
@@ -65,6 +65,10 @@ type lostCellAdmin struct {
 
 func (lostCellAdmin) LocateKey(context.Context, *connect.Request[zephyrv1.LocateKeyRequest]) (*connect.Response[zephyrv1.LocateKeyResponse], error) {
 	return connect.NewResponse(&zephyrv1.LocateKeyResponse{}), nil
+}
+
+func (a lostCellAdmin) GetStatus(context.Context, *connect.Request[zephyrv1.GetStatusRequest]) (*connect.Response[zephyrv1.GetStatusResponse], error) {
+	return connect.NewResponse(&zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{{Cell: 1, LostCells: []uint32{2, 3}}}}), nil
 }
 
 func (a lostCellAdmin) ListRanges(context.Context, *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
@@ -85,7 +89,7 @@ func TestBackupThatLacksKeysOfALostCellIsRefusedBeforeItsReplacement(t *testing.
 		_, err := BackUp(t.Context(), source, files, Options{Mode: backup.Partial, Progress: io.Discard})
 		require.NoError(t, err)
 		_, err = RestoreCell(t.Context(), files, 2, RestoreOptions{
-			Admin: lostCellAdmin{incompleteCells: incompleteCells}, AllowsGaps: allowsGaps, Loader: &importer.Loader{Timeout: time.Minute}, Progress: io.Discard,
+			Admin: lostCellAdmin{incompleteCells: incompleteCells}, AllowsGaps: allowsGaps, Loader: &importer.Loader{Timeout: time.Second}, Progress: io.Discard,
 		})
 		return err
 	}
@@ -93,6 +97,7 @@ func TestBackupThatLacksKeysOfALostCellIsRefusedBeforeItsReplacement(t *testing.
 	require.ErrorContains(t, restoreCell(userStart, []byte("n"), true, 2), "has begun")
 	require.ErrorContains(t, restoreCell([]byte("m"), userEnd, false, 2), "has begun", "it lacks only keys of cell 1")
 	require.ErrorContains(t, restoreCell(userStart, []byte("n"), false, 2, 3), "has begun", "the missing keys may be those of cell 3")
+	require.ErrorContains(t, restoreCell(userStart, []byte("n"), false, 2, 4), "cell 4 does not answer")
 }
 
 func TestScatterOfALostSpanNeedsNoOtherRange(t *testing.T) {

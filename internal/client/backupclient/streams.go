@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
@@ -55,12 +56,17 @@ type streamLoader struct {
 	// localSlots has an element for each stream whose files the command is reading.
 	localSlots chan struct{}
 	notice     sync.Once
+	// getSplitClient returns one client for all spans, which remembers the cells that refuse ranges.
+	getSplitClient func() zephyrv1connect.AdminServiceClient
 	// scatteredBytes selects the cell of the next stream.
 	scatteredBytes atomic.Uint64
 }
 
 func newStreamLoader(options RestoreOptions, files repository.Repository, manifest *zephyrv1.BackupManifest, cells []uint32) *streamLoader {
-	return &streamLoader{RestoreOptions: options, files: files, manifest: manifest, cells: cells, localSlots: make(chan struct{}, maxLocalStreams)}
+	return &streamLoader{
+		RestoreOptions: options, files: files, manifest: manifest, cells: cells, localSlots: make(chan struct{}, maxLocalStreams),
+		getSplitClient: sync.OnceValue(func() zephyrv1connect.AdminServiceClient { return options.Loader.WithSplitRetries(options.Admin) }),
+	}
 }
 
 func encodeBounds(span storage.Span) storage.Span {
@@ -122,7 +128,7 @@ func (l *streamLoader) scatterStreams(ctx context.Context, span storage.Span, to
 		if len(boundaries) == 0 {
 			return nil
 		}
-		admin := l.Loader.WithSplitRetries(l.Admin)
+		admin := l.getSplitClient()
 		_, err := adminclient.Scatter(ctx, admin, append(turnStarts, end), turnCells)
 		if err == nil && len(boundaries) > len(turnStarts) {
 			_, err = adminclient.Scatter(ctx, admin, append(boundaries, end), []uint32{0})

@@ -13,8 +13,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
-// splitAttemptTimeout exceeds the 30 s within which a working endpoint answers a split.
-const splitAttemptTimeout = 35 * time.Second
+// splitAttemptTimeout exceeds the 30 s within which a working endpoint answers a split, after the first 5 s of adminclient.RefusalSkipper.
+const splitAttemptTimeout = 40 * time.Second
 
 // ListCells returns the cells that take new ranges, of which there is at least one. It makes one attempt.
 func (l *Loader) ListCells(ctx context.Context, admin zephyrv1connect.AdminServiceClient) ([]uint32, error) {
@@ -30,9 +30,10 @@ func (l *Loader) ListCells(ctx context.Context, admin zephyrv1connect.AdminServi
 	return cells, nil
 }
 
-// WithSplitRetries returns admin with a Split that outlasts an outage of up to l.Timeout.
+// WithSplitRetries returns admin with a Split that outlasts an outage of up to l.Timeout, and that leaves a range where it is
+// if its cell refuses it.
 func (l *Loader) WithSplitRetries(admin zephyrv1connect.AdminServiceClient) zephyrv1connect.AdminServiceClient {
-	return retryingAdmin{admin, l.Timeout}
+	return retryingAdmin{&adminclient.RefusalSkipper{AdminServiceClient: admin}, l.Timeout}
 }
 
 type retryingAdmin struct {

@@ -45,7 +45,7 @@ func TestEndpointWithoutCellsIsAnError(t *testing.T) {
 }
 
 func TestRefusedSplitIsNoFailedCondition(t *testing.T) {
-	admin := (&Loader{Timeout: time.Minute}).WithSplitRetries(&restartingAdmin{failureCount: 1, code: connect.CodeFailedPrecondition})
+	admin := (&Loader{Timeout: time.Minute}).WithSplitRetries(&restartingAdmin{failureCount: 2, code: connect.CodeFailedPrecondition})
 	err := adminclient.Split(t.Context(), admin, encodeName("bucket/key"), 2)
 	require.ErrorContains(t, err, "refused")
 	require.Equal(t, connect.CodeUnknown, connect.CodeOf(err))

@@ -73,16 +73,18 @@ func readProgress(ctx context.Context, loader *Loader, sorted *sortedRuns) (p pr
 	if err != nil {
 		return p, err
 	}
-	var remembered []storage.Span
-	for index, history := range histories {
-		if !importhistory.MayBeTruncated(history, restoreSequence) {
-			remembered = append(remembered, p.rangeSpans[index])
-		}
-	}
 	p.run = importhistory.NewRun(sorted.digest[:], histories)
 	p.loaded = importhistory.ListLoaded(p.run, histories...)
 	p.isOpen = len(importhistory.ListSpans(p.run, histories, importhistory.Open)) > 0
 	begun := importhistory.ListSpans(p.run, histories, importhistory.Loaded, importhistory.Open)
+	var remembered []storage.Span
+	for index, history := range histories {
+		// The restore of a cell keeps no history, so it may have dropped the spans of a run that other ranges know.
+		isReplaced := slices.ContainsFunc(history.GetSpans(), func(record *wire.LoadedSpan) bool { return record.Run.RestoringCell != 0 })
+		if !importhistory.MayBeTruncated(history, restoreSequence) && (!isReplaced || len(begun) == 0) {
+			remembered = append(remembered, p.rangeSpans[index])
+		}
+	}
 	missingKey, missingErr := sorted.findKeyOutside(p.loaded)
 	forgottenKey, forgottenErr := sorted.findKeyOutside(importhistory.NewSpanSet(append(remembered, begun...)))
 	p.unopenedKey, err = sorted.findKeyOutside(begun)

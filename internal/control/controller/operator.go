@@ -257,7 +257,7 @@ func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.
 		Cell: cell, Body: &wire.Control_OfferRange{OfferRange: offer},
 	}, offerTimeout, func(reply *wire.Message) {
 		change := reply.GetControlResponse().GetOfferRange()
-		if change == nil {
+		if record.offerFailure = reply.GetError().CloneVT(); change == nil {
 			// A refusal says nothing about the range, so the target waits and the range does not.
 			c.rootClient.dropMigrationTarget(cell)
 			o.runningCount--

@@ -43,6 +43,8 @@ type rangeRecord struct {
 	operation *operation
 	// failureCount counts the operations that have failed since the last success.
 	failureCount int
+	// offerFailure is that of the range's last offer to another cell, or nil.
+	offerFailure *wire.Error
 	// failedTargets is placement.Range.FailedTargets. It is replaced and never modified.
 	failedTargets []uint32
 	// triedSuccessors is placement.Range.TriedSuccessors. It is replaced and never modified.

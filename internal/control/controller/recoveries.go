@@ -316,6 +316,10 @@ func (a *recoveryAttempt) advance() {
 	c := a.cell
 	a.waiters = slices.DeleteFunc(a.waiters, func(r request) bool { return r.deadline < c.loop.Now() })
 	if d := c.ranges.routes.Find(a.Range.StartKey).GetRange(); d.GetGeneration() >= a.getGeneration() {
+		// Without a survivor to recover from again, the attempt lasts until a majority has the range, which any change proves.
+		if a.Request.EmptyRange != nil && d.Generation == a.getGeneration() && !c.ranges.isHeldByQuorum(d) {
+			return
+		}
 		a.Response.NewRangeId, a.NewRange = d.RangeId, d
 		c.events.add("recover", d.RangeId, "%s", a.Response.Description)
 		c.storage.commit(a.encodeRecord())

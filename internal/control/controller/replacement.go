@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -19,6 +20,7 @@ import (
 //  1. Each remaining cell confirms that it has no range with those keys, and that the lost cell's leases have run out.
 //  2. The root removes the cell for good, and gives its spans to a target cell, in a generation above all of its ranges.
 //  3. The target creates a closed range for each span, as a recovery without a survivor. Its versions follow its generation.
+//     It starts again if the only copy is lost before a majority has the range. No restore has begun to load it by then.
 //  4. "zephyr restore" loads and opens the ranges.
 //
 // If the lost cell boots again, its controller asks the other cells first, and then answers no node. So its stores
@@ -30,10 +32,13 @@ const (
 	replacementGenerationGap = 256 * routing.RecoveryGenerationGap
 	// lastCellVersionBits make a version the highest of its epoch, so that no later term of a replaced cell supersedes its record.
 	lastCellVersionBits = 1<<cellEpochShift - 1
-	// replacementQueryTimeout is what a silent cell adds to the boot of another one, and the interval of later queries.
-	replacementQueryTimeout = time.Second
+	// replacementQueryTimeout is what a silent cell adds to the boot of another one. It exceeds the time in which a
+	// cell elects its controller after a power loss. replacementQueryInterval is that of later queries.
+	replacementQueryTimeout, replacementQueryInterval = 10 * time.Second, time.Second
 	// attemptIDBits are the low bits of a new range's ID, which count the attempts to create it.
 	attemptIDBits = 8
+	// spanIDBits follow them, and count the spans of one epoch.
+	spanIDBits = 20
 )
 
 func (c *rootController) handleReplaceCell(r request, order *wire.ReplaceCell) {
@@ -80,29 +85,29 @@ type replacementSet struct {
 	queryCount int
 	// haveLeasesEnded has an entry for each lost cell for which this term waits or has waited.
 	haveLeasesEnded map[uint32]bool
+	// isRequested has the lost cells whose replacement an operator has asked for since the last tick that could act on it.
+	isRequested map[uint32]bool
 }
 
 func newReplacementSet(c *cellController) *replacementSet {
-	s := &replacementSet{cell: c, haveLeasesEnded: map[uint32]bool{}}
+	s := &replacementSet{cell: c, haveLeasesEnded: map[uint32]bool{}, isRequested: map[uint32]bool{}}
 	if c.term.IsAfterBoot {
 		for _, other := range s.listOtherCells() {
 			s.pendingAnswerCount++
 			s.queryOwnRecord(other, func() { s.pendingAnswerCount-- })
 		}
 	}
-	event.Every(c.loop, replacementQueryTimeout, s.queryNextCell)
+	event.Every(c.loop, replacementQueryInterval, s.queryNextCell)
 	return s
 }
 
-// listOtherCells returns the cells that would know of this one's replacement.
+// listOtherCells returns the cells that would know of this one's replacement. One that this cell knows as lost may have returned since.
 func (s *replacementSet) listOtherCells() []*wire.Cell {
 	c := s.cell
 	if c.getClusterVersion() < clusterversion.V5 {
 		return nil
 	}
-	return slices.DeleteFunc(c.directory.listCells(), func(other *wire.Cell) bool {
-		return other.Id == c.term.Cell || c.migrations.isCellLost(other.Id)
-	})
+	return slices.DeleteFunc(c.directory.listCells(), func(other *wire.Cell) bool { return other.Id == c.term.Cell })
 }
 
 // queryOwnRecord adopts this cell's replacement if other knows of one, and calls done after the reply or the timeout.
@@ -157,9 +162,17 @@ func (s *replacementSet) handleCheck(r request, lostCell uint32) {
 		}
 	}
 	response := &wire.ReplaceCellResponse{RestoreVersion: c.members.record.RestoreVersion, LostCells: slices.Clone(c.members.record.LostCells)}
+	if s.isRequested[lostCell] = true; c.scheduler.assessment != nil {
+		response.Obstacle, response.CannotCreateRange = describePlacementObstacle(c), s.pickMembers(&wire.Descriptor{}).Stores == nil
+	}
 	if replacement != nil && !c.directory.hasSpans(lostCell) {
-		response.IsComplete = replacement.TargetCell != c.term.Cell || len(s.listMissingSpans(replacement)) == 0 &&
-			!slices.ContainsFunc(c.recoveries.attempts, func(a *recoveryAttempt) bool { return a.Request.EmptyRange != nil && !a.isFinished() })
+		// The command finds the closed ranges by a listing, which lacks those that no store has reported.
+		isUnreported := func(span *wire.Span) bool {
+			return span.Generation >= replacement.Generation && !c.coverage.isCovered(span)
+		}
+		response.IsComplete = c.rootClient.isDirectoryCurrent && c.coverage.nextKey == nil && !slices.ContainsFunc(c.coverage.missing, isUnreported) &&
+			(replacement.TargetCell != c.term.Cell || len(s.listMissingSpans(replacement)) == 0 &&
+				!slices.ContainsFunc(c.recoveries.attempts, func(a *recoveryAttempt) bool { return a.Request.EmptyRange != nil && !a.isFinished() }))
 	}
 	c.storage.runAfterCommits(func() { r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ReplaceCell{ReplaceCell: response}}) })
 }
@@ -195,19 +208,52 @@ func (s *replacementSet) findObjection(lostCell uint32) (failure *wire.Message) 
 	return failure
 }
 
-// listMissingSpans returns the spans of replacement for which no attempt has begun.
-func (s *replacementSet) listMissingSpans(replacement *wire.CellReplacement) (spans []*wire.Span) {
+// listMissingSpans returns the keys of replacement, whose target is this cell, that have neither a route nor an attempt.
+func (s *replacementSet) listMissingSpans(replacement *wire.CellReplacement) (missing []*wire.Span) {
 	c := s.cell
-	c.directory.Ascend(nil, func(span *wire.Span) bool {
-		isAttempted := func(a *recoveryAttempt) bool {
-			return a.getGeneration() > span.Generation && isSpanOverlapping(span, a.Range)
-		}
-		if span.Generation == replacement.Generation && !c.ranges.routes.Covers(span) && !slices.ContainsFunc(c.recoveries.attempts, isAttempted) {
+	var spans, unassigned []*wire.Span
+	c.directory.Ascend([]byte(keys.UserStart), func(span *wire.Span) bool {
+		if span.Generation == replacement.Generation {
 			spans = append(spans, span.CloneVT())
+		} else if span.Generation == 0 && span.Cell == c.term.Cell {
+			unassigned = append(unassigned, span.CloneVT())
 		}
 		return true
 	})
-	return spans
+	// A rebuild of the only cell and the root has lost all spans, and has given the keys generation 0.
+	if len(spans) == 0 && c.getEpoch() > replacement.TargetEpoch && c.directory.getRootEpoch() > 0 {
+		spans = unassigned
+	}
+	for _, span := range spans {
+		for _, gap := range s.listGaps(span) {
+			isAttempted := func(a *recoveryAttempt) bool {
+				return a.getGeneration() > gap.Generation && isSpanOverlapping(gap, a.Range)
+			}
+			if !slices.ContainsFunc(c.recoveries.attempts, isAttempted) {
+				missing = append(missing, gap)
+			}
+		}
+	}
+	return missing
+}
+
+// listGaps returns the parts of span without a route of at least its generation.
+func (s *replacementSet) listGaps(span *wire.Span) (gaps []*wire.Span) {
+	start := span.StartKey
+	addGapBefore := func(end []byte) {
+		if end = slices.MinFunc([][]byte{end, span.EndKey}, bytes.Compare); bytes.Compare(start, end) < 0 {
+			gaps = append(gaps, &wire.Span{StartKey: start, EndKey: end, Cell: span.Cell, Generation: span.Generation})
+		}
+	}
+	s.cell.ranges.routes.Ascend(start, func(route *wire.Route) bool {
+		if d := route.Range; d.Generation >= span.Generation {
+			addGapBefore(d.StartKey)
+			start = slices.MaxFunc([][]byte{start, d.EndKey}, bytes.Compare)
+		}
+		return bytes.Compare(start, span.EndKey) < 0
+	})
+	addGapBefore(span.EndKey)
+	return gaps
 }
 
 func (s *replacementSet) tick() {
@@ -217,30 +263,44 @@ func (s *replacementSet) tick() {
 	}
 	for _, lost := range c.directory.Cells() {
 		replacement := lost.Replacement
-		// A rebuild has lost the attempts, so a span without a route may have a range whose stores are down.
-		if replacement.GetTargetCell() != c.term.Cell || replacement.TargetEpoch != c.getEpoch() ||
-			!slices.ContainsFunc(c.coverage.missing, func(span *wire.Span) bool { return span.Generation == replacement.Generation }) {
+		if replacement.GetTargetCell() != c.term.Cell || replacement.TargetEpoch > c.getEpoch() {
+			continue
+		}
+		// A rebuild has lost the attempts, so keys without a route may have a range on a store that has yet to report.
+		// If none has, the new ranges must still outrank those of the lost stores.
+		rebuildCount := uint64(c.getEpoch() - replacement.TargetEpoch)
+		if rebuildCount > 0 && (!s.isRequested[lost.Id] || !c.coverage.isFinal()) ||
+			!slices.ContainsFunc(c.coverage.missing, func(span *wire.Span) bool { return rebuildCount > 0 || span.Generation == replacement.Generation }) {
 			continue
 		}
 		c.restores.raiseRestoreVersion(replacement.RestoreVersion)
+		s.isRequested[lost.Id] = false
 		for _, span := range s.listMissingSpans(replacement) {
 			// Serial number 0 of the lost cell is no store, so no split allocates these IDs.
-			rangeID := uint64(routing.NewNodeID(lost.Id, 0))<<32 | uint64(len(c.recoveries.attempts)+1)<<attemptIDBits
+			rangeID := uint64(routing.NewNodeID(lost.Id, 0))<<32 | uint64(uint32(rebuildCount<<spanIDBits+uint64(len(c.recoveries.attempts)+1))<<attemptIDBits)
 			s.startAttempt(&wire.Descriptor{
 				RangeId: rangeID, StartKey: span.StartKey, EndKey: span.EndKey, RestoringCell: lost.Id, StateMachineVersion: c.getClusterVersion().Encode(),
-			}, span.Generation, 0)
+			}, replacement.Generation+rebuildCount*replacementGenerationGap, 0)
 		}
 	}
 	for _, a := range slices.Clone(c.recoveries.attempts) {
-		if a.Request.EmptyRange != nil && !a.isFinished() && !a.canSurvivorFinish() && a.Request.EarlierAttemptCount+2 < 1<<attemptIDBits {
+		if a.Request.EmptyRange != nil && !a.isFinished() && !a.canSurvivorFinish() && !s.hasWorkingCopy(a.Request.EmptyRange) && a.Request.EarlierAttemptCount+2 < 1<<attemptIDBits {
 			s.startAttempt(a.Range, a.getGeneration(), a.Request.EarlierAttemptCount+1)
 		}
 	}
 }
 
-// startAttempt does nothing while the cell lacks the stores for a range. d is the same in all attempts for its keys.
-func (s *replacementSet) startAttempt(d *wire.Descriptor, baseGeneration uint64, earlierAttemptCount uint32) {
-	c := s.cell
+// hasWorkingCopy reports whether a store has the range of d, and can send it to the others.
+func (s *replacementSet) hasWorkingCopy(d *wire.Descriptor) bool {
+	return slices.ContainsFunc(s.cell.members.nodes, func(n *node) bool {
+		return n.isWorking() && n.replicas[d.RangeId].descriptor != nil && !n.replicas[d.RangeId].isStopped
+	})
+}
+
+// pickMembers returns a request with the stores and witnesses for a new range with the keys of d. The first store creates it.
+// It has no stores while the cell lacks a live majority for a range.
+func (s *replacementSet) pickMembers(d *wire.Descriptor) *wire.Recover {
+	c, request := s.cell, &wire.Recover{}
 	// A leftover of a migration would block the creation. On the other stores, the new range makes it obsolete.
 	candidates := slices.DeleteFunc(slices.Clone(c.members.nodes), func(n *node) bool {
 		for _, held := range n.replicas {
@@ -250,15 +310,22 @@ func (s *replacementSet) startAttempt(d *wire.Descriptor, baseGeneration uint64,
 		}
 		return !n.isStore() || !n.isWorking() || n.IsDraining
 	})
-	if len(candidates) == 0 {
-		return
+	for index := 0; index < len(candidates) && request.Stores == nil; index++ {
+		creator := candidates[(len(c.recoveries.attempts)+index)%len(candidates)].getMember()
+		if request.Stores, request.Witnesses = pickRecoveryMembers(c, creator); request.Stores == nil {
+			request.Stores = pickMajorityMembers(c, creator)
+		}
 	}
-	creator := candidates[len(c.recoveries.attempts)%len(candidates)]
-	request := &wire.Recover{
-		Cell: c.term.Cell, BaseGeneration: baseGeneration, EarlierAttemptCount: earlierAttemptCount, RestoreVersion: c.members.record.RestoreVersion, EmptyRange: d.CloneVT(),
-	}
-	request.EmptyRange.RangeId += uint64(earlierAttemptCount) + 1
-	if request.Stores, request.Witnesses = pickRecoveryMembers(c, creator.getMember()); request.Stores != nil {
+	return request
+}
+
+// startAttempt does nothing while the cell lacks the stores for a range. d is the same in all attempts for its keys.
+func (s *replacementSet) startAttempt(d *wire.Descriptor, baseGeneration uint64, earlierAttemptCount uint32) {
+	c := s.cell
+	if request := s.pickMembers(d); request.Stores != nil {
+		request.Cell, request.BaseGeneration, request.EarlierAttemptCount = c.term.Cell, baseGeneration, earlierAttemptCount
+		request.RestoreVersion, request.EmptyRange = c.members.record.RestoreVersion, d.CloneVT()
+		request.EmptyRange.RangeId += uint64(earlierAttemptCount) + 1
 		description := fmt.Sprintf("an empty range replaces the keys of cell %d from %s", d.RestoringCell, keys.Format(d.StartKey))
 		c.recoveries.start(&wire.RecoveryRecord{Range: d, Request: request, Response: &zephyrv1.RecoverResponse{Description: description}})
 	}

@@ -186,6 +186,12 @@ func (s *scheduler) answerOffers(offers []pendingOffer, actions []placement.Acti
 		if index >= 0 {
 			grant = s.cell.operator.reserveInboundMigration(actions[index])
 		}
+		if grant == nil && pending.offer.IsManual {
+			if obstacle := describePlacementObstacle(s.cell); obstacle != "" {
+				pending.request.fail(wire.Code_CODE_FAILED_PRECONDITION, "%s", obstacle)
+				continue
+			}
+		}
 		if grant == nil {
 			pending.request.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "cell %d is busy or has its share", s.cell.term.Cell)
 			continue

@@ -10,6 +10,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (
@@ -75,7 +76,7 @@ func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "%s is not a user key", keys.Format(key))
 		return
 	}
-	isPinned := false
+	isPinned, isOffered := false, false
 	var attempt func()
 	attempt = func() {
 		d := c.ranges.routes.Find(key).GetRange()
@@ -102,12 +103,23 @@ func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
 			r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Split{Split: &zephyrv1.SplitResponse{RangeId: d.RangeId}}})
 		case c.alarms.isRaised(d):
 			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `the replicas of range %d differ, so it stays in its cell until "zephyr verify" passes`, d.RangeId)
-		case r.deadline-c.loop.Now() < tickInterval:
-			r.fail(wire.Code_CODE_UNAVAILABLE, "range %d has not moved to cell %d yet", d.RangeId, split.Cell)
+		case isOffered && r.deadline-c.loop.Now() < tickInterval:
+			r.send(explainUnmovedRange(c.ranges.find(d.RangeId), split.Cell))
 		default:
+			if !isOffered {
+				isOffered, c.ranges.find(d.RangeId).offerFailure = true, nil
+			}
 			c.operator.startManualMigration(c.ranges.find(d.RangeId), split.Cell)
 			c.loop.After(migrationRetryDelay, attempt)
 		}
 	}
 	attempt()
+}
+
+// explainUnmovedRange returns FAILED_PRECONDITION if cell has refused the range for a lasting cause, or has no controller.
+func explainUnmovedRange(record *rangeRecord, cell uint32) *wire.Message {
+	if failure := record.offerFailure; failure != nil && failure.Code != wire.Code_CODE_RESOURCE_EXHAUSTED {
+		return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION, "range %d has not moved to cell %d: %s", record.id, cell, failure.Message)
+	}
+	return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "range %d has not moved to cell %d yet", record.id, cell)
 }

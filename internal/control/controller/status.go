@@ -22,7 +22,7 @@ func handleGetStatus(c *cellController, r request) {
 	status.IsDraining, status.DepartedNodes = !c.isInService(), c.departures.listDepartedNodes(status.Nodes)
 	status.BlockedRevocations = append(c.revoker.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
 	status.Maintenances = c.maintenance.describe()
-	status.OutdatedRangeCount = c.countOutdatedRanges()
+	status.OutdatedRangeCount, status.LostCells = c.countOutdatedRanges(), slices.Clone(c.members.record.LostCells)
 	status.StoreFaults = append(c.liveness.describeStoreFaults(), c.caches.describeFaults()...)
 	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete() || c.coverage.lacksKeys()
 	c.ranges.backlogs.addToStatus(status, c.loop.WallTime())

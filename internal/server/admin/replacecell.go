@@ -42,28 +42,49 @@ func (s *service) ReplaceCell(
 	for _, a := range answers {
 		lostCells = append(lostCells, a.response.GetLostCells()...)
 	}
-	isComplete := true
+	var incomplete, candidates []answer
 	for _, a := range answers {
 		if a.err != nil && !slices.Contains(lostCells, a.cell) {
 			return nil, a.err
 		} else if a.err == nil {
-			isComplete, order.RestoreVersion = isComplete && a.response.IsComplete, max(order.RestoreVersion, a.response.RestoreVersion)
+			if order.RestoreVersion = max(order.RestoreVersion, a.response.RestoreVersion); !a.response.IsComplete {
+				incomplete = append(incomplete, a)
+			}
 			if findCell(directory, a.cell).GetState() == wire.CellState_CELL_STATE_UNSPECIFIED {
-				order.TargetCell = cmp.Or(order.TargetCell, a.cell)
+				candidates = append(candidates, a)
 			}
 		}
 	}
-	switch {
-	case order.TargetCell == 0:
+	if len(candidates) == 0 {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("no cell in service can take the keys of cell %d", order.Cell))
-	case isComplete:
+	}
+	target := slices.MinFunc(candidates, func(a, b answer) int { return cmp.Compare(rankTarget(a.response), rankTarget(b.response)) })
+	switch order.TargetCell = target.cell; {
+	case len(incomplete) == 0:
 		return connect.NewResponse(&zephyrv1.ReplaceCellResponse{}), nil
+	case lost.Replacement == nil && target.response.CannotCreateRange:
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("no cell can take the keys of cell %d, so nothing was changed: %s", order.Cell, target.response.Obstacle))
 	case lost.Replacement == nil && len(listRunningStores(s.getCellStatus(ctx, order.Cell).Nodes)) > 0:
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("a store of cell %d is running again, so nothing was changed", order.Cell))
 	}
 	if _, err := s.callController(ctx, &wire.Control{Body: &wire.Control_ReplaceCell{ReplaceCell: order}}, electionTimeout); err != nil {
 		return nil, err
 	}
-	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf(
-		"cell %d has yet to create the ranges for the keys of cell %d", cmp.Or(lost.Replacement.GetTargetCell(), order.TargetCell), order.Cell))
+	awaited := incomplete[0]
+	if index := slices.IndexFunc(incomplete, func(a answer) bool { return a.cell == cmp.Or(lost.Replacement.GetTargetCell(), target.cell) }); index >= 0 {
+		awaited = incomplete[index]
+	}
+	cause := cmp.Or(awaited.response.Obstacle, "it waits for the reports of its stores")
+	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cell %d has yet to create the ranges for the keys of cell %d: %s", awaited.cell, order.Cell, cause))
+}
+
+// rankTarget is lowest for a cell that can place a range completely.
+func rankTarget(response *wire.ReplaceCellResponse) int {
+	switch {
+	case response.CannotCreateRange:
+		return 2
+	case response.Obstacle != "":
+		return 1
+	}
+	return 0
 }

@@ -70,7 +70,7 @@ func (s *service) checkReplicaCount(ctx context.Context, replicaCount, minReplic
 	if replicaCount == minReplicaCount {
 		return nil
 	}
-	for _, cell := range s.getCellStatuses(ctx) {
+	for _, cell := range omitLostCells(s.getCellStatuses(ctx)) {
 		if cell.Error != "" {
 			return connect.NewError(connect.CodeUnavailable, errors.New(cell.Error))
 		}

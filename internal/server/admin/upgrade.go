@@ -69,7 +69,7 @@ func (s *service) getUpgradeStatus(ctx context.Context, cells []*zephyrv1.CellSt
 		*zephyrv1.NodeStatus
 	}
 	var nodes []cellNode
-	for _, cell := range cells {
+	for _, cell := range omitLostCells(cells) {
 		status.OutdatedRangeCount += cell.OutdatedRangeCount
 		if cell.Error != "" {
 			status.Obstacles = append(status.Obstacles, cell.Error)
@@ -91,6 +91,17 @@ func (s *service) getUpgradeStatus(ctx context.Context, cells []*zephyrv1.CellSt
 		status.Obstacles = append(status.Obstacles, fmt.Sprintf("%d ranges have not reached version %d", status.OutdatedRangeCount, status.ClusterVersion))
 	}
 	return status
+}
+
+// omitLostCells returns cells without those that have no controller, and that another cell knows as lost.
+func omitLostCells(cells []*zephyrv1.CellStatus) []*zephyrv1.CellStatus {
+	lostCells := map[uint32]bool{}
+	for _, cell := range cells {
+		for _, lost := range cell.LostCells {
+			lostCells[lost] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(cells), func(cell *zephyrv1.CellStatus) bool { return cell.Error != "" && lostCells[cell.Cell] })
 }
 
 // describeObstacle returns what node contributes to the obstacles of status, or "".

@@ -757,9 +757,13 @@ type ReplaceCellResponse struct {
 	RestoreVersion uint64   `protobuf:"varint,1,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	LostCells      []uint32 `protobuf:"varint,2,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
 	// The cell's directory has the replacement, and the cell has created its share of the new ranges.
-	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// Why the cell cannot give a new range all its replicas and witnesses, or empty.
+	Obstacle string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// It cannot even give one a live majority.
+	CannotCreateRange bool `protobuf:"varint,5,opt,name=cannot_create_range,json=cannotCreateRange,proto3" json:"cannot_create_range,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplaceCellResponse) Reset() {
@@ -809,6 +813,20 @@ func (x *ReplaceCellResponse) GetLostCells() []uint32 {
 func (x *ReplaceCellResponse) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
+	}
+	return false
+}
+
+func (x *ReplaceCellResponse) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+func (x *ReplaceCellResponse) GetCannotCreateRange() bool {
+	if x != nil {
+		return x.CannotCreateRange
 	}
 	return false
 }
@@ -5083,13 +5101,15 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vtarget_cell\x18\x02 \x01(\rR\n" +
 	"targetCell\x12'\n" +
-	"\x0frestore_version\x18\x03 \x01(\x04R\x0erestoreVersion\"~\n" +
+	"\x0frestore_version\x18\x03 \x01(\x04R\x0erestoreVersion\"\xca\x01\n" +
 	"\x13ReplaceCellResponse\x12'\n" +
 	"\x0frestore_version\x18\x01 \x01(\x04R\x0erestoreVersion\x12\x1d\n" +
 	"\n" +
 	"lost_cells\x18\x02 \x03(\rR\tlostCells\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"P\n" +
+	"isComplete\x12\x1a\n" +
+	"\bobstacle\x18\x04 \x01(\tR\bobstacle\x12.\n" +
+	"\x13cannot_create_range\x18\x05 \x01(\bR\x11cannotCreateRange\"P\n" +
 	"\x0fFinalizeUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rchecked_cells\x18\x02 \x03(\rR\fcheckedCells\",\n" +
