@@ -146,3 +146,39 @@ func TestRepeatedImportUndoesNoDeleteOfARestoredCell(t *testing.T) {
 	c.requireKeys("b")
 	c.runClientCommand("import", writeInput(t, `{"bucket":"clips0","key":"a"}`)).requireSuccess(t)
 }
+
+func TestInterruptedRestoreOfACellContinuesWithAnotherBackup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{Cells: 2, Caches: 1, EnableFaults: true, ExtraArguments: map[string][]string{localcluster.RoleStore: {"--witness-lease=2s"}}})
+	files := repository.Directory(t.TempDir())
+	c.runClientCommand("split", backupBucket+"/0", "--cell", "2").requireSuccess(t)
+	c.importObjects(300, 500)
+	c.runClientCommand("backup", "--to", "file://"+string(files)).requireSuccess(t)
+	expected := c.readContent()
+	c.deleteKeys("000150")
+	c.putObject("000001")
+	enqueueObjects(t, c.dialClient(), backupBucket, 3)
+	c.runClientCommand("backup", "--to", "file://"+string(files)).requireSuccess(t)
+	c.loseCell(2)
+
+	restoreCell := func(number uint32, isInterrupted func(*wire.Import) bool) error {
+		_, err := backupclient.RestoreCell(t.Context(), files, 2, backupclient.RestoreOptions{
+			Number: number, Admin: c.admin, Progress: t.Output(), Loader: c.connectLoader(func(load *wire.Import) error {
+				if isInterrupted(load) {
+					return errInterrupted
+				}
+				return nil
+			}),
+		})
+		return err
+	}
+	isOpening := func(load *wire.Import) bool { return load.OpensRange }
+	isDeletingLaterKeys := func(load *wire.Import) bool { return load.Clears && strings.Contains(string(load.Records), "000299") }
+	require.ErrorContains(t, restoreCell(1, isOpening), errInterrupted.Error())
+	require.ErrorContains(t, restoreCell(2, isOpening), errInterrupted.Error())
+	require.ErrorContains(t, restoreCell(1, isDeletingLaterKeys), errInterrupted.Error())
+	require.ErrorContains(t, restoreCell(2, isDeletingLaterKeys), errInterrupted.Error(), "backup 2 is partly deleted, and must not count as loaded")
+	require.NoError(t, restoreCell(1, func(*wire.Import) bool { return false }))
+	require.Equal(t, expected, c.readContent())
+	c.waitUntilVerified()
+}

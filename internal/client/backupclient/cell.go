@@ -177,7 +177,7 @@ func measureLostSpans(
 	return totalBytes, nil
 }
 
-// restoreClosedSpans loads nothing before it has verified all files, because a range with records takes no other backup.
+// restoreClosedSpans loads nothing before it has verified all files, so that no range opens with a backup that the others cannot load.
 func (l *cellRestorer) restoreClosedSpans(ctx context.Context, spans []storage.Span) error {
 	if err := l.verifySpans(ctx, spans, func(s stream) []byte { return s.span.Start }); err != nil {
 		return err
@@ -215,24 +215,17 @@ func (l *cellRestorer) restoreClosedSpans(ctx context.Context, spans []storage.S
 func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCell uint32, recordCount *atomic.Int64) error {
 	inputID := computeInputID(l.manifest)
 	var closed []*wire.ImportTarget
-	readClosedRanges := func() error {
-		closed = nil
-		return l.Loader.VisitRanges(ctx, s.span.Start, s.span.End, func(target *wire.ImportTarget) error {
-			if d := target.Range; d.RestoringCell != lostCell {
-				return nil
-			} else if bytes.Compare(d.StartKey, s.span.Start) < 0 || bytes.Compare(d.EndKey, s.span.End) > 0 {
-				return fmt.Errorf("range %d has not been split at %s; repeat the command", d.RangeId, keys.Format(s.span.End))
-			}
-			closed = append(closed, target)
-			for _, loaded := range target.ImportHistory.GetSpans() {
-				if id := loaded.Run.InputId; !bytes.Equal(id, inputID) && string(id) != emptyInputID && string(id) != unprovenInputID { // The range would keep objects that the newer backup lacks.
-					return fmt.Errorf("range %d has records of another backup; repeat the command with --number %s", target.Range.RangeId, getBackupNumber(loaded.Run.InputId))
-				}
-			}
+	err := l.Loader.VisitRanges(ctx, s.span.Start, s.span.End, func(target *wire.ImportTarget) error {
+		if d := target.Range; d.RestoringCell != lostCell {
 			return nil
-		})
-	}
-	if err := readClosedRanges(); err != nil {
+		} else if bytes.Compare(d.StartKey, s.span.Start) < 0 || bytes.Compare(d.EndKey, s.span.End) > 0 {
+			return fmt.Errorf("range %d has not been split at %s; repeat the command", d.RangeId, keys.Format(s.span.End))
+		}
+		closed = append(closed, target)
+		_, err := needsClearing(target, inputID)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	for _, target := range closed {
@@ -249,7 +242,7 @@ func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCe
 		loader := l.Loader.WithRecoveryCounts(importer.RecoveryCounts{}.Append(nil, target))
 		err := loader.UpdateRanges(ctx, span.Start, span.End, update)
 		if err == nil { // A run for another backup may have loaded records before the fence.
-			err = readClosedRanges()
+			err = clearOtherBackups(ctx, loader, span, run)
 		}
 		if err == nil {
 			err = l.loadStream(ctx, loader, stream{span: span, parts: parts}, run, recordCount)
@@ -265,6 +258,34 @@ func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCe
 		}
 	}
 	return nil
+}
+
+// needsClearing reports whether the closed range of target may have records that the backup with inputID lacks. It fails
+// if the range cannot delete them.
+func needsClearing(target *wire.ImportTarget, inputID []byte) (bool, error) {
+	spans, canClear := target.ImportHistory.GetSpans(), clusterversion.GetRangeVersion(target.Range) >= clusterversion.V6
+	index := slices.IndexFunc(spans, func(record *wire.LoadedSpan) bool {
+		return !slices.Contains([]string{string(inputID), emptyInputID, unprovenInputID}, string(record.Run.InputId))
+	})
+	if index >= 0 && !canClear {
+		return false, fmt.Errorf(`range %d has records of another backup; repeat the command with --number %s, or first run "zephyr upgrade finalize"`,
+			target.Range.RangeId, getBackupNumber(spans[index].Run.InputId))
+	}
+	return canClear && (index >= 0 || target.ImportHistory.GetIsTruncated()), nil
+}
+
+// clearOtherBackups deletes the records of span if any is from another backup than that of run, which has fenced all earlier runs.
+func clearOtherBackups(ctx context.Context, loader *importer.Loader, span storage.Span, run *wire.ImportRun) error {
+	hasOtherBackup := false
+	err := loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
+		isNeeded, err := needsClearing(target, run.InputId)
+		hasOtherBackup = hasOtherBackup || isNeeded
+		return err
+	})
+	if err != nil || !hasOtherBackup {
+		return err
+	}
+	return loader.ClearRanges(ctx, span, run)
 }
 
 // openRanges opens the ranges of span that are closed for run. Their histories keep the record that run has replaced all their keys.

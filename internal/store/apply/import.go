@@ -52,9 +52,25 @@ func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) 
 	if refusesRecords(state.ImportHistory, load) || isVersion6 && importhistory.RefusesMarker(state.ImportHistory, state.LastVersion, load) {
 		return true, nil
 	}
+	if load.Clears {
+		return b.applyClearing(state, load)
+	}
 	if err := b.createImportedKeys(state, load); err != nil || load.Run == nil {
 		return false, err
 	}
+	recordImport(state, load)
+	return false, b.putRange(state)
+}
+
+// applyClearing deletes what an earlier run has loaded into a closed range. No client has seen it.
+func (b *Batch) applyClearing(state *wire.RangeState, load *wire.Import) (isRefused bool, err error) {
+	switch {
+	case state.Range.RestoringCell == 0:
+		return true, nil
+	case len(load.Records) > 0:
+		return false, VisitImportedRecords(load.Records, func(key, _ []byte) { b.writes.addWrite(key, &writeop.Mutation{IsDelete: true}) })
+	}
+	state.ImportHistory = &wire.ImportHistory{MinSequence: state.ImportHistory.GetMinSequence(), RestoreSequence: state.ImportHistory.GetRestoreSequence()}
 	recordImport(state, load)
 	return false, b.putRange(state)
 }

@@ -87,6 +87,9 @@ func visitWrites(command *wire.Command, visit func(key []byte, write unproven.Wr
 			return err
 		}
 	}
+	if command.GetImport().GetClears() { // Its records are those of another backup.
+		return nil
+	}
 	recordsErr := apply.VisitImportedRecords(command.GetImport().GetRecords(), func(key, value []byte) {
 		ownerKey, write, decodeErr := describeRecord(key, value, false)
 		write.IfAbsent, write.Version, write.Revision = true, 0, 0

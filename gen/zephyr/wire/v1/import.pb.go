@@ -420,7 +420,10 @@ type Import struct {
 	// Opens marked_span even if the range may have dropped the record of earlier runs.
 	IgnoresTruncation bool `protobuf:"varint,12,opt,name=ignores_truncation,json=ignoresTruncation,proto3" json:"ignores_truncation,omitempty"`
 	// Clears Descriptor.restoring_cell, and ends the generation. The entry has nothing else.
-	OpensRange    bool `protobuf:"varint,13,opt,name=opens_range,json=opensRange,proto3" json:"opens_range,omitempty"`
+	OpensRange bool `protobuf:"varint,13,opt,name=opens_range,json=opensRange,proto3" json:"opens_range,omitempty"`
+	// Deletes the keys of records. Without records, it removes all spans from the history before it adds marked_span.
+	// It needs run, and a range of version 6 that has a restoring_cell.
+	Clears        bool `protobuf:"varint,14,opt,name=clears,proto3" json:"clears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +545,13 @@ func (x *Import) GetIgnoresTruncation() bool {
 func (x *Import) GetOpensRange() bool {
 	if x != nil {
 		return x.OpensRange
+	}
+	return false
+}
+
+func (x *Import) GetClears() bool {
+	if x != nil {
+		return x.Clears
 	}
 	return false
 }
@@ -1221,7 +1231,7 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12\x19\n" +
-	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\x9a\x04\n" +
+	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\xb2\x04\n" +
 	"\x06Import\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1241,7 +1251,8 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"markedSpan\x12-\n" +
 	"\x12ignores_truncation\x18\f \x01(\bR\x11ignoresTruncation\x12\x1f\n" +
 	"\vopens_range\x18\r \x01(\bR\n" +
-	"opensRange\"\xdd\x01\n" +
+	"opensRange\x12\x16\n" +
+	"\x06clears\x18\x0e \x01(\bR\x06clears\"\xdd\x01\n" +
 	"\tImportRun\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +

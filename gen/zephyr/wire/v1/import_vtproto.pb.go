@@ -143,6 +143,7 @@ func (m *Import) CloneVT() *Import {
 	r.MarkedSpan = m.MarkedSpan.CloneVT()
 	r.IgnoresTruncation = m.IgnoresTruncation
 	r.OpensRange = m.OpensRange
+	r.Clears = m.Clears
 	if rhs := m.Records; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -580,6 +581,9 @@ func (this *Import) EqualVT(that *Import) bool {
 		return false
 	}
 	if this.OpensRange != that.OpensRange {
+		return false
+	}
+	if this.Clears != that.Clears {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1155,6 +1159,16 @@ func (m *Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Clears {
+		i--
+		if m.Clears {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.OpensRange {
 		i--
@@ -2041,6 +2055,9 @@ func (m *Import) SizeVT() (n int) {
 		n += 2
 	}
 	if m.OpensRange {
+		n += 2
+	}
+	if m.Clears {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3320,6 +3337,26 @@ func (m *Import) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpensRange = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clears", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Clears = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5915,6 +5952,26 @@ func (m *Import) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OpensRange = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clears", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Clears = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
