@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -32,6 +33,8 @@ type controllerHost struct {
 	hasHeardController bool
 	// redirectedCaches collects StoreReport.redirected_cache_addresses.
 	redirectedCaches queue.Unique[string]
+	// searchingAddresses has the last stores of the cell that have asked for the controller while this one had none either.
+	searchingAddresses []string
 }
 
 // hostedController implements systemrange.Range for one leadership.
@@ -130,7 +133,9 @@ func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
 	if heartbeat := message.GetControl().GetHeartbeat(); heartbeat.GetCache().GetIsServing() && heartbeat.Node.GetCell() == h.config.Node.Cell {
 		h.redirectedCaches.Push(heartbeat.Node.GetAddress())
 	}
+	h.recordSearchingStore(message.GetControl().GetHeartbeat().GetNode())
 	failure := &wire.Error{Code: wire.Code_CODE_NOT_LEADER, Message: "the store does not run the controller"}
+	failure.ReachesController = candidates[0] == h.config.Node.Cell && h.link.ReachesController()
 	for _, cell := range candidates {
 		start, _ := keys.GetSystemSpan(cell)
 		if r := h.replicas.findByKey(start); r != nil && failure.RedirectAddresses == nil && !routing.IsOfEarlierEpoch(r.GetDescriptor(), h.epochs) {
@@ -141,6 +146,15 @@ func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
 		failure.RedirectAddresses = h.link.GetControllerAddresses()
 	}
 	rpc.Reply(conn, message, rpc.WrapError(failure))
+}
+
+// recordSearchingStore takes the sender of a heartbeat, which may be nil.
+func (h *controllerHost) recordSearchingStore(sender *wire.Node) {
+	const maxAddressCount = 256
+	if sender.GetRole() == wire.NodeRole_NODE_ROLE_STORE && sender.Cell == h.config.Node.Cell && !h.link.ReachesController() &&
+		!slices.Contains(h.searchingAddresses, sender.Address) {
+		h.searchingAddresses = append(h.searchingAddresses[max(0, len(h.searchingAddresses)+1-maxAddressCount):], strings.Clone(sender.Address))
+	}
 }
 
 func (h *controllerHost) handleClose(conn event.Conn, err error) {

@@ -21,7 +21,8 @@ func (q *requestDispatcher) handleDescribe(c call, query *wire.Describe) {
 		Settings: identity.Settings, SystemEpochs: q.controllers.epochs, EpochFence: identity.EpochFence,
 		LastIssuedId: q.peers.GetLastIssuedID(), PositionHolders: q.recovery.ListHolders(), WitnessAddresses: identity.WitnessAddresses,
 		LivePeers: q.peers.ListLivePeers(), ReachesController: q.link.ReachesController(), RootRange: identity.RootRange,
-		JoinAddresses: slices.Concat(q.config.JoinAddresses, identity.Bootstrap.GetJoinAddresses()), IsReplaying: q.replicas.isReplaying(),
+		IsReplaying:    q.replicas.isReplaying(),
+		KnownAddresses: slices.Concat(q.config.JoinAddresses, identity.Bootstrap.GetJoinAddresses(), identity.StoreAddresses, q.controllers.searchingAddresses),
 	}
 	for index, r := range q.replicas.listFrom(query.GetStartKey(), describedReplicasPerPage+1) {
 		if index == describedReplicasPerPage {

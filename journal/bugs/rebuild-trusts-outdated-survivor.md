@@ -7,18 +7,22 @@
 | How it showed | Fix |
 | --- | --- |
 | The survivor had missed a new cell. `recover` then superseded a range that had migrated there, and erased its writes. | If the root was rebuilt too, a range that has had no majority since needs the operator's list of cells, and each listed cell must have reported. |
-| The survivor had missed a running store, whose writes `recover` gave up. | The plan follows the stores' `--join`, their live peers and the other cells' record of this one. It prints the stores that it has found. |
+| The survivor had missed a running store, whose writes `recover` gave up. | The plan follows the stores' `--join`, their live peers and the other cells' record of this one. A store without a controller also calls every store that its cell has had, which then names it to the plan. |
 | `--root` replaced the healthy root range of another cell. | Each store remembers the root's descriptor, from version 6 on. The plan asks its stores, and asks each cell whether the root answers it. |
 | The command's host was cut off. The fence destroyed both system ranges, and only the fourth step noticed the live stores. | The plan refuses if any store has a controller or a live peer that it would give up. The declaration of the losses, which a store can refuse, precedes the fence. |
 | The new root reverted settings that another cell had. | A cell uploads its settings with its directory, and no setting changes until all have. |
 | An old majority served again, although the root refused its reports. | A controller learns the epochs from the other cells' answers, for which it already waits after a boot. |
 
-The new tests found one more. A survivor that was still replaying its log described its records from before the replay, so the plan missed a cell. The plan now waits for the replay. By reading, a second rebuild from a store that the first had given up took the same epoch and IDs, and a replaced cell could be rebuilt. The plan now takes both facts from the other cells.
+The new tests found one more. A survivor that was still replaying its log described its records from before the replay, so the plan missed a cell. The plan now waits for the replay. A further independent test showed that a second rebuild from a store that the first had given up took the same epoch, IDs and versions, and that the rebuild of a replaced cell deleted its last copy. The plan now takes both facts from the other cells.
 
 **Rejected.** A survivor that has run since its last heartbeat looks current, and needing no flag there would have spared most scripts a change. But it cannot tell the loss of the others from a partition during which a cell joined. The list is asked for by `recover` and not by `rebuild`, because only the recovery is unsafe without it, and the rebuild lets the intact ranges serve.
 
-**Cost.** The flag `--cluster-cells`. A store's heartbeat response has one more descriptor, and the store writes its identity when the root range changes its members. The first change of a setting after a rebuild raises the revision by 2^40.
+**Cost.** The flag `--cluster-cells`. A store's heartbeat response has one more descriptor, and the store writes its identity when the root range or the cell changes its stores. While a cell has no controller, each of its stores calls each other one every 1.5 s. The first change of a setting after a rebuild raises the revision by 2^40.
 
-**What remains.** A surviving store that no answering node knows, and that the operator leaves out of `--join`, cannot be found.
+**What remains.** In each of these, the answering nodes have the same disks as in a plain loss.
+
+- A surviving store that is down, or that runs at version 5 and knows no answering node, is found only through `--join`.
+- If the root range has migrated to a cell that no survivor knows, and `--join` has no store of it, the plan includes the root range. The new root replaces the old one once the cells meet, and takes its directory and settings.
+- A second rebuild of the only cell, from nothing but a store that the first has given up, reuses versions.
 
 **Tests.** `TestRebuildAndRecoveryFromAnOutdatedSurvivorLoseNoSurvivingWrite` and the other tests of `rebuildsurvivors_test.go`.

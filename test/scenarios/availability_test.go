@@ -14,14 +14,14 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-func (s *scenario) getRangeState(key string) string {
+func (s *scenario) getRangeStatus(key string) *zephyrv1.RangeStatus {
 	query := &wire.Control_ListRanges{ListRanges: &wire.ListRanges{StartKey: encodeKey(key), IsLookup: true}}
 	var ranges []*zephyrv1.RangeStatus
 	s.pollUntil("the controller lists the range", func() bool {
 		ranges = s.callController(&wire.Control{Cell: 1, Body: query}).GetControlResponse().GetListRanges().GetRanges()
 		return len(ranges) > 0
 	})
-	return ranges[0].State
+	return ranges[0]
 }
 
 // takesWrite reports whether a Put of key succeeds within 10 s.
@@ -65,7 +65,7 @@ func TestStatusAndMaintenanceAgreeWithWhatARangeCanCommit(t *testing.T) {
 			test.inject(s, stores)
 			s.RunFor(8 * time.Second)
 			require.True(t, s.takesWrite(leftKey))
-			require.NotEqual(t, "unavailable", s.getRangeState(leftKey))
+			require.NotEqual(t, "unavailable", s.getRangeStatus(leftKey).State)
 
 			isCritical := slices.ContainsFunc(s.getCellStatus(1).CriticalDomains, func(domain *zephyrv1.CriticalDomain) bool { return domain.Name == stopped.Machine })
 			require.Equal(t, !test.survivesStop, isCritical)
@@ -74,7 +74,8 @@ func TestStatusAndMaintenanceAgreeWithWhatARangeCanCommit(t *testing.T) {
 			stopped.Kill()
 			s.RunFor(4 * time.Second)
 			require.Equal(t, test.survivesStop, s.takesWrite(leftKey))
-			require.Equal(t, !test.survivesStop, s.getRangeState(leftKey) == "unavailable")
+			require.Equal(t, !test.survivesStop, s.getRangeStatus(leftKey).State == "unavailable")
+			require.Equal(t, !test.survivesStop, s.getRangeStatus(leftKey).MayBeReadable, "a partial backup must try it")
 			require.Equal(t, !test.survivesStop, s.getCellStatus(1).UnavailableRangeCount > 0)
 		})
 	}

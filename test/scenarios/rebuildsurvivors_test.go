@@ -324,3 +324,75 @@ func TestRebuiltCellIsNotRemovedWithoutTheRoot(t *testing.T) {
 	drain.GetDrain().Cancel = true
 	require.Nil(t, s.callController(drain).GetError())
 }
+
+// The last store joins while the third is down, and neither has the other among its join addresses.
+func TestRebuildFindsARunningStoreThatNoSurvivorKnows(t *testing.T) {
+	s := newScenarioWithoutBootstrap(t, simulation.Options{StoreCount: 4})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	survivor, late := stores[2], stores[3]
+	startWithout := func(unknown *node, started ...*node) {
+		all := s.Nodes
+		s.Nodes = slices.DeleteFunc(slices.Clone(all), func(n *node) bool { return n == unknown })
+		restartNodes(started...)
+		s.Nodes = all
+	}
+	late.Kill()
+	s.StartBootstrapOfCell(1)
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	survivor.Kill()
+	startWithout(survivor, late)
+	s.waitUntil("the last store is ready", late.IsReady)
+	s.requireSuccess(s.startMove(leftKey, stores[0], stores[1], late))
+	latest := s.putValue(leftKey)
+	s.RunFor(settleDelay)
+
+	for _, lost := range stores[:2] {
+		lost.Wipe()
+		s.setLinkPartition(lost, late, true) // Their replacements are at addresses that the last store does not know.
+	}
+	startWithout(late, stores[:3]...)
+	s.RunFor(5 * time.Second)
+	plan, err := s.planRebuildFromAddresses(rebuild.Options{Addresses: []string{survivor.Address}})
+	require.NoError(t, err)
+	require.Contains(t, plan.String(), "The surviving stores are store-1c, store-1d;")
+	s.Heal()
+	require.NoError(t, s.executeRebuild(plan))
+	s.waitForDirectory(1)
+	s.recoverRange(leftKey)
+	require.Equal(t, latest, s.getValue(leftKey))
+}
+
+// The stores of the first rebuild are lost too, and one that it has given up is the only survivor.
+func TestSecondRebuildTakesALaterEpochFromTheRoot(t *testing.T) {
+	s := newScenario(t, simulation.Options{CellCount: 2, StoreCount: 6, HasNoPositionHolders: true})
+	stores := s.GetNodes(2, simulation.RoleStore)
+	killNodes(stores[:3]...)
+	require.Contains(t, s.rebuildCell(rebuild.Options{Cell: 2}), "under epoch 1")
+	s.RunFor(2 * time.Second)
+	var issuedID uint32
+	for _, witness := range s.GetNodes(2, simulation.RoleWitness) {
+		issuedID = max(issuedID, witness.GetID())
+		witness.Wipe()
+	}
+	for _, store := range stores[1:] {
+		store.Wipe()
+	}
+	startNodes(stores...)
+	require.Contains(t, s.rebuildCell(rebuild.Options{Cell: 2}), "under epoch 2")
+	require.Greater(t, stores[1].GetID(), issuedID)
+}
+
+// A rebuilt controller would delete the replicas, which have the only copy of the writes since the backup.
+func TestReplacedCellIsNotRebuilt(t *testing.T) {
+	l := newLostCell(t, nil)
+	l.orderReplacement()
+	l.finishReplacement()
+	stores := l.GetNodes(2, simulation.RoleStore)
+	for _, store := range stores[:2] {
+		store.Wipe()
+	}
+	startNodes(stores[:3]...)
+	_, err := l.planRebuild(rebuild.Options{Cell: 2})
+	require.ErrorContains(t, err, "cell 2 has left the cluster")
+}

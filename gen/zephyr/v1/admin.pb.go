@@ -123,7 +123,8 @@ type CellStatus struct {
 	MovesInProgress uint32       `protobuf:"varint,10,opt,name=moves_in_progress,json=movesInProgress,proto3" json:"moves_in_progress,omitempty"`
 	// Ranges whose last checksum comparison found a difference.
 	InconsistentRangeIds []uint64 `protobuf:"varint,11,rep,packed,name=inconsistent_range_ids,json=inconsistentRangeIds,proto3" json:"inconsistent_range_ids,omitempty"`
-	// Ranges without a majority of their voters, or that wait for one because another was absent or no witness works.
+	// Ranges without a majority of their voters, or that wait for one because another was absent or no witness works. So do those
+	// in which no voter reaches a majority, or that lack both a voter and position holders.
 	UnavailableRangeCount uint32 `protobuf:"varint,12,opt,name=unavailable_range_count,json=unavailableRangeCount,proto3" json:"unavailable_range_count,omitempty"`
 	SystemRangeCount      uint32 `protobuf:"varint,13,opt,name=system_range_count,json=systemRangeCount,proto3" json:"system_range_count,omitempty"`
 	// The counts may lack ranges, because no reachable store has a replica of them.
@@ -505,7 +506,7 @@ type AwaitedStore struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Names of the restarted stores.
 	WaitingStores []string `protobuf:"bytes,4,rep,name=waiting_stores,json=waitingStores,proto3" json:"waiting_stores,omitempty"`
-	// The most replicas that wait on one of them.
+	// The most replicas that wait on one of them. 0 for a store that they need only as a position holder.
 	RangeCount uint32 `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	// Why the store is never skipped without an operator, or empty.
 	Veto string `protobuf:"bytes,6,opt,name=veto,proto3" json:"veto,omitempty"`
@@ -1227,6 +1228,8 @@ type RangeStatus struct {
 	// Unless it is 0, the range serves nothing until "zephyr restore" has loaded the keys of this lost cell. A range that
 	// is otherwise healthy then has the state "restoring".
 	RestoringCell uint32 `protobuf:"varint,180,opt,name=restoring_cell,json=restoringCell,proto3" json:"restoring_cell,omitempty"`
+	// The range is "unavailable" only for lack of links or position holders, so it may still serve reads.
+	MayBeReadable bool `protobuf:"varint,220,opt,name=may_be_readable,json=mayBeReadable,proto3" json:"may_be_readable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,6 +1388,13 @@ func (x *RangeStatus) GetRestoringCell() uint32 {
 		return x.RestoringCell
 	}
 	return 0
+}
+
+func (x *RangeStatus) GetMayBeReadable() bool {
+	if x != nil {
+		return x.MayBeReadable
+	}
+	return false
 }
 
 type SplitRequest struct {
@@ -2427,7 +2437,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\":\n" +
 	"\x0eIncompleteCell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xac\x04\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xd5\x04\n" +
 	"\vRangeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1b\n" +
@@ -2451,7 +2461,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x05state\x18\x0f \x01(\tR\x05state\x12&\n" +
 	"\x0fis_load_unknown\x18\x10 \x01(\bR\risLoadUnknown\x12\"\n" +
 	"\fbusy_buckets\x18\xc8\x01 \x03(\tR\vbusyBuckets\x12&\n" +
-	"\x0erestoring_cell\x18\xb4\x01 \x01(\rR\rrestoringCell\"i\n" +
+	"\x0erestoring_cell\x18\xb4\x01 \x01(\rR\rrestoringCell\x12'\n" +
+	"\x0fmay_be_readable\x18\xdc\x01 \x01(\bR\rmayBeReadable\"i\n" +
 	"\fSplitRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +

@@ -119,7 +119,7 @@ func isUnreadable(r *zephyrv1.RangeStatus) bool {
 	countRunning := func(names []string) int {
 		return len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(r.DownNodes, name) }))
 	}
-	return r.IsLoadUnknown || r.RestoringCell != 0 || r.State == "unavailable" && (countRunning(r.Witnesses) > 0 || countRunning(r.Voters) <= len(r.Voters)/2)
+	return r.IsLoadUnknown || r.RestoringCell != 0 || r.State == "unavailable" && !r.MayBeReadable && (countRunning(r.Witnesses) > 0 || countRunning(r.Voters) <= len(r.Voters)/2)
 }
 
 func compareRanges(a, b *zephyrv1.RangeStatus) int {

@@ -90,6 +90,8 @@ type node struct {
 	zoneRecovery    delay
 	// These are from the last report.
 	holderIDs, silentHolderIDs, laggingStoreIDs []uint32
+	// sentMembershipVersion is that of the last HeartbeatResponse.store_addresses.
+	sentMembershipVersion uint64
 	// lastActiveAt is when the store last reported a change.
 	lastActiveAt time.Duration
 }

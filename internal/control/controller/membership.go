@@ -214,6 +214,17 @@ func (m *membership) remove(n *node) {
 	m.save()
 }
 
+// listStoreAddresses returns those of the current and the departed stores, in order.
+func (m *membership) listStoreAddresses() (addresses []string) {
+	for _, record := range slices.Concat(m.record.Members, m.record.DepartedMembers) {
+		if record.Node.Role == wire.NodeRole_NODE_ROLE_STORE && record.Id != 0 {
+			addresses = append(addresses, record.Node.Address)
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
 // listNodesSince returns the members, or nil if they are those of rosterVersion.
 func (m *membership) listNodesSince(rosterVersion uint64) (nodes []*wire.Node) {
 	if rosterVersion < m.record.Version {

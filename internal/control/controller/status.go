@@ -166,6 +166,7 @@ func newRangeStatus(route *wire.Route, summary *placement.Range, replicationFact
 	status := &zephyrv1.RangeStatus{
 		Id: d.RangeId, Cell: d.Cell, StartKey: d.StartKey, EndKey: d.EndKey, Generation: d.Generation, IsSystem: summary.IsSystem,
 		SizeBytes: summary.SizeBytes, ReadsPerSecond: summary.Reads, WritesPerSecond: summary.Writes, State: health.String(),
+		MayBeReadable: health.IsDisconnected || health.UnprotectedStore != 0,
 	}
 	if status.RestoringCell = d.RestoringCell; d.RestoringCell != 0 && status.State == "healthy" {
 		status.State = "restoring"

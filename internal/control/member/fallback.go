@@ -68,6 +68,25 @@ func (l *Link) queryWitnesses() {
 	for _, address := range addresses {
 		l.pollPeers.Get(address).Call(&wire.Message{Body: &wire.Message_Control{Control: query}}, heartbeatTimeout, l.recordWitnessAnswer)
 	}
+	l.queryStores()
+}
+
+// queryStores makes a store known to all that its cell has or had. A rebuild may start from one that has been away since before
+// this one joined, and would otherwise give up its data.
+func (l *Link) queryStores() {
+	query := &wire.Control{Cell: l.config.Node.Cell, Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{Node: l.config.Node}}}
+	for _, address := range l.getIdentity().StoreAddresses {
+		if address == l.config.Node.Address {
+			continue
+		}
+		l.pollPeers.Get(address).Call(&wire.Message{Body: &wire.Message_Control{Control: query}}, heartbeatTimeout, func(reply *wire.Message) {
+			// Only a controller notices that the query is no valid heartbeat.
+			failure := reply.GetError()
+			if l.search != nil && (failure.GetCode() == wire.Code_CODE_INVALID_ARGUMENT || failure.GetReachesController()) {
+				l.search.reportedAddress = address
+			}
+		})
+	}
 }
 
 func (l *Link) recordWitnessAnswer(reply *wire.Message) {

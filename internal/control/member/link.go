@@ -340,6 +340,10 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	if len(witnessAddresses) == 0 {
 		witnessAddresses = l.getIdentity().WitnessAddresses
 	}
+	storeAddresses := response.StoreAddresses
+	if len(storeAddresses) == 0 {
+		storeAddresses = l.getIdentity().StoreAddresses
+	}
 	drainRosterVersion := getDrainRosterVersion(l.getIdentity(), response)
 	formatVersion := uint32(clusterversion.Decode(response.ClusterVersion))
 	modify := func(identity *wire.Identity) *wire.Identity {
@@ -353,7 +357,7 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 		}
 		if identity.Incarnation == incarnation {
 			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
-			identity.WitnessAddresses, identity.DrainRosterVersion = witnessAddresses, drainRosterVersion
+			identity.WitnessAddresses, identity.StoreAddresses, identity.DrainRosterVersion = witnessAddresses, storeAddresses, drainRosterVersion
 			if response.RecoveryFence.GetVersion() > identity.RecoveryFence.GetVersion() {
 				identity.RecoveryFence = response.RecoveryFence
 			}
@@ -367,7 +371,7 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) &&
 		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil && identity.DrainRosterVersion == drainRosterVersion &&
 		identity.FormatVersion >= formatVersion && identity.Settings.GetRevision() >= response.Settings.GetRevision() &&
-		identity.RootRange.GetGeneration() >= response.RootRange.GetGeneration() &&
+		identity.RootRange.GetGeneration() >= response.RootRange.GetGeneration() && slices.Equal(identity.StoreAddresses, storeAddresses) &&
 		routing.MergeEpochs(l.config.Node.Cell, identity.SystemEpochs, response.SystemEpochs) == identity.SystemEpochs {
 		done()
 		return

@@ -25,7 +25,7 @@ type search struct {
 	tried     []string // in this round
 	// failedAt, which may be nil, moves addresses to the end of each round, the latest failure last.
 	failedAt map[string]time.Duration
-	// reportedAddress is the controller that a witness has named during this search, or "".
+	// reportedAddress is the controller that a witness has named during this search, a store that reaches it, or "".
 	reportedAddress string
 }
 

@@ -21,6 +21,8 @@ import (
 const (
 	// idGap exceeds the node IDs that a lost controller can have issued without the knowledge of any surviving store.
 	idGap = 1024
+	// maxMissedRecoveryCount exceeds the recoveries of one key during one epoch.
+	maxMissedRecoveryCount = 256
 	// maxJoinAddressCount keeps the record small in a cluster of many cells.
 	maxJoinAddressCount = 9
 	rootCell            = 0
@@ -268,6 +270,8 @@ func (p *Plan) newMembership() *wire.MembershipRecord {
 		record.RestoreVersion = max(record.RestoreVersion, surviving.RestoreVersion)
 		record.MaxLeaseMilliseconds = max(record.MaxLeaseMilliseconds, surviving.MaxLeaseMilliseconds)
 	}
+	// The versions of a later recovery must exceed those that the missed epochs have issued.
+	record.MaxMergedGeneration += uint64(s.countMissedRebuilds()) * maxMissedRecoveryCount * routing.RecoveryGenerationGap
 	for _, store := range slices.Concat(p.members, p.emptyVoters) {
 		record.Members = append(record.Members, &wire.MemberRecord{Id: store.Store.Id, Incarnation: store.Incarnation, Node: &wire.Node{
 			Role: wire.NodeRole_NODE_ROLE_STORE, Cell: s.cell, Name: store.Name, Address: store.Store.Address, Machine: store.Machine, Zone: store.Zone,

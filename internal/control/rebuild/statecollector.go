@@ -164,6 +164,9 @@ func (s *stateCollector) refreshLinks(store *wire.StoreDescription) {
 			for _, peer := range store.LivePeers {
 				s.addStore(peer)
 			}
+			if store.Cell == s.cell {
+				s.askStores(current.KnownAddresses...)
+			}
 		}
 	})
 }
@@ -266,7 +269,7 @@ func (s *stateCollector) addDescription(description *wire.StoreDescription) {
 	}
 	s.epoch = max(s.epoch, description.SystemEpochs.GetCellEpoch(), description.EpochFence.GetEpoch())
 	s.lastIssuedID = max(s.lastIssuedID, description.LastIssuedId, description.EpochFence.GetLastIssuedId(), records.Membership.GetLastIssuedId())
-	s.askStores(description.JoinAddresses...)
+	s.askStores(description.KnownAddresses...)
 	for _, store := range append(description.PositionHolders, description.Store) {
 		s.addStore(store)
 	}

@@ -1469,9 +1469,11 @@ type Identity struct {
 	// On a store: the last that it has accepted.
 	EpochFence *EpochFence `protobuf:"bytes,211,opt,name=epoch_fence,json=epochFence,proto3" json:"epoch_fence,omitempty"`
 	// On a store: the newest HeartbeatResponse.root_range. It tells a rebuild where the root range was.
-	RootRange     *Descriptor `protobuf:"bytes,220,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RootRange *Descriptor `protobuf:"bytes,220,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
+	// On a store: the last HeartbeatResponse.store_addresses.
+	StoreAddresses []string `protobuf:"bytes,221,rep,name=store_addresses,json=storeAddresses,proto3" json:"store_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -1626,6 +1628,13 @@ func (x *Identity) GetEpochFence() *EpochFence {
 func (x *Identity) GetRootRange() *Descriptor {
 	if x != nil {
 		return x.RootRange
+	}
+	return nil
+}
+
+func (x *Identity) GetStoreAddresses() []string {
+	if x != nil {
+		return x.StoreAddresses
 	}
 	return nil
 }
@@ -1876,8 +1885,10 @@ type HeartbeatResponse struct {
 	UnixNanoseconds int64         `protobuf:"varint,211,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	SystemEpochs    *SystemEpochs `protobuf:"bytes,210,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
 	// For a store, from version 6 on: the newest descriptor of the root range that the controller knows.
-	RootRange      *Descriptor `protobuf:"bytes,220,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
-	ClusterVersion uint32      `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	RootRange *Descriptor `protobuf:"bytes,220,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
+	// For a store, from version 6 on: the cell's current and departed stores. Empty if the store has them already.
+	StoreAddresses []string `protobuf:"bytes,221,rep,name=store_addresses,json=storeAddresses,proto3" json:"store_addresses,omitempty"`
+	ClusterVersion uint32   `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if Heartbeat.settings_revision is older.
 	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For a cache of the cell: the sums over the cluster, or over the cell while the root is down.
@@ -2101,6 +2112,13 @@ func (x *HeartbeatResponse) GetSystemEpochs() *SystemEpochs {
 func (x *HeartbeatResponse) GetRootRange() *Descriptor {
 	if x != nil {
 		return x.RootRange
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetStoreAddresses() []string {
+	if x != nil {
+		return x.StoreAddresses
 	}
 	return nil
 }
@@ -5153,7 +5171,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fport_binding\x18\xc8\x01 \x01(\v2\x1b.zephyr.wire.v1.PortBindingR\vportBinding\"\\\n" +
 	"\vPortBinding\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\fR\x06portId\x124\n" +
-	"\x16since_boot_nanoseconds\x18\x02 \x01(\x03R\x14sinceBootNanoseconds\"\xf0\x06\n" +
+	"\x16since_boot_nanoseconds\x18\x02 \x01(\x03R\x14sinceBootNanoseconds\"\x9a\a\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -5176,7 +5194,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\vepoch_fence\x18\xd3\x01 \x01(\v2\x1a.zephyr.wire.v1.EpochFenceR\n" +
 	"epochFence\x12:\n" +
 	"\n" +
-	"root_range\x18\xdc\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\"\x92\x05\n" +
+	"root_range\x18\xdc\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12(\n" +
+	"\x0fstore_addresses\x18\xdd\x01 \x03(\tR\x0estoreAddresses\"\x92\x05\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -5193,7 +5212,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0fis_stop_pending\x18\xdc\x01 \x01(\bR\risStopPending\x125\n" +
 	"\x06health\x18\xd3\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\x12+\n" +
 	"\x11settings_revision\x18[ \x01(\x04R\x10settingsRevision\"\x0e\n" +
-	"\fRosterChange\"\x81\f\n" +
+	"\fRosterChange\"\xab\f\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -5226,7 +5245,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10unix_nanoseconds\x18\xd3\x01 \x01(\x03R\x0funixNanoseconds\x12B\n" +
 	"\rsystem_epochs\x18\xd2\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x12:\n" +
 	"\n" +
-	"root_range\x18\xdc\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12'\n" +
+	"root_range\x18\xdc\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12(\n" +
+	"\x0fstore_addresses\x18\xdd\x01 \x03(\tR\x0estoreAddresses\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12>\n" +
 	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\bP\x10Q\"+\n" +

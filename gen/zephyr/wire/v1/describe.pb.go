@@ -107,8 +107,8 @@ type StoreDescription struct {
 	LivePeers []*Member `protobuf:"bytes,18,rep,name=live_peers,json=livePeers,proto3" json:"live_peers,omitempty"`
 	// The controller has answered the store's last heartbeat.
 	ReachesController bool `protobuf:"varint,19,opt,name=reaches_controller,json=reachesController,proto3" json:"reaches_controller,omitempty"`
-	// Those of the store's configuration.
-	JoinAddresses []string `protobuf:"bytes,20,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
+	// Where other stores may be: the join addresses, Identity.store_addresses, and the stores that have asked this one for a controller.
+	KnownAddresses []string `protobuf:"bytes,20,rep,name=known_addresses,json=knownAddresses,proto3" json:"known_addresses,omitempty"`
 	// As in Identity.
 	RootRange *Descriptor `protobuf:"bytes,21,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
 	// As in StoreReport, for the replicas of this page. A system replica with a damaged file counts too, because it runs no controller.
@@ -282,9 +282,9 @@ func (x *StoreDescription) GetReachesController() bool {
 	return false
 }
 
-func (x *StoreDescription) GetJoinAddresses() []string {
+func (x *StoreDescription) GetKnownAddresses() []string {
 	if x != nil {
-		return x.JoinAddresses
+		return x.KnownAddresses
 	}
 	return nil
 }
@@ -317,7 +317,7 @@ const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"\x1dzephyr/wire/v1/describe.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/settings.proto\"P\n" +
 	"\bDescribe\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12'\n" +
-	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\xfd\a\n" +
+	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\xff\a\n" +
 	"\x10StoreDescription\x12,\n" +
 	"\x05store\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -340,8 +340,8 @@ const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"\x11witness_addresses\x18\x11 \x03(\tR\x10witnessAddresses\x125\n" +
 	"\n" +
 	"live_peers\x18\x12 \x03(\v2\x16.zephyr.wire.v1.MemberR\tlivePeers\x12-\n" +
-	"\x12reaches_controller\x18\x13 \x01(\bR\x11reachesController\x12%\n" +
-	"\x0ejoin_addresses\x18\x14 \x03(\tR\rjoinAddresses\x129\n" +
+	"\x12reaches_controller\x18\x13 \x01(\bR\x11reachesController\x12'\n" +
+	"\x0fknown_addresses\x18\x14 \x03(\tR\x0eknownAddresses\x129\n" +
 	"\n" +
 	"root_range\x18\x15 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12*\n" +
 	"\x11stopped_range_ids\x18\x16 \x03(\x06R\x0fstoppedRangeIds\x12!\n" +

@@ -215,7 +215,7 @@ type Error struct {
 	Reason           Reason `protobuf:"varint,8,opt,name=reason,proto3,enum=zephyr.wire.v1.Reason" json:"reason,omitempty"`
 	// The receiver refuses the request because of its cluster version. Other nodes may already have a later one.
 	NeedsLaterVersion bool `protobuf:"varint,9,opt,name=needs_later_version,json=needsLaterVersion,proto3" json:"needs_later_version,omitempty"`
-	// In a witness's redirect: the controller has answered the witness's last heartbeat.
+	// In a redirect: the controller of the sender's cell has answered the sender's last heartbeat.
 	ReachesController bool `protobuf:"varint,20,opt,name=reaches_controller,json=reachesController,proto3" json:"reaches_controller,omitempty"`
 	// From the controller of a cell whose keys other cells have taken over. Requires cluster version 5.
 	IsCellReplaced bool `protobuf:"varint,180,opt,name=is_cell_replaced,json=isCellReplaced,proto3" json:"is_cell_replaced,omitempty"`
