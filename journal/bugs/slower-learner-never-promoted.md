@@ -9,8 +9,12 @@
 **Fix.** The leader also measures the lag in rounds, each of which ends when all learners have the entry that was committed at its start. It promotes
 them once a round takes at most 2 s and is no shorter than the one before.
 
+That passed the scenario and the migration, and the repair on real processes still failed. A follower that catches up had a window of 256 KiB plus four times the
+uncommitted bytes, which assumes that it is as fast as the quorum. At one round trip per second it fell further behind. The window now also covers what is proposed
+during the follower's own round trip.
+
 A plain limit of 2 s was rejected. It would promote the learners of every move while they are still closing in, and the next commit of a migration would wait for them.
 
 **Cost.** A migration to slower stores delays one commit by their lag, as it then does every later one.
 
-**Test.** `TestBusyRangeMovesToSlowerStores`.
+**Tests.** `TestBusyRangeMovesToSlowerStores` and `TestFollowerWithALongRoundTripCatchesUp`.

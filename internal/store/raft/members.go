@@ -43,6 +43,10 @@ type progress struct {
 	sentIndex uint64
 	// readRound is the highest one that the member has echoed.
 	readRound uint64
+	// A round trip ends when the member has acknowledged roundIndex. It began when the log had the size roundOffset.
+	// roundBytes is how much the log has grown during the last one.
+	roundIndex              uint64
+	roundOffset, roundBytes int
 }
 
 type memberSet []progress

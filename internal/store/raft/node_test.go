@@ -170,6 +170,35 @@ func TestSlowFollowerIsSentOneWindowAndNoEntryTwice(t *testing.T) {
 	require.Equal(t, leader.log.GetLastIndex(), leader.GetReplicatedIndex())
 }
 
+// During each round trip of follower 3, the others commit twice its least window.
+func TestFollowerWithALongRoundTripCatchesUp(t *testing.T) {
+	const entryBytes = 32 << 10
+	const entriesPerRound = 2 * catchUpBytes / entryBytes
+	g := newTestGroup(t, 3)
+	leader := g.elect(1)
+	var responses []Message
+	runRound := func(isReachable bool) {
+		g.network, responses = responses, nil
+		delayed := len(g.network)
+		isDelivered := func(m Message) bool {
+			if delayed--; delayed < 0 && m.From == 3 {
+				responses = append(responses, m)
+				return false
+			}
+			return isReachable || m.To != 3
+		}
+		leader.sendHeartbeats()
+		for range entriesPerRound {
+			leader.Propose(make([]byte, entryBytes-EntryOverheadBytes))
+			g.settleMatching(isDelivered)
+		}
+	}
+	for round := range 40 {
+		runRound(round >= 10)
+	}
+	require.LessOrEqual(t, leader.log.GetLastIndex()-leader.GetMatchIndex(3), uint64(2*entriesPerRound))
+}
+
 func TestFollowerCatchesUpWithASmallWindowThatGrowsWithTheWrites(t *testing.T) {
 	const entryBytes = 32 << 10
 	g := newTestGroup(t, 3)

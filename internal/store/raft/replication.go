@@ -5,7 +5,8 @@ const (
 	// maxInflightBytes bounds what a follower has been sent and has not acknowledged.
 	maxInflightBytes = 4 << 20
 	// A follower that catches up gets only catchUpBytes, because encoding a whole window at once delays the
-	// leader's requests. catchUpFactor times the uncommitted bytes are added, so that it gains on any write rate.
+	// leader's requests. catchUpFactor times the bytes that are proposed in a round trip are added, so that it gains on
+	// any write rate. That round trip is its own, or the quorum's if that is longer.
 	catchUpBytes  = 256 << 10
 	catchUpFactor = 4
 )
@@ -33,7 +34,8 @@ func (n *Node) getWindowBytes(follower *progress) int {
 	if follower.sentIndex >= n.log.Commit {
 		return maxInflightBytes
 	}
-	return min(catchUpBytes+catchUpFactor*(n.log.lastOffset-n.log.getOffset(n.log.Commit)), maxInflightBytes)
+	uncommittedBytes := n.log.lastOffset - n.log.getOffset(n.log.Commit)
+	return min(catchUpBytes+catchUpFactor*max(uncommittedBytes, follower.roundBytes), maxInflightBytes)
 }
 
 // sendEmptyAppend carries the commit index. The follower rejects it if it lacks an entry that was sent.
@@ -82,13 +84,23 @@ func (n *Node) handleAppendResponse(follower *progress, m Message) {
 	}
 	if isCurrent {
 		n.sendEntries(follower)
+		n.measureRoundTrip(follower)
+	}
+}
+
+func (n *Node) measureRoundTrip(follower *progress) {
+	if follower.matchIndex >= follower.roundIndex {
+		if follower.roundIndex > 0 {
+			follower.roundBytes = n.log.lastOffset - follower.roundOffset
+		}
+		follower.roundIndex, follower.roundOffset = follower.sentIndex, n.log.lastOffset
 	}
 }
 
 func (n *Node) recordMatch(follower *progress, index uint64) {
 	follower.matchIndex, follower.matchOffset = index, n.log.getOffset(index)
 	if follower.state != stateStreaming && index >= n.log.base.Index() {
-		follower.state, follower.sentIndex = stateStreaming, index
+		follower.state, follower.sentIndex, follower.roundIndex, follower.roundBytes = stateStreaming, index, 0, 0
 	}
 	follower.sentIndex = max(follower.sentIndex, index)
 }
