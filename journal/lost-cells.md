@@ -41,7 +41,7 @@ Cell 2 has the same disks in both, and gets no message from cell 1. The guarante
 
 | Rule | Without it |
 | --- | --- |
-| A controller whose store has just booted asks all other cells about itself before it answers any node. That costs up to 1 s while another cell is silent. | Every boot of the lost cell serves until its first report to the root. |
+| A controller whose store has just booted asks all other cells about itself before it answers any node. That costs up to [10 s](bugs/replaced-cell-boots-first.md) while another cell is silent. | Every boot of the lost cell serves until its first report to the root. |
 | A controller asks one other cell per second while it has no answer from the root, or hosts the root itself. | A lost cell that had the root range reports to its own copy, and serves for ever, even after the partition has healed. |
 | A cache ignores the routes of a replaced cell. | A cache of a **surviving** cell that had once read from the lost stores returns to them whenever it reaches no cache of the new owner. The lost cell's caches serve until their leases end. |
 | A Go client that knows of a replacement sends no call to its configured endpoints, only to listed caches. | When the listed caches are silent, it falls back to an endpoint in the lost cell. |
@@ -51,7 +51,6 @@ The controller of a replaced cell also stops its cleaner. It would otherwise del
 ## What stands in the way
 
 - A lost cell that boots without reaching any other cell, or resumes from suspension, serves its old data to the clients that reach it, [until it reaches one](#a-cell-that-returns). So does a surviving cache that has been cut off from its controller since before the replacement.
-- If the target cell is rebuilt between the root's decision and the creation of the ranges, it creates none, because it cannot know which exist.
-- If the only copy of a new range is lost before its followers have their snapshots, `recover` finds no survivor.
+- The loss of the only copy of a new range, and a rebuild of the target cell, [left keys without a range](bugs/replacement-leaves-keys-without-range.md). Both are fixed.
 - A range whose outgoing replicas are left in another cell must be recovered from those, although the backup may be newer. The command refuses to choose.
 - The random simulation loses no whole cell. Scenarios and real processes cover the replacement.

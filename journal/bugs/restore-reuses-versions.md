@@ -8,7 +8,7 @@
 
 **Fix.** The ranges store which backup is being restored, and with which version. A repetition continues that backup, and every run prints its number. The gap is 2^48, plus one for each 16 ns of the backup's age. So a later restore starts above an earlier one.
 
-**Limit.** If the second command's clock is behind the first one's, or the first cluster has used `recover`, its versions can be lower. They then equal a held one only by chance.
+**Limit.** If the second command's clock is behind the first one's, or the first cluster has used `recover`, its versions can be lower. They then equal a held one only by chance. [A later fix](second-restore-lowers-versions.md) removes that limit.
 
 **Cost.** Versions pass 2^53 after about 30 successive restores. JSON carries them as strings.
 

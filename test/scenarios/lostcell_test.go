@@ -182,6 +182,21 @@ func TestReplacementNamesARangeThatWasLeavingTheLostCell(t *testing.T) {
 	l.pollUntil("cell 1 has no objection", func() bool { return l.callReplaceCell(1).GetError() == nil })
 }
 
+// hideLaterDescriptors keeps the controller of cell 1 from learning more about a range, except from reporter, which may be nil.
+func (l *lostCell) hideLaterDescriptors(rangeID uint64, reporter *node) {
+	sources := l.GetNodes(1, simulation.RoleStore)
+	l.holdMessages(func(packet *simloop.Packet) bool {
+		control := packet.Message.GetControl()
+		if !slices.ContainsFunc(sources, func(store *node) bool { return store.Address == packet.From }) {
+			return false
+		}
+		if report := control.GetHeartbeat().GetStore(); report != nil && (reporter == nil || packet.From != reporter.Address) {
+			report.Replicas = slices.DeleteFunc(report.Replicas, func(route *wire.Route) bool { return route.Range.RangeId == rangeID })
+		}
+		return control.GetLookupRange() != nil
+	})
+}
+
 // A store that removes a replica between two reports never reports its last descriptor.
 func TestReplacementAsksForNoRecoveryOfAMigratedRangeWithoutAReplica(t *testing.T) {
 	l := newLostCell(t, func(l *lostCell) {
@@ -190,16 +205,7 @@ func TestReplacementAsksForNoRecoveryOfAMigratedRangeWithoutAReplica(t *testing.
 		rangeID, sources := l.getRangeID(rightKey), l.GetNodes(1, simulation.RoleStore)
 		lastStep := l.holdLastMigrationStep(2)
 		l.RunFor(time.Second)
-		l.holdMessages(func(packet *simloop.Packet) bool {
-			control := packet.Message.GetControl()
-			if !slices.ContainsFunc(sources, func(store *node) bool { return store.Address == packet.From }) {
-				return false
-			}
-			if report := control.GetHeartbeat().GetStore(); report != nil {
-				report.Replicas = slices.DeleteFunc(report.Replicas, func(route *wire.Route) bool { return route.Range.RangeId == rangeID })
-			}
-			return control.GetLookupRange() != nil
-		})
+		l.hideLaterDescriptors(rangeID, nil)
 		lastStep.stop()
 		l.pollUntil("cell 1 has no replica", func() bool {
 			return !slices.ContainsFunc(sources, func(store *node) bool { return l.inspectReplica(store, rangeID) != nil })
