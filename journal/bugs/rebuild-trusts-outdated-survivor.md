@@ -13,7 +13,7 @@
 | The new root reverted settings that another cell had. | A cell uploads its settings with its directory, and no setting changes until all have. |
 | An old majority served again, although the root refused its reports. | A controller learns the epochs from the other cells' answers, for which it already waits after a boot. |
 
-The new tests found one more. A survivor that was still replaying its log described its records from before the replay, so the plan missed a cell. The plan now waits for the replay. A further independent test showed that a second rebuild from a store that the first had given up took the same epoch, IDs and versions, and that the rebuild of a replaced cell deleted its last copy. The plan now takes both facts from the other cells.
+The new tests found one more. A survivor that was still replaying its log described its records from before the replay, so the plan missed a cell. The plan now waits for the replay. A further independent test showed that a second rebuild from a store that the first had given up took the same epoch, IDs and versions, and that the rebuild of a replaced cell deleted its last copy. The plan now takes both facts from the other cells. If it has reached none, the root repeats the replacement under the new epoch.
 
 **Rejected.** A survivor that has run since its last heartbeat looks current, and needing no flag there would have spared most scripts a change. But it cannot tell the loss of the others from a partition during which a cell joined. The list is asked for by `recover` and not by `rebuild`, because only the recovery is unsafe without it, and the rebuild lets the intact ranges serve.
 
@@ -23,6 +23,6 @@ The new tests found one more. A survivor that was still replaying its log descri
 
 - A surviving store that is down, or that runs at version 5 and knows no answering node, is found only through `--join`.
 - If the root range has migrated to a cell that no survivor knows, and `--join` has no store of it, the plan includes the root range. The new root replaces the old one once the cells meet, and takes its directory and settings.
-- A second rebuild of the only cell, from nothing but a store that the first has given up, reuses versions.
+- A second rebuild of the only cell, from nothing but a store that the first has given up, takes the same epoch. Its recoveries start at other versions only because each rebuild adds its clock's microseconds, as a restore does.
 
 **Tests.** `TestRebuildAndRecoveryFromAnOutdatedSurvivorLoseNoSurvivingWrite` and the other tests of `rebuildsurvivors_test.go`.

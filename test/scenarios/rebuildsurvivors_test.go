@@ -396,3 +396,41 @@ func TestReplacedCellIsNotRebuilt(t *testing.T) {
 	_, err := l.planRebuild(rebuild.Options{Cell: 2})
 	require.ErrorContains(t, err, "cell 2 has left the cluster")
 }
+
+func TestReplacedCellThatIsRebuiltInIsolationKeepsItsReplicas(t *testing.T) {
+	l := newLostCell(t, nil)
+	lostRangeID := l.getRangeID(rightKey)
+	l.orderReplacement()
+	l.finishReplacement()
+	stores := l.GetNodes(2, simulation.RoleStore)
+	for _, store := range stores[:2] {
+		store.Wipe()
+	}
+	endPartition := absences[2].start(l.scenario, l.listCellNodes(1))
+	startNodes(stores...)
+	plan, err := l.planRebuild(rebuild.Options{Cell: 2})
+	require.NoError(t, err)
+	require.NoError(t, l.executeRebuild(plan))
+	removals := l.observeMessages(func(packet *simloop.Packet) bool {
+		return packet.Message.GetStoreRequest().GetRemoveReplica() != nil && packet.Message.GetStoreRequest().RangeId == lostRangeID
+	})
+	refusals := l.observeMessages(func(packet *simloop.Packet) bool { return packet.Message.GetError().GetIsCellReplaced() })
+	l.controller.stop()
+	endPartition()
+	l.RunFor(25 * time.Second)
+	require.True(t, refusals.hasMatched())
+	require.Empty(t, removals.packets)
+}
+
+// If the stores of this rebuild are lost too, a later one may start from the same disks and know nothing of it.
+func TestRecoveryAfterARebuildStartsAtVersionsThatFollowTheClock(t *testing.T) {
+	l := newLostSystem(t, sixMachines)
+	l.loseMachines(2)
+	l.RunFor(time.Minute)
+	minVersion := uint64(l.process.WallTime().Sub(time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)).Microseconds())
+	require.Greater(t, minVersion, uint64(16<<40))
+	l.rebuildCell(rebuild.Options{})
+	l.recoverRange(leftKey)
+	l.putValues(leftKey)
+	require.Greater(t, l.inspectReplica(l.getLeader(leftKey), l.getRangeID(leftKey)).LastVersion, minVersion)
+}

@@ -137,8 +137,11 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 		c.addCell(cell, report.FounderIncarnation)
 	}
 	update := &wire.RoutingUpdate{Spans: report.Spans}
-	if c.directory.GetCell(cell).GetState() != wire.CellState_CELL_STATE_REMOVED {
+	if record := c.directory.GetCell(cell); record.GetState() != wire.CellState_CELL_STATE_REMOVED {
 		update.Cells = []*wire.Cell{report.Cell}
+	} else if isRebuilt && routing.IsReplaced(record) { // The rebuild has reached no other cell. The replacement must outrank its epoch too.
+		record = record.CloneVT()
+		record.Version, update = report.Cell.Version|lastCellVersionBits, &wire.RoutingUpdate{Cells: []*wire.Cell{record}}
 	}
 	c.updateDirectory(update)
 	c.summaries[cell] = cellSummary{usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now(), lostCells: report.LostCells}

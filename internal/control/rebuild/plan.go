@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
@@ -23,10 +24,15 @@ const (
 	idGap = 1024
 	// maxMissedRecoveryCount exceeds the recoveries of one key during one epoch.
 	maxMissedRecoveryCount = 256
+	// minVersionInterval is shorter than any range takes for a write.
+	minVersionInterval = time.Microsecond
 	// maxJoinAddressCount keeps the record small in a cluster of many cells.
 	maxJoinAddressCount = 9
 	rootCell            = 0
 )
+
+// versionClockOrigin precedes every rebuild.
+var versionClockOrigin = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // ErrNotLost means that neither range needs a rebuild.
 var ErrNotLost = errors.New("nothing to rebuild")
@@ -270,7 +276,8 @@ func (p *Plan) newMembership() *wire.MembershipRecord {
 		record.RestoreVersion = max(record.RestoreVersion, surviving.RestoreVersion)
 		record.MaxLeaseMilliseconds = max(record.MaxLeaseMilliseconds, surviving.MaxLeaseMilliseconds)
 	}
-	// The versions of a later recovery must exceed those that the missed epochs have issued.
+	// The versions of a later recovery must exceed those that the missed epochs have issued. If no node knows of those, only the clock does.
+	record.RestoreVersion += uint64(max(0, s.loop.WallTime().Sub(versionClockOrigin)/minVersionInterval))
 	record.MaxMergedGeneration += uint64(s.countMissedRebuilds()) * maxMissedRecoveryCount * routing.RecoveryGenerationGap
 	for _, store := range slices.Concat(p.members, p.emptyVoters) {
 		record.Members = append(record.Members, &wire.MemberRecord{Id: store.Store.Id, Incarnation: store.Incarnation, Node: &wire.Node{
