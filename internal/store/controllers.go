@@ -33,7 +33,7 @@ type controllerHost struct {
 	hasHeardController bool
 	// redirectedCaches collects StoreReport.redirected_cache_addresses.
 	redirectedCaches queue.Unique[string]
-	// searchingAddresses has the last stores of the cell that have asked for the controller while this one had none either.
+	// searchingAddresses has the last stores that have called the cell's controller while this one had none: those of the cell and of the root range.
 	searchingAddresses []string
 }
 
@@ -133,7 +133,7 @@ func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
 	if heartbeat := message.GetControl().GetHeartbeat(); heartbeat.GetCache().GetIsServing() && heartbeat.Node.GetCell() == h.config.Node.Cell {
 		h.redirectedCaches.Push(heartbeat.Node.GetAddress())
 	}
-	h.recordSearchingStore(message.GetControl().GetHeartbeat().GetNode())
+	h.recordCallers(message.GetControl())
 	failure := &wire.Error{Code: wire.Code_CODE_NOT_LEADER, Message: "the store does not run the controller"}
 	failure.ReachesController = candidates[0] == h.config.Node.Cell && h.link.ReachesController()
 	for _, cell := range candidates {
@@ -148,12 +148,20 @@ func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
 	rpc.Reply(conn, message, rpc.WrapError(failure))
 }
 
-// recordSearchingStore takes the sender of a heartbeat, which may be nil.
-func (h *controllerHost) recordSearchingStore(sender *wire.Node) {
+// recordCallers updates searchingAddresses.
+func (h *controllerHost) recordCallers(control *wire.Control) {
 	const maxAddressCount = 256
-	if sender.GetRole() == wire.NodeRole_NODE_ROLE_STORE && sender.Cell == h.config.Node.Cell && !h.link.ReachesController() &&
-		!slices.Contains(h.searchingAddresses, sender.Address) {
-		h.searchingAddresses = append(h.searchingAddresses[max(0, len(h.searchingAddresses)+1-maxAddressCount):], strings.Clone(sender.Address))
+	if control.GetCell() != h.config.Node.Cell || h.link.ReachesController() {
+		return
+	}
+	addresses := control.GetAnnounceRoot().GetAddresses()
+	if sender := control.GetHeartbeat().GetNode(); sender.GetRole() == wire.NodeRole_NODE_ROLE_STORE {
+		addresses = []string{sender.Address}
+	}
+	for _, address := range addresses {
+		if !slices.Contains(h.searchingAddresses, address) {
+			h.searchingAddresses = append(h.searchingAddresses[max(0, len(h.searchingAddresses)+1-maxAddressCount):], strings.Clone(address))
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/placement"
 	"github.com/zephyrline/zephyr/internal/control/settings"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (
@@ -38,22 +39,24 @@ type rootController struct {
 	pairedAt  time.Duration
 	pairing   placement.Pairing
 	caller    *member.Caller
+	stores    *rpc.Pool
 	// limitUsages is the sum over the cells at limitsSummedAt.
 	limitUsages    []*wire.LimitUsage
 	limitsSummedAt time.Duration
 }
 
 type cellSummary struct {
-	usage       *wire.CellUsage // nil if the cell takes no part in moves
-	limitUsages []*wire.LimitUsage
-	receivedAt  time.Duration
-	lostCells   []uint32
+	usage          *wire.CellUsage // nil if the cell takes no part in moves
+	limitUsages    []*wire.LimitUsage
+	receivedAt     time.Duration
+	lostCells      []uint32
+	storeAddresses []string
 }
 
 func newRootController(env *environment, state *persistentState) *rootController {
 	c := &rootController{
 		environment: env, directory: state.directory, changes: state.changes, founders: state.founders,
-		startedAt: env.loop.Now(), summaries: map[uint32]cellSummary{},
+		startedAt: env.loop.Now(), summaries: map[uint32]cellSummary{}, stores: rpc.NewPool(env.loop),
 	}
 	if c.directory.header.Version == 0 {
 		first := env.term.Bootstrap
@@ -71,12 +74,17 @@ func newRootController(env *environment, state *persistentState) *rootController
 	return c
 }
 
-// announceToSilentCells reaches a cell that was down while all the cells that it knows were removed.
+// announceToSilentCells reaches a cell that was down while all the cells that it knows were removed. It also reaches
+// the outdated survivor of a cell, whose rebuild would otherwise replace a root range that has since left it.
 func (c *rootController) announceToSilentCells() {
 	for _, cell := range c.directory.listCells() {
 		if c.loop.Now()-max(c.startedAt, c.summaries[cell.Id].receivedAt) >= usageTimeout {
 			announcement := &wire.Control_AnnounceRoot{AnnounceRoot: &wire.AnnounceRoot{Addresses: c.getAddresses()}}
 			c.caller.Call(&wire.Control{Cell: cell.Id, Body: announcement}, reportTimeout, func(*wire.Message) {})
+			for _, address := range c.summaries[cell.Id].storeAddresses {
+				request := &wire.Message{Body: &wire.Message_Control{Control: &wire.Control{Cell: cell.Id, Body: announcement}}}
+				c.stores.Get(address).Call(request, reportTimeout, func(*wire.Message) {})
+			}
 		}
 	}
 }
@@ -110,6 +118,7 @@ func (c *rootController) handleClose(event.Conn) {}
 
 func (c *rootController) stop() {
 	c.caller.Close()
+	c.stores.Close()
 	c.metrics.clearRoot()
 }
 
@@ -144,7 +153,7 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 		record.Version, update = report.Cell.Version|lastCellVersionBits, &wire.RoutingUpdate{Cells: []*wire.Cell{record}}
 	}
 	c.updateDirectory(update)
-	c.summaries[cell] = cellSummary{usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now(), lostCells: report.LostCells}
+	c.summaries[cell] = cellSummary{usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now(), lostCells: report.LostCells, storeAddresses: report.StoreAddresses}
 	c.assignRemainingKeys()
 	c.pairCells()
 

@@ -123,6 +123,7 @@ func (u *rootClient) sendReport() {
 		DirectoryVersion: c.directory.header.Version, SettingsRevision: c.settings.GetRevision(), LimitUsages: c.caches.sumLimitUsages(),
 	}
 	report.Upload, report.LostCells = u.upload.getPage(c.directory, c.settings), slices.Clone(c.members.record.LostCells)
+	report.StoreAddresses = c.members.listStoreAddresses()
 	if u.isRootRebuilding && len(report.Spans) == 0 {
 		report.Spans = c.listMissingSpans()
 	}

@@ -3703,9 +3703,11 @@ type CellReport struct {
 	// Set if the last response has asked for it.
 	Upload *DirectoryUpload `protobuf:"bytes,210,opt,name=upload,proto3" json:"upload,omitempty"`
 	// Those of the cell's MembershipRecord.
-	LostCells     []uint32 `protobuf:"varint,211,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostCells []uint32 `protobuf:"varint,211,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
+	// As in HeartbeatResponse. The root announces itself there if the cell falls silent.
+	StoreAddresses []string `protobuf:"bytes,221,rep,name=store_addresses,json=storeAddresses,proto3" json:"store_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -3811,6 +3813,13 @@ func (x *CellReport) GetUpload() *DirectoryUpload {
 func (x *CellReport) GetLostCells() []uint32 {
 	if x != nil {
 		return x.LostCells
+	}
+	return nil
+}
+
+func (x *CellReport) GetStoreAddresses() []string {
+	if x != nil {
+		return x.StoreAddresses
 	}
 	return nil
 }
@@ -5382,7 +5391,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0fmigrating_range\x18F \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0emigratingRange\x12'\n" +
 	"\x0frestore_version\x18G \x01(\x04R\x0erestoreVersion\"!\n" +
 	"\vLookupSpans\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xfe\x03\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xa8\x04\n" +
 	"\n" +
 	"CellReport\x12\x1d\n" +
 	"\n" +
@@ -5398,7 +5407,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsages\x128\n" +
 	"\x06upload\x18\xd2\x01 \x01(\v2\x1f.zephyr.wire.v1.DirectoryUploadR\x06upload\x12\x1e\n" +
 	"\n" +
-	"lost_cells\x18\xd3\x01 \x03(\rR\tlostCellsJ\x04\b\x14\x10\x15\"\x90\x01\n" +
+	"lost_cells\x18\xd3\x01 \x03(\rR\tlostCells\x12(\n" +
+	"\x0fstore_addresses\x18\xdd\x01 \x03(\tR\x0estoreAddressesJ\x04\b\x14\x10\x15\"\x90\x01\n" +
 	"\x0fDirectoryUpload\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x121\n" +
 	"\x04page\x18\x02 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x04page\x124\n" +
