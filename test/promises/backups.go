@@ -41,7 +41,8 @@ func (e *environment) backUpRepeatedly(ctx context.Context, random *rand.Rand, l
 				return err
 			}
 		}
-		return check.restoreBackup(context.WithoutCancel(ctx), restoredURL)
+		ctx := context.WithoutCancel(ctx)
+		return e.runWithTemporaryCluster(ctx, "restored", func(cluster *localcluster.Cluster) error { return check.restoreBackup(ctx, cluster, restoredURL) })
 	})
 }
 
@@ -54,12 +55,12 @@ type restoreCheck struct {
 	versionRounds []*versioncheck.Recorder
 }
 
-// restoreBackup loads the newest backup at url into a temporary cluster, and checks that cluster.
-func (c restoreCheck) restoreBackup(ctx context.Context, url string) (err error) {
-	directory := filepath.Join(c.report.directory, "restored")
+// runWithTemporaryCluster calls run with a new cluster without faults. It keeps the directory with name after an error.
+func (e *environment) runWithTemporaryCluster(ctx context.Context, name string, run func(*localcluster.Cluster) error) (err error) {
+	directory := filepath.Join(e.report.directory, name)
 	memory := []string{"--memory=256MiB"}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		Binary: c.binaryPath, Directory: directory, Caches: 1, OnExit: c.report.addCrash,
+		Binary: e.binaryPath, Directory: directory, Caches: 1, OnExit: e.report.addCrash,
 		ExtraArguments: map[string][]string{localcluster.RoleStore: memory, localcluster.RoleWitness: memory, localcluster.RoleCache: memory},
 	})
 	if err != nil {
@@ -70,6 +71,11 @@ func (c restoreCheck) restoreBackup(ctx context.Context, url string) (err error)
 			err = os.RemoveAll(directory)
 		}
 	}()
+	return run(cluster)
+}
+
+// restoreBackup loads the newest backup at url into the new cluster, and checks that.
+func (c restoreCheck) restoreBackup(ctx context.Context, cluster *localcluster.Cluster, url string) error {
 	if err := c.runCommand(cluster, c.random, "restore", "--from="+url); err != nil {
 		return err
 	}

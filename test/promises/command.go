@@ -34,6 +34,14 @@ func (e *environment) newCommand(ctx context.Context, cluster *localcluster.Clus
 // runCommand repeats a zephyr command until it succeeds, and kills half of the runs after a random delay.
 // A run may fail only at its first call, and only in the cluster that has faults.
 func (e *environment) runCommand(cluster *localcluster.Cluster, random *rand.Rand, arguments ...string) error {
+	_, _, err := e.completeCommand(cluster, random, nil, arguments)
+	return err
+}
+
+// completeCommand is runCommand that also ends at an exit code of 1 with an output that finalFailure matches, unless that is nil.
+func (e *environment) completeCommand(
+	cluster *localcluster.Cluster, random *rand.Rand, finalFailure *regexp.Regexp, arguments []string,
+) (output []byte, isSuccess bool, _ error) {
 	var failures []error
 	for len(failures) < maxCommandFailures {
 		timeout := pickElement(random, []time.Duration{commandTimeout, pickDuration(random, pickElement(random, maxKillDelays))})
@@ -43,13 +51,13 @@ func (e *environment) runCommand(cluster *localcluster.Cluster, random *rand.Ran
 		isKilled := ctx.Err() != nil && timeout < commandTimeout
 		cancel()
 		switch {
-		case err == nil:
+		case err == nil, finalFailure != nil && command.ProcessState.ExitCode() == 1 && finalFailure.Match(output):
 			e.report.addCount(groupCommands, arguments[0], 1)
-			return nil
+			return output, err == nil, nil
 		case isKilled:
 			e.report.addCount(groupCommands, arguments[0]+" killed", 1)
 		case cluster != e.cluster || !firstCallFailure.Match(output):
-			return fmt.Errorf("%v: %w\n%s", command.Args, err, output)
+			return nil, false, fmt.Errorf("%v: %w\n%s", command.Args, err, output)
 		default:
 			failures = append(failures, fmt.Errorf("%v: %w\n%s", command.Args, err, output))
 			e.report.addCount(groupCommands, arguments[0]+" failed", 1)
@@ -57,7 +65,7 @@ func (e *environment) runCommand(cluster *localcluster.Cluster, random *rand.Ran
 			time.Sleep(commandRetryDelay)
 		}
 	}
-	return errors.Join(failures...)
+	return nil, false, errors.Join(failures...)
 }
 
 // repeatTask runs task at least once, and then until ctx ends or task fails. The delay grows by

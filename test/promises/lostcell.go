@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -155,7 +156,7 @@ func (i *injector) checkReturnOfCell(lostNames []string, records []proto.Message
 	expected := map[objectName]uint64{}
 	for _, record := range shuffleCopy(i.random, records) {
 		old, isObject := record.(*zephyrv1.Object)
-		if !isObject || old.GetBucket() == versionedBucket || len(expected) == overwriteCount {
+		if !isObject || strings.HasPrefix(old.GetBucket(), versionedBucket) || len(expected) == overwriteCount {
 			continue
 		}
 		put, err := repeatCall(pickService, &zephyrv1.PutRequest{Bucket: old.GetBucket(), Key: old.Key}, service.Put)

@@ -101,6 +101,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, name := range []string{"refused without a majority", "listed garbage entries", "imported objects", "restored garbage entries", "restored versions"} {
 		assert.Positive(t, runReport.getCount(groupProbes, name), name)
 	}
+	for _, kind := range bulkKinds {
+		assert.Positive(t, runReport.getCount(groupOperations, kind.String()), kind)
+	}
 	if *lossyFlag {
 		assert.Positive(t, runReport.getCount(groupProbes, "disks that dropped unsynced changes"))
 	}

@@ -124,6 +124,8 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 	}
 	versionRandom := forkRandom(random)
 	workers.Go(func() { e.versions.runRounds(ctx, versionRandom) })
+	bulk := &bulkLane{environment: e, random: forkRandom(random)}
+	workers.Go(func() { bulk.runRounds(ctx) })
 	workers.Go(func() { e.countEvents(ctx) })
 	workers.Go(func() { e.sampleMetrics(ctx) })
 	return func() {
