@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
@@ -258,4 +261,88 @@ func TestRestoreAcceptsNoWriteThatMissesAHistory(t *testing.T) {
 		return nil
 	}), "since the restore began; restore into a new cluster")
 	require.Len(t, listBucketVersions(t, target.dialClient(), backupBucket), 1)
+}
+
+func TestBucketThatWasEmptiedAfterAnInterruptedRestoreNeedsAFlag(t *testing.T) {
+	t.Parallel()
+	cluster, url := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
+	cluster.splitRange(backupBucket, "m")
+	for _, key := range []string{"a", "b", "z"} {
+		cluster.putObject(key)
+	}
+	cluster.runClientCommand("backup", "--to", url).requireSuccess(t)
+	cluster.deleteKeys("a", "b", "z")
+	_, err := backupclient.RestoreBucket(newContext(t), repository.Directory(strings.TrimPrefix(url, "file://")), backupclient.BucketOptions{
+		RestoreOptions: backupclient.RestoreOptions{Admin: cluster.admin, Loader: cluster.connectLoader(interruptAtLastObject), Progress: io.Discard},
+		Bucket:         backupBucket, Import: importer.Config{TemporaryDirectory: t.TempDir()},
+	})
+	require.ErrorContains(t, err, errInterrupted.Error())
+	cluster.deleteKeys("a", "b")
+	cluster.runClientCommand("restore", "--from", url, "--bucket", backupBucket).requireFailure(t, 1, "--resume keeps those deletes")
+	cluster.requireKeys()
+	cluster.runClientCommand("restore", "--from", url, "--bucket", backupBucket, "--recreate-deleted").requireSuccess(t)
+	cluster.requireKeys("a", "b", "z")
+}
+
+func TestBucketRestoreVerifiesEveryFileBeforeItsFirstChange(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	for _, commandLine := range []string{ // Each range has records of one keyspace.
+		"attachments put clips/a n", "split clips/b", "put clips/b --change-label l", "delete clips/b", "split clips/c", "put clips/c",
+		"delete clips/c --enqueue-previous", "split clips/d", "delete clips/d --versioning enabled", "split clips/e", "put clips/e", "split clips/f", "attachments put clips/f n",
+	} {
+		cluster.runClientCommand(strings.Fields(commandLine)...).requireSuccess(t)
+	}
+	cluster.runClientCommand("backup", "--to", "file://"+directory).requireSuccess(t)
+	paths, err := filepath.Glob(filepath.Join(directory, "data", "*", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 6)
+	for _, path := range paths {
+		require.NoError(t, os.Rename(path, path+".moved"))
+		cluster.runClientCommand("restore", "--from", "file://"+directory, "--bucket", backupBucket, "--as", "copy").requireFailure(t, 1, filepath.Base(path))
+		require.NoError(t, os.Rename(path+".moved", path))
+		require.Empty(t, listBucketVersions(t, cluster.dialClient(), "copy"))
+		require.Empty(t, listAttachmentNames(t, cluster.dialClient(), client.ListAttachmentsRequest{Bucket: "copy"}))
+	}
+}
+
+func TestBucketRestoreReclaimsMoreEntriesThanFitInAWrite(t *testing.T) {
+	t.Parallel()
+	const entryCount = 2500
+	cluster, url := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
+	dialed := cluster.dialClient()
+	cluster.runClientCommand("put", "clips/k").requireSuccess(t)
+	cluster.runClientCommand("delete", "clips/marker", "--versioning", "enabled", "--source-version", "m").requireSuccess(t)
+	cluster.runClientCommand("backup", "--to", url).requireSuccess(t)
+	cluster.runClientCommand("versions", "delete", "clips/marker", "--source-version", "m").requireSuccess(t)
+	var writers errgroup.Group
+	writers.SetLimit(64)
+	for range entryCount - 1 { // All have the same location, which is empty.
+		writers.Go(func() error {
+			_, err := dialed.Put(newContext(t), client.PutRequest{Bucket: backupBucket, Key: "k", EnqueuePrevious: true})
+			return err
+		})
+	}
+	require.NoError(t, writers.Wait())
+	cluster.runClientCommand("delete", "clips/k", "--enqueue-previous").requireSuccess(t)
+	output := cluster.runClientCommand("restore", "--from", url, "--bucket", backupBucket, "--confirm-bytes-kept").requireSuccess(t)
+	require.Contains(t, output, fmt.Sprintf("removed %d entries", entryCount))
+	cluster.deleteKeys("k")
+	require.Empty(t, cluster.listGarbageLocations())
+}
+
+// A backup's counts do not show a key whose only version is current.
+func TestKnownBugPutDuringARestoreReplacesTheOnlyVersionOfAKey(t *testing.T) {
+	t.Parallel()
+	source, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	source.runClientCommand("put", "clips/k", "--versioning", "enabled").requireSuccess(t)
+	source.runClientCommand("backup", "--to", "file://"+directory).requireSuccess(t)
+	target := startCluster(t, localcluster.Options{Caches: 1})
+	require.NoError(t, target.runInterceptedRestore(directory, callBeforeFirstRecords(func() error {
+		assert.Zero(t, target.runClientCommand("put", "clips/k").exitCode)
+		return nil
+	})))
+	versions := listBucketVersions(t, target.dialClient(), backupBucket)
+	require.Len(t, versions, 1)
+	require.False(t, versions[0].Object.IsVersioned)
 }

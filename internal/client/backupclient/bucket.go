@@ -67,6 +67,9 @@ type bucketRestorer struct {
 // errStopped ends a visit early.
 var errStopped = errors.New("the visitor has stopped")
 
+var errEmptiedSinceEarlierRun = errors.New("keys of the bucket have been deleted since an interrupted run began, and nothing was loaded; " +
+	"--resume keeps those deletes, and --recreate-deleted loads every key")
+
 // RestoreBucket imports one bucket of a backup into a live cluster. It reads only the parts that have
 // the bucket, and changes nothing before it has verified them.
 func RestoreBucket(ctx context.Context, files repository.Repository, options BucketOptions) (*BucketResult, error) {
@@ -134,6 +137,9 @@ func (r *bucketRestorer) restore(ctx context.Context) error {
 
 // checkLoad is the last step before the first change.
 func (r *bucketRestorer) checkLoad(ctx context.Context, plan importer.Plan) error {
+	if len(plan.Skipped) > 0 && !r.Resumes {
+		return errEmptiedSinceEarlierRun
+	}
 	if err := r.checkBytesAreNotShared(ctx); err != nil {
 		return err
 	}
@@ -205,6 +211,9 @@ func (r *bucketRestorer) restoreObjects(ctx context.Context, config importer.Con
 			return visit(targetKey, value)
 		})
 	})
+	if err == nil && result.ChangedCount > 0 && !r.Resumes { // That run has lacked only its last step.
+		err = errEmptiedSinceEarlierRun
+	}
 	if r.result.Objects = &result; err != nil || result.ObjectCount > 0 {
 		return err
 	}

@@ -36,8 +36,9 @@ type restoredSpans struct {
 	loader *importer.Loader
 	// lastRange is the span of the range of the last key.
 	lastRange storage.Span
-	// replaced has the keys of lost cells, and marked the ranges of a restore of the whole cluster. The ranges of truncated may have been either.
-	replaced, marked, truncated importhistory.SpanSet
+	// replaced has the keys of lost cells, and marked the ranges of a restore of the whole cluster. The ranges of uncertain have
+	// dropped records of their histories, or have been recovered, as one is that was migrating from a lost cell.
+	replaced, marked, uncertain importhistory.SpanSet
 }
 
 // readRange adds the range of key, which must have version 6.
@@ -56,17 +57,17 @@ func (s *restoredSpans) readRange(ctx context.Context, key []byte) error {
 		if history.GetRestore() != nil {
 			s.marked = importhistory.NewSpanSet(append(s.marked, s.lastRange))
 		}
-		if history.GetIsTruncated() {
-			s.truncated = importhistory.NewSpanSet(append(s.truncated, s.lastRange))
+		if history.GetIsTruncated() || isRecovered(target) {
+			s.uncertain = importhistory.NewSpanSet(append(s.uncertain, s.lastRange))
 		}
 		return importer.RequireVersion6(target, "zephyr import-unproven")
 	})
 }
 
-// listSpans returns the keys that the latest restore may have loaded. That of a whole cluster precedes that of any cell.
+// listSpans returns the keys that may lack unproven writes. The restore of a whole cluster precedes that of any cell.
 func (s *restoredSpans) listSpans() importhistory.SpanSet {
 	if len(s.replaced) > 0 {
-		return importhistory.NewSpanSet(slices.Concat(s.replaced, s.truncated))
+		return importhistory.NewSpanSet(slices.Concat(s.replaced, s.uncertain))
 	}
-	return importhistory.NewSpanSet(slices.Concat(s.marked, s.truncated))
+	return importhistory.NewSpanSet(slices.Concat(s.marked, s.uncertain))
 }
