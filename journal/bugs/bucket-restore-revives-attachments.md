@@ -12,4 +12,6 @@ deleted, so the attachments are an import of their own, whose span also records 
 
 **Cost.** Attachments need cluster version 6, and a copy in `--temp-dir`.
 
-**Test.** `TestBucketRestoreUndoesNoWriteBesideItsAttachments`.
+Reading the attachments first also fixed a second find: the command had changed the cluster before it met a damaged file that had only attachments. It now reads all five keyspaces first.
+
+**Tests.** `TestBucketRestoreUndoesNoWriteBesideItsAttachments` and `TestBucketRestoreVerifiesEveryFileBeforeItsFirstChange`.

@@ -19,11 +19,13 @@ import (
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/test/release"
 )
 
 // writeInterceptor returns the reply to the write with number, counted from 0. send forwards that write.
@@ -242,7 +244,7 @@ func TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed(t *testing.T) {
 func TestRestoreAcceptsNoWriteThatMissesAHistory(t *testing.T) {
 	t.Parallel()
 	source, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
-	source.runClientCommand("versions", "import", writeInput(t, formatHistory(backupBucket))).requireSuccess(t)
+	source.runClientCommand("put", "clips/k", "--versioning", "enabled").requireSuccess(t) // No count of the backup shows this version.
 	source.runClientCommand("backup", "--to", "file://"+directory).requireSuccess(t)
 
 	target := startCluster(t, localcluster.Options{Caches: 1})
@@ -331,18 +333,33 @@ func TestBucketRestoreReclaimsMoreEntriesThanFitInAWrite(t *testing.T) {
 	require.Empty(t, cluster.listGarbageLocations())
 }
 
-// A backup's counts do not show a key whose only version is current.
-func TestKnownBugPutDuringARestoreReplacesTheOnlyVersionOfAKey(t *testing.T) {
+func TestBulkWritesNeedVersion6(t *testing.T) {
 	t.Parallel()
-	source, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
-	source.runClientCommand("put", "clips/k", "--versioning", "enabled").requireSuccess(t)
-	source.runClientCommand("backup", "--to", "file://"+directory).requireSuccess(t)
-	target := startCluster(t, localcluster.Options{Caches: 1})
-	require.NoError(t, target.runInterceptedRestore(directory, callBeforeFirstRecords(func() error {
-		assert.Zero(t, target.runClientCommand("put", "clips/k").exitCode)
-		return nil
-	})))
-	versions := listBucketVersions(t, target.dialClient(), backupBucket)
-	require.Len(t, versions, 1)
-	require.False(t, versions[0].Object.IsVersioned)
+	previousPath, err := release.Build(t.Context(), clusterversion.V5, t.TempDir())
+	require.NoError(t, err)
+	c, url := startCluster(t, localcluster.Options{Binary: previousPath, Caches: 1}), "file://"+t.TempDir()
+	for _, commandLine := range []string{
+		"put plain/k", "put located/k --location blob", "put queued/k", "delete marked/k --versioning enabled", "attachments put attached/k n", "backup --to " + url,
+		"delete located/k", "delete queued/k --enqueue-previous",
+	} {
+		c.runClientCommand(strings.Fields(commandLine)...).requireSuccess(t)
+	}
+	restore := "restore --from " + url + " --bucket "
+	c.runClientCommand(strings.Fields(restore + "plain --as copy")...).requireSuccess(t)
+	c.runClientCommand(strings.Fields(restore+"located")...).requireFailure(t, 1, "--confirm-bytes-kept")
+	commandLines := []string{
+		"versions import " + writeInput(t, formatHistory(backupBucket)), "import-unproven " + writeUnprovenPuts(t, "k"),
+		restore + "queued --confirm-bytes-kept", restore + "marked --as marked-copy", restore + "attached --as attached-copy",
+	}
+	for _, commandLine := range commandLines {
+		c.runClientCommand(strings.Fields(commandLine)...).requireFailure(t, 2, finalizationAdvice)
+	}
+	for _, machine := range c.groupIntoMachines() {
+		c.installBinary(machine, binaryPath)
+	}
+	c.runClientCommand("upgrade", "finalize").requireSuccess(t)
+	for _, commandLine := range commandLines {
+		c.runClientCommand(strings.Fields(commandLine)...).requireSuccess(t)
+	}
+	c.waitUntilVerified()
 }

@@ -193,8 +193,7 @@ func (r *restorer) chooseMarker(ctx context.Context, state clusterState) (*wire.
 		return nil, fmt.Errorf("earlier restores from the URL have reached version %#x; delete those files below restores/ whose clusters have served no client", floor)
 	}
 	marker := state.chooseMarker(r.manifest, r.summary, floor, r.Loader.Now())
-	// The counts exclude the records of patch files.
-	marker.MayHaveHistories = r.summary.HistoryCount+r.summary.PatchRecordCount > 0 && clusterversion.GetRangeVersion(state[0].Range) >= clusterversion.V6
+	marker.MayHaveHistories = r.summary.mayHaveHistories && clusterversion.GetRangeVersion(state[0].Range) >= clusterversion.V6
 	return marker, state.checkRestoreTarget(marker.Version)
 }
 

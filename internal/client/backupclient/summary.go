@@ -38,7 +38,8 @@ type Summary struct {
 	// IncompleteSpans are salvaged, and not proven to be current.
 	IncompleteSpans []string `json:"incomplete_spans,omitempty"`
 
-	lastVersion uint64
+	lastVersion      uint64
+	mayHaveHistories bool
 }
 
 // checkCompleteness returns an error unless the backup has every write that was acknowledged before it began.
@@ -102,6 +103,8 @@ func summarizeSpan(ctx context.Context, files repository.Repository, manifest *z
 		s.PatchRecordCount += backup.CountPatchRecords(part)
 		s.TotalBytes += countBytes(part, 0)
 		s.WrittenBytes += countBytes(part, manifest.Number)
+		// A part of version 5 lacks the flag, and its counts exclude its patch files.
+		s.mayHaveHistories = s.mayHaveHistories || part.MayHaveHistories || part.HistoryCount+backup.CountPatchRecords(part) > 0
 		s.lastVersion = max(s.lastVersion, part.LastVersion)
 		bounds := backup.GetBounds(part).Intersect(covered)
 		if part.BackupNumber != manifest.Number {
