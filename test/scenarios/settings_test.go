@@ -33,7 +33,7 @@ func (s *scenario) observeSettingsRevisions() map[string]uint64 {
 	revisions := map[string]uint64{}
 	s.observeMessages(func(packet *simloop.Packet) bool {
 		if heartbeat := packet.Message.GetControl().GetHeartbeat(); heartbeat != nil {
-			revisions[heartbeat.Node.Address] = heartbeat.SettingsRevision
+			revisions[heartbeat.GetNode().GetAddress()] = heartbeat.SettingsRevision
 		}
 		return false
 	})
