@@ -10,8 +10,7 @@ import (
 	"syscall"
 )
 
-// verifyAheadBytes is how far a Reader verifies before it returns bytes. Damage within that distance of a range's start is
-// found before a response begins. The second reading comes from the page cache.
+// verifyAheadBytes is how far VerifyAhead looks for damage. The second reading of those bytes comes from the page cache.
 const verifyAheadBytes = 8 << 20
 
 // ErrDamaged means that the size or the bytes of a blob differ from those that were written, or that its manifest is invalid.
@@ -156,8 +155,11 @@ func (r *Reader) closePart() {
 	}
 }
 
-// VerifyAhead does the verification that the next Read would.
-func (r *Reader) VerifyAhead() error {
+// VerifyAhead finds damage near the start of the range, while a response can still have an error status.
+func (r *Reader) VerifyAhead() error { return r.verifyNextBytes(verifyAheadBytes) }
+
+// verifyNextBytes verifies the blocks with the next length bytes of one file, unless the next byte is verified.
+func (r *Reader) verifyNextBytes(length uint64) error {
 	if r.remainingBytes == 0 || r.fileOffset < r.verifiedEnd {
 		return nil
 	}
@@ -169,7 +171,7 @@ func (r *Reader) VerifyAhead() error {
 	}
 	checksums, err := r.blob.loadChecksums(r.file, r.partIndex, r.fileSize)
 	if err == nil {
-		end := min(r.fileOffset+min(r.remainingBytes, verifyAheadBytes), r.fileSize)
+		end := min(r.fileOffset+min(r.remainingBytes, length), r.fileSize)
 		r.verifiedEnd, err = verifyBlocks(r.file, r.fileSize, checksums, r.fileOffset, end)
 	}
 	return err
@@ -179,7 +181,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 	if r.remainingBytes == 0 {
 		return 0, io.EOF
 	}
-	if err := r.VerifyAhead(); err != nil {
+	if err := r.verifyNextBytes(max(1, uint64(len(buffer)))); err != nil {
 		slog.Error("could not read a blob", "error", err) // A response that has begun can only be cut off.
 		return 0, err
 	}

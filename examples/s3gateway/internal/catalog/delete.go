@@ -137,7 +137,7 @@ func (b *Bucket) createDeletionIntents(ctx context.Context, attempts []*deletion
 		}
 		if created, err := b.createIntent(ctx, attempt.Key); err == nil {
 			attempt.intent = created
-		} else if b.Versioning != 0 || !errors.Is(err, client.ErrResourceExhausted) {
+		} else if b.Versioning != 0 || !errors.Is(err, client.ErrResourceExhausted) || errors.Is(err, errWriteNotSent) {
 			attempt.result.Err = err
 		}
 	})

@@ -18,7 +18,7 @@ const lifecyclePassKey = "lifecycle-pass"
 // maxExpiriesPerBatch keeps expiry from crowding out the bucket's own requests.
 const maxExpiriesPerBatch = 256
 
-// errRulesChanged ends the pass over a bucket, so that a rule has no effect long after its removal.
+// errRulesChanged ends the pass over a bucket.
 var errRulesChanged = errors.New("the settings of the bucket have changed")
 
 // claimLifecyclePass reports whether no gateway has started a pass within interval. Concurrent passes are safe and
@@ -61,7 +61,10 @@ type ruleExecution struct {
 	clock    lifecycle.Clock
 }
 
-func (e ruleExecution) execute(ctx context.Context) error {
+// execute reads the rules before each write. So the fence of a change stops the expiry of a current object, which has
+// an intent. Zephyr accepts the other writes for only 30 s after that reading.
+func (e ruleExecution) execute(parentCtx context.Context) error {
+	ctx := context.WithValue(parentCtx, WriteCheckKey{}, func() error { return e.requireUnchangedRules(parentCtx) })
 	return errors.Join(e.expireCurrentObjects(ctx), e.expireNoncurrentVersions(ctx), e.expireDeleteMarkers(ctx), e.expireUploads(ctx))
 }
 
@@ -134,9 +137,6 @@ func (e ruleExecution) expireUploads(ctx context.Context) error {
 	if action == nil {
 		return nil
 	}
-	if err := e.requireUnchangedRules(ctx); err != nil {
-		return err
-	}
 	cutoff := e.clock.GetCutoff(action.DaysAfterInitiation)
 	return e.bucket.abortUploads(ctx, e.selector.Prefix, func(upload *Upload) bool { return upload.StartedAt.Before(cutoff) })
 }
@@ -208,12 +208,6 @@ func newExpiry(scanned client.ScannedObject, isPermanent bool) Deletion {
 }
 
 func (e ruleExecution) executeDeletions(ctx context.Context, deletions []Deletion) error {
-	if len(deletions) == 0 {
-		return nil
-	}
-	if err := e.requireUnchangedRules(ctx); err != nil {
-		return err
-	}
 	for index, result := range e.bucket.DeleteObjects(ctx, deletions) {
 		switch err := result.Err; {
 		case err == nil, errors.Is(err, ErrMismatch), errors.Is(err, ErrLocked):

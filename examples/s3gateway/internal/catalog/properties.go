@@ -18,6 +18,9 @@ const (
 	legalHoldField     = ":legal-hold"
 )
 
+// maxRetainUntil is the last time that RFC 3339 can express in UTC. A request in another zone can name a later one.
+var maxRetainUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+
 // Properties are what S3 stores with the bytes of an object.
 type Properties struct {
 	// Headers are the content headers and x-amz-meta-*, by their names in lower case.
@@ -72,7 +75,7 @@ func decodeProperties(fields map[string]string) (Properties, error) {
 			if err != nil {
 				return p, fmt.Errorf("decode the field %s: %w", retainUntilField, err)
 			}
-			p.Lock.Retention = Retention{Mode: value, Until: time.UnixMilli(until).UTC()}
+			p.Lock.Retention = Retention{Mode: value, Until: time.UnixMilli(min(until, maxRetainUntil.UnixMilli())).UTC()}
 		case name == legalHoldField:
 			p.Lock.HasLegalHold = new(value != "false")
 		case !strings.HasPrefix(name, ":"):

@@ -9,7 +9,7 @@ import (
 	"github.com/zephyrline/zephyr/client"
 )
 
-// WriteCheckKey is the context key of an optional func() error. Its error prevents each further write of a request.
+// WriteCheckKey is the context key of an optional func() error. Its error prevents each further write of a request or a pass.
 type WriteCheckKey struct{}
 
 // errWriteNotSent accompanies the error of a write check.

@@ -3,7 +3,9 @@ package gateway_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -81,4 +83,60 @@ func TestExpiryCountsTheNewerVersionsForEachPage(t *testing.T) {
 		}
 	})), 2)
 	require.Equal(t, "key=latest key=oldest", f.readHistory())
+}
+
+// Before each call of a pass, a client removes the rule.
+func TestCurrentObjectDoesNotExpireAfterTheRemovalOfItsRule(t *testing.T) {
+	f := newFixture(t)
+	var metadata interruptibleMetadata
+	expirer := f.openCatalog(metadata.getHooks())
+	for callIndex := int64(0); ; callIndex++ {
+		f.putObject("key", "body")
+		require.Empty(t, f.putRules(types.LifecycleRule{Expiration: expiryAfterOneDay}))
+		isReached := metadata.interruptAt(callIndex, false, func() {
+			assert.Empty(t, getErrorCode(f.first.DeleteBucketLifecycle(t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: f.bucket})))
+		})
+		if f.applyRules(expirer, 2); !isReached.Load() {
+			f.requireMissingObject("key")
+			return
+		}
+		require.Equal(t, "key=body(null)", f.readHistory(), "call %d", callIndex)
+	}
+}
+
+// No leader accepts a write more than 30 s after its FirstSentAt, however long the gateway is delayed.
+func TestEachExpiryIsDatedBeforeAReadingOfItsRule(t *testing.T) {
+	f := newFixture(t)
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	for _, key := range []string{"a", "b"} {
+		f.putObject(key, "old")
+		f.putObject(key, "new")
+		f.uploadParts(key)
+	}
+	require.Empty(t, f.putRules(types.LifecycleRule{
+		NoncurrentVersionExpiration:    noncurrentAfterOneDay,
+		AbortIncompleteMultipartUpload: &types.AbortIncompleteMultipartUpload{DaysAfterInitiation: new(int32(1))},
+	}))
+	var rulesReadAt time.Time
+	var writeCount int
+	f.applyRules(f.openCatalog(interceptedMetadata{beforeCall: func(request any) error {
+		var firstSentAt time.Time
+		switch request := request.(type) {
+		case client.GetRequest:
+			if request.Bucket == bucketsNamespace {
+				rulesReadAt = time.Now()
+			}
+			return nil
+		case []client.BatchOperation:
+			firstSentAt = request[0].DeleteVersion.FirstSentAt
+		case client.WriteAttachmentsRequest:
+			firstSentAt = request.FirstSentAt
+		default:
+			return nil
+		}
+		assert.False(t, firstSentAt.IsZero() || firstSentAt.After(rulesReadAt))
+		writeCount++
+		return nil
+	}}), 2)
+	require.Equal(t, 3, writeCount, "one batch and two aborts")
 }

@@ -2,7 +2,9 @@ package gateway_test
 
 import (
 	"context"
+	"crypto/md5"
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -209,4 +211,18 @@ func TestWriteFromBeforeObjectLockRemovesNoLockedVersion(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRetentionBeyondTheYear9999IsReadable(t *testing.T) {
+	f := newFixture(t)
+	f.createBucket(true)
+	require.Empty(t, getErrorCode(f.first.PutObject(t.Context(), f.newPutInput("key", "body"), withRequestEdit(func(request *http.Request) {
+		request.Header.Set("Content-Md5", *encodeDigest(computeDigest(md5.New(), "body")))
+		request.Header.Set("X-Amz-Object-Lock-Mode", "GOVERNANCE")
+		request.Header.Set("X-Amz-Object-Lock-Retain-Until-Date", "9999-12-31T23:59:59-05:00")
+	}))))
+	output, err := f.first.GetObjectRetention(t.Context(), &s3.GetObjectRetentionInput{Bucket: f.bucket, Key: new("key")})
+	require.NoError(t, err)
+	require.Equal(t, 9999, output.Retention.RetainUntilDate.Year())
+	require.Equal(t, 9999, f.headObject("key", nil).ObjectLockRetainUntilDate.Year())
 }
