@@ -1,0 +1,14 @@
+# Nothing could be deleted from a versioned bucket on a full disk
+
+**Found by** an independent model-run test of the limits of the data.
+
+**How it showed.** Below half of the disk reserve, none of 12,000 calls of `DeleteVersion` succeeded, and the error asked to leave out options that they did not have. Above it, they took over a minute.
+
+**Cause.** The result has the removed version, and so does the deduplication record, for 35 s. The call therefore counted as a copy, and took as much space as it freed.
+
+**Fix.** Without `enqueue_previous` and `change_label` it is admitted like a plain delete. A store whose disk is at its reserve leaves `user_metadata` out of the record. That is a local decision, and
+needs no gate. A promoted object counts like a tombstone, so the existing limit covers the space that it takes. A request field for a result without the object would have left existing programs unable to delete.
+
+**Cost.** The first reply is whole, but the `previous` of a retry can lack `user_metadata` if a disk was full. An exact retry needs the very bytes that the call must free.
+
+**Test.** `TestPlainVersionDeletionPassesAFullDisk`.
