@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -150,7 +151,22 @@ func (l *spanListing) addRoutes() {
 			ranges = append(ranges, &wire.RangeSpan{StartKey: d.StartKey, EndKey: d.EndKey})
 		}
 	}
-	l.addRanges(ranges)
+	l.addRanges(truncateAtNextStart(ranges, l.ranges))
+}
+
+// truncateAtNextStart ends each of ranges where another of them, or one of reported, starts. A route may be from before a split.
+func truncateAtNextStart(ranges, reported []*wire.RangeSpan) []*wire.RangeSpan {
+	var starts [][]byte
+	for _, r := range slices.Concat(ranges, reported) {
+		starts = append(starts, r.StartKey)
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	for _, r := range ranges {
+		if index := sort.Search(len(starts), func(index int) bool { return bytes.Compare(starts[index], r.StartKey) > 0 }); index < len(starts) {
+			r.EndKey = storage.GetMinKey(r.EndKey, starts[index])
+		}
+	}
+	return ranges
 }
 
 func (l *spanListing) addAnswer(reply *wire.Message) {

@@ -30,6 +30,14 @@ func TestSpansAreDisjointDespiteGapsAndOverlapsOfRanges(t *testing.T) {
 	require.Equal(t, "xz ", group("xz", &zephyrv1.ListSpansRequest{}))
 }
 
+func TestOutdatedRouteHidesNoLaterRange(t *testing.T) {
+	newRange := func(start, end string) *wire.RangeSpan {
+		return &wire.RangeSpan{StartKey: []byte(start), EndKey: []byte(end)}
+	}
+	actual := truncateAtNextStart([]*wire.RangeSpan{newRange("a", "z"), newRange("c", "z"), newRange("p", "q")}, []*wire.RangeSpan{newRange("k", "p")})
+	require.Equal(t, []*wire.RangeSpan{newRange("a", "c"), newRange("c", "k"), newRange("p", "q")}, actual)
+}
+
 func TestPageOfSpansEndsWhereAnyAnswerIsIncomplete(t *testing.T) {
 	getKey := func(index int) []byte { return fmt.Appendf(nil, "%05d", index) }
 	l := &spanListing{knownEnd: []byte(keys.UserEnd)}
