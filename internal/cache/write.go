@@ -186,7 +186,7 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 			w.fail(result.Code, "request_id was already used on this key with another payload")
 		}
 	case wire.Code_CODE_DEADLINE_EXCEEDED:
-		w.fail(result.Code, "first_sent_at is outside the 30 s retry window of the range's leader, by age or because a clock is wrong; this attempt was not applied")
+		w.fail(result.Code, "first_sent_at is outside the 30 s retry window of the range's leader, by age or because a clock is wrong, or a full disk has not kept the first result; this attempt was not applied")
 	case wire.Code_CODE_RESOURCE_EXHAUSTED:
 		switch {
 		case result.IsDiskFull:

@@ -6,9 +6,10 @@
 
 **Cause.** The result has the removed version, and so does the deduplication record, for 35 s. The call therefore counted as a copy, and took as much space as it freed.
 
-**Fix.** Without `enqueue_previous` and `change_label` it is admitted like a plain delete. A store whose disk is at its reserve leaves `user_metadata` out of the record. That is a local decision, and
+**Fix.** Without `enqueue_previous` and `change_label` it is admitted like a plain delete. A store whose disk is at its reserve records a result of over 256 bytes as expired. That is a local decision, and
 needs no gate. A promoted object counts like a tombstone, so the existing limit covers the space that it takes. A request field for a result without the object would have left existing programs unable to delete.
 
-**Cost.** The first reply is whole, but the `previous` of a retry can lack `user_metadata` if a disk was full. An exact retry needs the very bytes that the call must free.
+**Cost.** The first reply is whole, but a retry at a store whose disk was full gets `deadline_exceeded`. An exact retry needs the very bytes that the call must free. The first form of this fix
+answered it without `user_metadata`, which was a wrong answer instead of an error.
 
 **Test.** `TestPlainVersionDeletionPassesAFullDisk`.

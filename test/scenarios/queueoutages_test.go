@@ -15,12 +15,33 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
+// uncompactedEngine estimates the size of changes as if no compaction ever removed one.
+type uncompactedEngine struct {
+	storage.Engine
+	maxChangeBytes uint64
+}
+
+func (e *uncompactedEngine) EstimateSize(span storage.Span) (uint64, error) {
+	size, err := e.Engine.EstimateSize(span)
+	if keys.FindKeyspace(span.Start) == keys.Changes {
+		e.maxChangeBytes = max(e.maxChangeBytes, size)
+		size = e.maxChangeBytes
+	}
+	return size, err
+}
+
 func TestChangeQueueIsNotFullOfAcknowledgedChanges(t *testing.T) {
-	s, random := newScenario(t, frequentCheckpoints), rand.NewChaCha8([32]byte{})
+	options := frequentCheckpoints
+	options.Store.OpenEngine = func(engineOptions storage.Options) (storage.Engine, error) {
+		engine, err := simulation.OpenEngine(engineOptions)
+		return &uncompactedEngine{Engine: engine}, err
+	}
+	s, random := newScenario(t, options), rand.NewChaCha8([32]byte{})
 	require.Nil(t, s.changeSetting("max-change-backlog", "1MiB", 0))
 	const keptCount = 100 // A probe reads fewer, and these sort first.
 	for index := range keptCount {
@@ -30,7 +51,7 @@ func TestChangeQueueIsNotFullOfAcknowledgedChanges(t *testing.T) {
 	for putCount := 0; s.getPutError(&zephyrv1.PutRequest{Location: location, ChangeLabel: "label"}) == nil; putCount++ {
 		require.Less(t, putCount, 3000)
 		_, _ = random.Read(location) // It never fails.
-		s.RunFor(2 * time.Millisecond)
+		s.RunFor(time.Millisecond)
 	}
 	s.RunFor(settleDelay)
 	require.Contains(t, s.getPutError(&zephyrv1.PutRequest{ChangeLabel: "label"}).GetMessage(), "the change queue is full")
@@ -84,9 +105,8 @@ func TestPlainVersionDeletionPassesAFullDisk(t *testing.T) {
 	s.requireDiskFullError(newRequest(&zephyrv1.DeleteVersionRequest{EnqueuePrevious: true}))
 	s.requireDiskFullError(newRequest(&zephyrv1.DeleteVersionRequest{ChangeLabel: "label"}))
 	request := &zephyrv1.DeleteVersionRequest{RequestId: "id", FirstSentAt: timestamppb.New(s.process.WallTime())}
-	for _, expectedMetadata := range []map[string]string{metadata, nil} { // The record that answers the retry is small.
-		previous := &zephyrv1.Object{}
-		require.NoError(t, previous.UnmarshalVT(s.requireSuccess(s.startCall(s.writerCache, newRequest(request), callTimeout)).GetWriteReply().Previous))
-		require.Equal(t, []any{version, "location", expectedMetadata}, []any{previous.Version, string(previous.Location), previous.UserMetadata})
-	}
+	previous := &zephyrv1.Object{}
+	require.NoError(t, previous.UnmarshalVT(s.requireSuccess(s.startCall(s.writerCache, newRequest(request), callTimeout)).GetWriteReply().Previous))
+	require.Equal(t, metadata, previous.UserMetadata)
+	require.Contains(t, s.waitForReply(s.startCall(s.writerCache, newRequest(request), callTimeout)).GetError().GetMessage(), "a full disk has not kept the first result")
 }

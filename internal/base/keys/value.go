@@ -51,16 +51,6 @@ func AppendWithVersion(buffer, value []byte, version uint64) []byte {
 	return append(protowire.AppendVarint(append(buffer, value[0]), version), value[1+versionBytes:]...)
 }
 
-// AppendWithoutMetadata appends a stored value to buffer, without its user_metadata.
-func AppendWithoutMetadata(buffer, value []byte) []byte {
-	for fields := (FieldReader{Rest: value}); fields.ReadNext(); value = fields.Rest {
-		if fields.Number != UserMetadataField {
-			buffer = append(buffer, value[:len(value)-len(fields.Rest)]...)
-		}
-	}
-	return buffer
-}
-
 // SplitValue returns the parts of a stored value that AppendRevisedValue has taken. body aliases value.
 func SplitValue(value []byte) (modifiedUnixNanoseconds int64, body []byte) {
 	for fields := (FieldReader{Rest: value}); fields.ReadNext(); {

@@ -32,8 +32,7 @@ type StateMachine struct {
 	isDiskFull           atomic.Bool
 }
 
-// SetDiskFull tells whether the disk is at its reserve. The deduplication record of a plain DeleteVersion then lacks the
-// user_metadata of the removed version, or it would take as much space as the write frees.
+// SetDiskFull tells whether the disk is at its reserve. That affects only deduplication records, which are not replicated state.
 func (m *StateMachine) SetDiskFull(isFull bool) { m.isDiskFull.Store(isFull) }
 
 // New loads the state machine in engine, which stays the caller's to flush and to close.

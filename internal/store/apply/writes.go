@@ -10,6 +10,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
+// maxFullDiskResultBytes is about the space that any delete takes, with its log entry and its tombstone.
+const maxFullDiskResultBytes = 256
+
 // writeEntry is the state of the entry whose writes a batch is applying.
 type writeEntry struct {
 	evaluation writeop.Evaluation
@@ -65,16 +68,13 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 	return b.recordDeletes(state)
 }
 
-// recordResult adds the deduplication record of write.
+// recordResult adds the deduplication record of write. On a full disk, a large result of a plain DeleteVersion would take
+// as much space as the write frees. Its record then only refuses the retries, as for a write whose record has expired.
 func (b *Batch) recordResult(write *wire.Write, result *wire.WriteResult) {
-	if write.Arguments == nil || !b.machine.isDiskFull.Load() || !writeop.IsPlainVersionDeletion(write) {
-		b.section.Add(write, result)
-		return
+	if len(result.Previous) > maxFullDiskResultBytes && b.machine.isDiskFull.Load() && writeop.IsPlainVersionDeletion(write) {
+		result = &wire.WriteResult{Code: wire.Code_CODE_DEADLINE_EXCEEDED}
 	}
-	previous := result.Previous
-	result.Previous = keys.AppendWithoutMetadata(nil, previous)
 	b.section.Add(write, result)
-	result.Previous = previous
 }
 
 // applyWrite applies the first of writes, and fills result. The others are the rest of its entry.
