@@ -9,4 +9,4 @@
 **Fix.** A listing counts only if each silent cell is declared lost, which the status of a cell now reports. Beside such a cell, two listings must have the same
 gaps, and every other cell must have the reports of the new ranges.
 
-**Test.** `TestRestoresRefuseEachDamagedFileAndOutlastFaults` fails two of every three listings, replacements and splits.
+**Test.** `TestRestoresRefuseEachDamagedFileAndOutlastFaults` fails three of every four listings, replacements and splits.

@@ -23,7 +23,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 )
 
-// flakyAdmin gives two of every three calls of a method the answer that they get while the controller of cell 1 is silent.
+// flakyAdmin gives three of every four calls of a method the answer that they get while the controller of cell 1 is silent.
 type flakyAdmin struct {
 	zephyrv1connect.AdminServiceClient
 	mutex      sync.Mutex
@@ -36,7 +36,7 @@ func (a *flakyAdmin) isFailing(method string) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.callCounts[method]++
-	return a.callCounts[method]%3 != 0
+	return a.callCounts[method]%4 != 0
 }
 
 func (a *flakyAdmin) ListRanges(ctx context.Context, request *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
@@ -50,7 +50,7 @@ func (a *flakyAdmin) ListRanges(ctx context.Context, request *connect.Request[ze
 
 func (a *flakyAdmin) ReplaceCell(ctx context.Context, request *connect.Request[zephyrv1.ReplaceCellRequest]) (*connect.Response[zephyrv1.ReplaceCellResponse], error) {
 	response, err := a.AdminServiceClient.ReplaceCell(ctx, request)
-	if a.callCounts["ListRanges"]%3 == 0 && a.isFailing("ReplaceCell") {
+	if a.callCounts["ListRanges"]%4 == 0 && a.isFailing("ReplaceCell") {
 		return nil, errSilentCell
 	}
 	return response, err

@@ -70,7 +70,7 @@ func (l *lostCell) listStoresBySystemRole() (voters, others []*node) {
 func TestReplacementNeedsOnlyAMajorityOfItsStores(t *testing.T) {
 	l := newLostCell(t, nil)
 	voters, others := l.listStoresBySystemRole()
-	stopped := append(others, voters[2])
+	stopped := slices.Concat(others, voters[2:])
 	for _, store := range stopped {
 		store.Kill()
 		l.RunFor(10 * time.Second)
