@@ -52,7 +52,8 @@ func (p *CommitPipeline) RecordLatency(passage Passage, usedCost int, latency, n
 		p.peakCost = 0
 	case passage.UsedCost >= p.peakCost:
 		p.peakCost, p.peakLatency = passage.UsedCost, latency
-	case passage.UsedCost <= p.peakCost/2 && latency >= p.peakLatency*3/4:
+	// The latency may include that of later work, which has joined the same entry.
+	case max(passage.UsedCost, int32(usedCost)) <= p.peakCost/2 && latency >= p.peakLatency*3/4:
 		ownWait := max(0, p.peakLatency-latency) * time.Duration(passage.UsedCost) / time.Duration(p.peakCost-passage.UsedCost)
 		p.pipeline.baseLatency, p.peakCost = min(max(p.pipeline.baseLatency, latency-ownWait), maxBaseLatency), 0
 	}
