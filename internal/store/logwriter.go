@@ -3,6 +3,7 @@ package store
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
@@ -150,6 +151,8 @@ func (w *logWriter) write() {
 	if w.onSegmentStarted != nil {
 		w.saveSegmentHeader()
 	}
+	// A power loss may destroy the blocks that are being written, on all stores at once.
+	batch.EndsBlock = (batch.advancesDurablePosition || batch.startsSegment) && w.config.Identity.GetClusterVersion() >= clusterversion.V6
 	w.writeBatch(batch)
 	w.onWriteStarted()
 }
@@ -173,7 +176,7 @@ func (w *logWriter) finishWrite(batch *logBatch, durablePosition *wire.DurableLo
 	w.entryPool.HandleBatchSynced()
 	if batch.advancesDurablePosition {
 		w.durablePosition = durablePosition
-		w.bytesSinceCheckpoint += batch.Len()
+		w.bytesSinceCheckpoint += batch.GetLogBytes()
 		w.onDurablePosition()
 	}
 	if batch.startsSegment {

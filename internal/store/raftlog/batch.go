@@ -22,6 +22,8 @@ const (
 	recordBootEpoch
 	recordStateGeneration
 	recordPositionHolders
+	// recordPadding extends to the end of its frame.
+	recordPadding
 )
 
 // An entry's format is part of its record. Only disk format 1 has wrapped entries, whose data is the
@@ -72,6 +74,8 @@ type Batch struct {
 	groupRecords []byte
 	// storeRecords are kept apart because Log.Write applies them to its own storeState.
 	storeRecords []byte
+	// EndsBlock pads the frame to the end of a block, so that no later write includes a byte of it. It needs disk format 6.
+	EndsBlock bool
 }
 
 // SetHardState records the Raft hard state of the group.
@@ -136,6 +140,14 @@ func (b *Batch) SetPositionHolders(holders *wire.PositionHolders) {
 
 // Len returns the encoded size in bytes.
 func (b *Batch) Len() int { return b.earlierBytes + len(b.groupRecords) + len(b.storeRecords) }
+
+// GetLogBytes returns about how much the batch adds to the log.
+func (b *Batch) GetLogBytes() int {
+	if b.EndsBlock {
+		return int(roundUpToBlock(int64(frameHeaderBytes + b.Len())))
+	}
+	return b.Len()
+}
 
 // Clear empties the batch and keeps its memory, up to maxRetainedBytes.
 func (b *Batch) Clear() {

@@ -21,6 +21,7 @@ var recordLayouts = map[recordType]string{
 	recordBootEpoch:       "boot_epoch epoch first_sequence",
 	recordStateGeneration: "state_generation generation",
 	recordPositionHolders: "position_holders",
+	recordPadding:         "padding",
 }
 
 // IsSegmentName reports whether name is that of a segment, which may have been released.
@@ -84,6 +85,9 @@ func dumpRecords(output io.Writer, records []byte) error {
 		for _, name := range layout[1:] {
 			lastField = d.ReadVarint()
 			fmt.Fprintf(output, " %s=%d", name, lastField)
+		}
+		if recordType == recordPadding {
+			d.Remaining = nil
 		}
 		if recordType == recordPositionHolders {
 			holders := readPositionHolders(d)

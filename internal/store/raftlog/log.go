@@ -110,6 +110,9 @@ func (l *Log) writeFrame(batch *Batch, startsSegment bool) error {
 		l.writer, checkpointRecords = writer, l.state.encodeRecords()
 	}
 	parts := slices.Concat([][]byte{checkpointRecords, batch.storeRecords}, batch.earlierParts, [][]byte{batch.groupRecords})
+	if batch.EndsBlock {
+		parts = append(parts, l.writer.getPadding(len(checkpointRecords)+batch.Len()))
+	}
 	return l.writer.writeFrame(l.state.sequence+1, parts...)
 }
 
@@ -158,7 +161,7 @@ func (l *Log) ReleaseOldSegments() error {
 func (l *Log) BeginEpoch(wallTime time.Time) (*wire.DurableLogPosition, error) {
 	const maxStep = 1 << 24
 	durablePosition, nanoseconds := l.state.getDurablePosition(), wallTime.UnixNano()
-	var batch Batch
+	batch := Batch{EndsBlock: l.state.hasPadding}
 	batch.addBootEpoch(bootEpoch{
 		number:        max(uint64(max(0, nanoseconds)), durablePosition.BootEpoch+1+uint64(nanoseconds)%maxStep),
 		firstSequence: durablePosition.Sequence + 1,

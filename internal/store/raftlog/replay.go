@@ -89,6 +89,8 @@ func replayRecords(records []byte, store *storeState, groups *recoveredGroups) e
 			store.stateGeneration = d.ReadVarint()
 		case recordPositionHolders:
 			store.positionHolders = readPositionHolders(d)
+		case recordPadding:
+			store.hasPadding, d.Remaining = true, nil
 		case recordBootEpoch:
 			store.addEpoch(bootEpoch{number: d.ReadVarint(), firstSequence: d.ReadVarint()})
 		case recordHardState, recordAppend, recordReset, recordRebase:

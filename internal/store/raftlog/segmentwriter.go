@@ -87,6 +87,14 @@ func (w *segmentWriter) writeFrame(sequence uint64, parts ...[]byte) error {
 	return nil
 }
 
+var paddingRecord = [blockBytes]byte{byte(recordPadding)}
+
+// getPadding returns the record that makes the next frame end a block, if its other records have payloadBytes. It may be empty.
+func (w *segmentWriter) getPadding(payloadBytes int) []byte {
+	end := int64(len(w.buffer) + frameHeaderBytes + payloadBytes)
+	return paddingRecord[:roundUpToBlock(end)-end]
+}
+
 // retainLastBlock advances past the whole blocks of frames, which start at bufferOffset.
 func (w *segmentWriter) retainLastBlock(frames []byte) {
 	wholeBlockBytes := len(frames) / blockBytes * blockBytes

@@ -23,6 +23,8 @@ type storeState struct {
 	rangeIDEpoch  uint32
 	// stateGeneration is the lowest generation of the state machine that the log can continue.
 	stateGeneration uint64
+	// hasPadding means that a frame has had such a record, so the disk format allows it.
+	hasPadding bool
 	// positionHolders is nil unless the log has had such a record. It is replaced and never modified.
 	positionHolders *wire.PositionHolders
 }
