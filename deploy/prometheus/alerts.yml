@@ -83,8 +83,8 @@ groups:
 
       - alert: ZephyrShedding
         expr: |
-          sum by (cell) (rate(zephyr_cache_requests_total{code="resource_exhausted"}[2m]))
-            / sum by (cell) (rate(zephyr_cache_requests_total[2m])) > 0.01
+          sum by (cell) (rate(zephyr_cache_shed_total{reason!="account_limit"}[2m]))
+            / (sum by (cell) (rate(zephyr_cache_requests_total{code!="resource_exhausted"}[2m])) + sum by (cell) (rate(zephyr_cache_shed_total[2m]))) > 0.01
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -57,10 +57,11 @@ type Config struct {
 
 // Cache is a cache node. Its methods are safe for concurrent use.
 type Cache struct {
-	workers     []*worker
-	entries     *entrytable.Table // nil if caching is off
-	membership  *membership
-	submissions submissionQueue
+	workers      []*worker
+	entries      *entrytable.Table // nil if caching is off
+	membership   *membership
+	submissions  submissionQueue
+	httpRefusals httpRefusals
 }
 
 // New starts a cache on loops. It must be called on loops[0].
@@ -95,6 +96,7 @@ func New(loops []event.Loop, config Config) (*Cache, error) {
 		}
 	}
 	c.membership = newMembership(c.workers, &config)
+	c.membership.httpRefusals = &c.httpRefusals
 	return c, nil
 }
 

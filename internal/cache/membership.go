@@ -42,6 +42,7 @@ type membership struct {
 	routedWorkerCount atomic.Int32
 	hasRegistered     atomic.Bool
 	isStopping        atomic.Bool
+	httpRefusals      *httpRefusals
 	// isIsolated means that no store has answered for a long time.
 	isIsolated atomic.Bool
 	// isUnlisted means that a store is unreachable or the monitor has a fault, and that the controller lists other caches in place of this one.
@@ -92,10 +93,11 @@ func (m *membership) setIsolation(isIsolated bool) {
 
 func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 	if elapsed := m.loop.Now() - m.measuredAt; elapsed >= rateInterval {
-		current := sumTotals(m.workers)
+		current := sumTotals(m.workers, m.httpRefusals)
 		m.report.ReadsPerSecond = float64(current.reads-m.measured.reads) / elapsed.Seconds()
 		m.report.WritesPerSecond = float64(current.writes-m.measured.writes) / elapsed.Seconds()
 		m.report.ShedPerSecond = float64(current.shed-m.measured.shed) / elapsed.Seconds()
+		m.report.LimitedPerSecond = float64(current.limited-m.measured.limited) / elapsed.Seconds()
 		m.report.HitRate = float64(current.hits-m.measured.hits) / float64(max(1, current.lookups-m.measured.lookups))
 		m.report.ErrorsPerSecond = float64(current.errors-m.measured.errors) / elapsed.Seconds()
 		m.report.LookupsPerSecond = float64(current.lookups-m.measured.lookups) / elapsed.Seconds()
@@ -110,6 +112,7 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 // distributeSettings passes the settings, and the usage of the limits in response, to the workers.
 func (m *membership) distributeSettings(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
 	current := m.link.GetSettings()
+	m.httpRefusals.settings.Store(current)
 	if len(current.GetLimits()) == 0 && response.Settings == nil {
 		return
 	}

@@ -56,9 +56,15 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for reason, name := range fallbackReasonNames {
 		emitCounter(fallbacksMetric, func(s *stats) *counter { return &s.fallbacks[reason] }, name)
 	}
+	refusals := &c.cache.httpRefusals
 	for reason, labels := range shedReasons {
-		emitCounter(shedMetric, func(s *stats) *counter { return &s.shed[reason] }, labels.name)
+		count := c.sumCounter(func(s *stats) *counter { return &s.shed[reason] })
+		if shedReason(reason) == shedByAccountLimit {
+			count += refusals.limitedCount.Load()
+		}
+		metrics <- prometheus.MustNewConstMetric(shedMetric, prometheus.CounterValue, float64(count), labels.name)
 	}
+	metrics <- prometheus.MustNewConstMetric(shedMetric, prometheus.CounterValue, float64(refusals.otherCount.Load()), "http_queue")
 	emitCounter(retriesMetric, func(s *stats) *counter { return &s.retries })
 	emitCounter(forwardsMetric, func(s *stats) *counter { return &s.forwards })
 	emitCounter(joinedMetric, func(s *stats) *counter { return &s.joinedFills })

@@ -71,7 +71,7 @@ func TestForwardedRequestsAreNotReportedTwice(t *testing.T) {
 	forwarded.HopCount = 1
 	h.requireSuccess(h.submitTo(h.cache, forwarded))
 	h.requireSuccess(h.startPut("a"))
-	require.EqualValues(t, 1, sumTotals(h.cache.workers).writes)
+	require.EqualValues(t, 1, sumTotals(h.cache.workers, &httpRefusals{}).writes)
 	accounts, _, _ := new(nameCounts).measureNames(h.cache.workers, time.Second)
 	require.Len(t, accounts, 1)
 	require.Equal(t, testBucket, accounts[0].Name)
@@ -91,7 +91,7 @@ func TestSamplerReportsAWriterBesideBusierReaders(t *testing.T) {
 func TestShedWritesAreNotReportedAsWrites(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.cache.workers[0].stats.countReply(&request{method: method.Put.Method}, wire.Code_CODE_RESOURCE_EXHAUSTED)
-	require.Zero(t, sumTotals(h.cache.workers).writes)
+	require.Zero(t, sumTotals(h.cache.workers, &httpRefusals{}).writes)
 }
 
 func TestSamplerNamesOnlyTheHotKeys(t *testing.T) {

@@ -133,10 +133,10 @@ func (h *latencyHistogram) observe(latency time.Duration) {
 }
 
 // totals are the sums that a heartbeat reports as rates.
-type totals struct{ reads, writes, errors, hits, lookups, shed uint64 }
+type totals struct{ reads, writes, errors, hits, lookups, shed, limited uint64 }
 
-func sumTotals(workers []*worker) totals {
-	var t totals
+func sumTotals(workers []*worker, refusals *httpRefusals) totals {
+	t := totals{shed: refusals.otherCount.Load(), limited: refusals.limitedCount.Load()}
 	for _, w := range workers {
 		s := &w.stats
 		for _, m := range method.All {
@@ -151,7 +151,8 @@ func sumTotals(workers []*worker) totals {
 		t.errors += s.clientErrors.Load()
 		t.hits += s.lookups[cacheHit].Load()
 		t.lookups += sumCounters(s.lookups[:])
-		t.shed += sumCounters(s.shed[:])
+		t.shed += sumCounters(s.shed[:shedByAccountLimit]) + sumCounters(s.shed[shedByAccountLimit+1:])
+		t.limited += s.shed[shedByAccountLimit].Load()
 	}
 	return t
 }

@@ -641,6 +641,8 @@ type NodeStatus struct {
 	ErrorsPerSecond float64 `protobuf:"fixed64,17,opt,name=errors_per_second,json=errorsPerSecond,proto3" json:"errors_per_second,omitempty"`
 	// The point reads on which cache_hit_rate is based.
 	LookupsPerSecond float64 `protobuf:"fixed64,18,opt,name=lookups_per_second,json=lookupsPerSecond,proto3" json:"lookups_per_second,omitempty"`
+	// The requests that are refused because their account has a limit. shed_per_second leaves them out.
+	LimitedPerSecond float64 `protobuf:"fixed64,220,opt,name=limited_per_second,json=limitedPerSecond,proto3" json:"limited_per_second,omitempty"`
 	// The 10 busiest of each, estimated from a sample.
 	Accounts []*NamedLoad `protobuf:"bytes,19,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Buckets  []*NamedLoad `protobuf:"bytes,20,rep,name=buckets,proto3" json:"buckets,omitempty"`
@@ -832,6 +834,13 @@ func (x *NodeStatus) GetErrorsPerSecond() float64 {
 func (x *NodeStatus) GetLookupsPerSecond() float64 {
 	if x != nil {
 		return x.LookupsPerSecond
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLimitedPerSecond() float64 {
+	if x != nil {
+		return x.LimitedPerSecond
 	}
 	return 0
 }
@@ -2384,7 +2393,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"rangeCount\x12\x12\n" +
 	"\x04veto\x18\x06 \x01(\tR\x04veto\x126\n" +
 	"\x17skipped_in_milliseconds\x18\a \x01(\rR\x15skippedInMilliseconds\x12\x16\n" +
-	"\x06advice\x18\b \x01(\tR\x06advice\"\xad\a\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\"\xdc\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2410,7 +2419,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x10position_holders\x18\xd3\x01 \x03(\tR\x0fpositionHolders\x121\n" +
 	"\x14working_holder_count\x18\xd4\x01 \x01(\rR\x12workingHolderCount\x12*\n" +
 	"\x11errors_per_second\x18\x11 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
-	"\x12lookups_per_second\x18\x12 \x01(\x01R\x10lookupsPerSecond\x120\n" +
+	"\x12lookups_per_second\x18\x12 \x01(\x01R\x10lookupsPerSecond\x12-\n" +
+	"\x12limited_per_second\x18\xdc\x01 \x01(\x01R\x10limitedPerSecond\x120\n" +
 	"\baccounts\x18\x13 \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
 	"\abuckets\x18\x14 \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x12)\n" +
 	"\x04keys\x18\x8c\x01 \x03(\v2\x14.zephyr.v1.NamedLoadR\x04keys\x12,\n" +

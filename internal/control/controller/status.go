@@ -95,7 +95,7 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 		status, report := newNodeStatus(cache.node, state, c.caches.isDraining(cache)), cache.report
 		status.ReadsPerSecond, status.WritesPerSecond = report.GetReadsPerSecond(), report.GetWritesPerSecond()
 		status.CacheHitRate, status.ShedPerSecond = report.GetHitRate(), report.GetShedPerSecond()
-		status.ErrorsPerSecond, status.LookupsPerSecond = report.GetErrorsPerSecond(), report.GetLookupsPerSecond()
+		status.ErrorsPerSecond, status.LookupsPerSecond, status.LimitedPerSecond = report.GetErrorsPerSecond(), report.GetLookupsPerSecond(), report.GetLimitedPerSecond()
 		status.IsInMaintenance = c.maintenance.covers(cache.node)
 		status.Accounts, status.Buckets, status.Keys = report.GetAccounts(), report.GetBuckets(), report.GetKeys()
 		statuses = append(statuses, status)

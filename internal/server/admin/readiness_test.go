@@ -50,3 +50,17 @@ func TestFiveReplicasAreRefusedIfOneMachineWouldHaveTheMajority(t *testing.T) {
 		require.ErrorContains(t, err, "one machine of cell 1 would have the majority")
 	})
 }
+
+// See journal/bugs/status-page-misreports-planned-events.md.
+func TestKnownBugFirstStatusOfAnotherCellWithoutAControllerLacksNodes(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := simulation.NewCluster(1, simulation.Options{CellCount: 2, StoreCount: 4, CacheCount: 1})
+		t.Cleanup(cluster.Close)
+		service := startServiceOf(t, cluster, func(cluster *simulation.Cluster) { killNodes(cluster, "store-2a", "store-2b", "store-2c") })
+		var addresses []string
+		for _, n := range getStatuses(t, service)[1].Nodes {
+			addresses = append(addresses, n.Address)
+		}
+		require.Equal(t, []string{"store-2a", "store-2b", "store-2c", "cache-2a"}, addresses, "store-2d and the witnesses run, and are not listed")
+	})
+}

@@ -34,6 +34,7 @@ func NewServer(server *http.Server, direct *DirectHandler, clients *budget.Budge
 	server.Handler = limitRequests(server.Handler, probePaths)
 	h2server.Install(server, direct)
 	calls := newGate(clients)
+	calls.refusals.counter, _ = direct.Backend.(RefusalCounter)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		unwrapped := unwrapConnection(conn)
 		unwrapped.gate = calls

@@ -80,7 +80,7 @@ func (s *callShape) estimateDemand(message []byte, isJSON bool, heldBytes int) d
 	if len(fields.account) == 0 {
 		fields.account = fields.bucket
 	}
-	work := admission.Work{Account: uint32(maphash.Bytes(accountSeed, fields.account)), Lane: uint32(s.Kind), Class: s.Class, Cost: 1}
+	work := admission.Work{Account: hashAccount(fields.account), Lane: uint32(s.Kind), Class: s.Class, Cost: 1}
 	if fields.isBackground {
 		work.Class = admission.ClassBackground
 	}

@@ -37,6 +37,7 @@ type gate struct {
 	// shed has the calls that the current serveQueue refuses.
 	shed             []*ticket
 	isSweepScheduled bool
+	refusals         refusalReporter
 }
 
 func newGate(clients *budget.Budget) *gate {
@@ -45,6 +46,7 @@ func newGate(clients *budget.Budget) *gate {
 	g := &gate{origin: time.Now().Add(-time.Second), lease: clients.NewPeerLease(), memory: admission.NewFairBudget(capacityBytes / 16 * 5), maxUnreadBytes: capacityBytes / 32}
 	g.queue = admission.NewQueue(capacityBytes/8/admission.BytesPerCost, admission.MaxStandingWait, func(t *ticket, _ time.Duration) {
 		g.shed = append(g.shed, t)
+		g.refusals.reportRefusal(t.work.Account)
 	})
 	return g
 }
@@ -84,6 +86,7 @@ func (g *gate) tryOffer(conn *connection, d demand, call unary.Call, refusal *un
 	defer g.mutex.Unlock()
 	backlog := g.queue.GetBacklog(work)
 	if backlog == admission.BacklogFull {
+		g.refusals.reportRefusal(work.Account)
 		return false
 	}
 	t := &ticket{demand: d, gate: g, slowConn: slowConn, call: call, refusal: refusal, offeredAt: time.Since(g.origin)}

@@ -50,3 +50,5 @@ func (s cacheService) Close(done func()) {
 	s.Cache.Close()
 	done()
 }
+
+var _ httpapi.RefusalCounter = (*cache.Cache)(nil)

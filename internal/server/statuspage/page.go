@@ -101,7 +101,7 @@ func (p *Page) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (p *Page) lookUpRange(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sampleTimeout) // Canceling would not end the calls.
 	defer cancel()
-	name, err := parseName(name)
+	name, err := parseName(strings.TrimLeft(name, " "))
 	bucket, key, _ := strings.Cut(name, "/")
 	if err = cmp.Or(err, keys.ValidateBucket(bucket)); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)

@@ -103,12 +103,12 @@ func TestHistoryFollowsSplitsAndMerges(t *testing.T) {
 
 func TestTrafficCountsLiveCachesOnly(t *testing.T) {
 	page := New(&fakeSource{nodes: []*zephyrv1.NodeStatus{
-		{Role: "cache", IsUp: true, ReadsPerSecond: 100, LookupsPerSecond: 300, CacheHitRate: 1, ShedPerSecond: 5},
+		{Role: "cache", IsUp: true, ReadsPerSecond: 100, LookupsPerSecond: 300, CacheHitRate: 1, ShedPerSecond: 5, LimitedPerSecond: 3},
 		{Role: "cache", IsUp: true, ReadsPerSecond: 300, LookupsPerSecond: 100, WritesPerSecond: 20, ErrorsPerSecond: 7},
 		{Role: "cache", ReadsPerSecond: 1000},
 		{Role: "store", IsUp: true, ReadsPerSecond: 100, WritesPerSecond: 20},
 	}})
-	expected := traffic{ReadsPerSecond: new(400.0), WritesPerSecond: new(20.0), ShedPerSecond: new(5.0), ErrorsPerSecond: new(7.0), HitRate: new(0.75)}
+	expected := traffic{ReadsPerSecond: new(400.0), WritesPerSecond: new(20.0), ShedPerSecond: new(5.0), LimitedPerSecond: new(3.0), ErrorsPerSecond: new(7.0), HitRate: new(0.75)}
 	require.Equal(t, expected, requestReport(t, page).Columns[0].traffic)
 }
 

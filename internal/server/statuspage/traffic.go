@@ -17,6 +17,8 @@ type traffic struct {
 	WritesPerSecond *float64 `json:"writesPerSecond"`
 	ShedPerSecond   *float64 `json:"shedPerSecond"`
 	ErrorsPerSecond *float64 `json:"errorsPerSecond"`
+	// LimitedPerSecond is the refusals that an operator has asked for. ShedPerSecond leaves them out.
+	LimitedPerSecond *float64 `json:"limitedPerSecond"`
 	// HitRate is nil while there are no point reads.
 	HitRate *float64 `json:"hitRate"`
 	// IsPartial means that the caches of some cell are not counted.
@@ -45,11 +47,13 @@ func listReportingCaches(status *zephyrv1.GetStatusResponse) iter.Seq[*zephyrv1.
 
 func sumTraffic(status *zephyrv1.GetStatusResponse) traffic {
 	total := traffic{IsPartial: slices.ContainsFunc(status.Cells, func(cell *zephyrv1.CellStatus) bool { return cell.Error != "" })}
-	var reads, writes, shed, errors, lookups, hits float64
+	var reads, writes, shed, limited, errors, lookups, hits float64
 	for cache := range listReportingCaches(status) {
 		reads += cache.ReadsPerSecond
 		writes += cache.WritesPerSecond
 		shed += cache.ShedPerSecond
+		limited += cache.LimitedPerSecond
+		total.LimitedPerSecond = &limited
 		errors += cache.ErrorsPerSecond
 		lookups += cache.LookupsPerSecond
 		hits += cache.CacheHitRate * cache.LookupsPerSecond

@@ -3072,6 +3072,7 @@ type CacheReport struct {
 	// As in zephyr.v1.NodeStatus.
 	ErrorsPerSecond  float64         `protobuf:"fixed64,6,opt,name=errors_per_second,json=errorsPerSecond,proto3" json:"errors_per_second,omitempty"`
 	LookupsPerSecond float64         `protobuf:"fixed64,7,opt,name=lookups_per_second,json=lookupsPerSecond,proto3" json:"lookups_per_second,omitempty"`
+	LimitedPerSecond float64         `protobuf:"fixed64,220,opt,name=limited_per_second,json=limitedPerSecond,proto3" json:"limited_per_second,omitempty"`
 	Accounts         []*v1.NamedLoad `protobuf:"bytes,8,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Buckets          []*v1.NamedLoad `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	Keys             []*v1.NamedLoad `protobuf:"bytes,141,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -3157,6 +3158,13 @@ func (x *CacheReport) GetErrorsPerSecond() float64 {
 func (x *CacheReport) GetLookupsPerSecond() float64 {
 	if x != nil {
 		return x.LookupsPerSecond
+	}
+	return 0
+}
+
+func (x *CacheReport) GetLimitedPerSecond() float64 {
+	if x != nil {
+		return x.LimitedPerSecond
 	}
 	return 0
 }
@@ -5340,7 +5348,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa6\x04\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xd5\x04\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
@@ -5349,7 +5357,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\bhit_rate\x18\x04 \x01(\x01R\ahitRate\x12&\n" +
 	"\x0fshed_per_second\x18\x05 \x01(\x01R\rshedPerSecond\x12*\n" +
 	"\x11errors_per_second\x18\x06 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
-	"\x12lookups_per_second\x18\a \x01(\x01R\x10lookupsPerSecond\x120\n" +
+	"\x12lookups_per_second\x18\a \x01(\x01R\x10lookupsPerSecond\x12-\n" +
+	"\x12limited_per_second\x18\xdc\x01 \x01(\x01R\x10limitedPerSecond\x120\n" +
 	"\baccounts\x18\b \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
 	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x12)\n" +
 	"\x04keys\x18\x8d\x01 \x03(\v2\x14.zephyr.v1.NamedLoadR\x04keys\x122\n" +

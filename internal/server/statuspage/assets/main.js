@@ -59,6 +59,7 @@ function renderTiles(report) {
     createRateTile("Writes/s", "writesPerSecond"),
     createRateTile("Errors/s", "errorsPerSecond", "critical"),
     createRateTile("Shed/s", "shedPerSecond", "warning"),
+    createRateTile("Over a limit/s", "limitedPerSecond"),
     createTile("Cache hit rate", formatPercent(latest.hitRate), createSeries("hitRate")),
     createTile("Ranges", formatRangeCount("rangeCount"), createNote(`${formatRangeCount("movesInProgress")} moving`)),
     createTile("Under-replicated", formatRangeCount("underReplicatedRangeCount"),
