@@ -17,6 +17,9 @@ import (
 	"github.com/zephyrline/zephyr/client"
 )
 
+// maxCopiesPerHandler keeps a page of 1,000 changes from flooding the destination.
+const maxCopiesPerHandler = 32
+
 func main() {
 	from, to := flag.String("from", "127.0.0.1:7400", "HTTP address of a cache of the source"), flag.String("to", "", "HTTP address of a cache of the destination")
 	bucket := flag.String("bucket", "", "the bucket to replicate")
@@ -46,12 +49,32 @@ func replicateBucket(ctx context.Context, sourceEndpoint, destinationEndpoint, b
 		log.Print("the destination has every write that returned before ", startedAt.Format(time.RFC3339))
 	}}
 	return source.ConsumeChanges(ctx, options, func(ctx context.Context, changes []client.Change) error {
-		var copies errgroup.Group
+		copies, ctx := errgroup.WithContext(ctx)
+		copies.SetLimit(maxCopiesPerHandler)
 		for _, change := range slices.CompactFunc(slices.Clone(changes), func(a, b client.Change) bool { return a.Key == b.Key }) {
-			copies.Go(func() error { return copyObject(ctx, source, destination, bucket, change.Key) })
+			copies.Go(func() error {
+				return repeatWhileShed(ctx, func() error { return copyObject(ctx, source, destination, bucket, change.Key) })
+			})
 		}
 		return copies.Wait()
 	})
+}
+
+// repeatWhileShed repeats call after resource_exhausted, which has applied nothing. After another error a write can still apply,
+// and would replace that of a repetition.
+func repeatWhileShed(ctx context.Context, call func() error) error {
+	for {
+		err := call()
+		failure, isService := errors.AsType[*client.Error](err)
+		if !isService || failure.Code != client.CodeResourceExhausted {
+			return err
+		}
+		select {
+		case <-time.After(max(failure.RetryAfter, 100*time.Millisecond)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // copyObject copies the current state of key and not that of a change, which may be older than an earlier copy after a restart.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -80,4 +81,14 @@ func TestDestinationEqualsSourceAfterEachRun(t *testing.T) {
 		require.Equal(t, listObjects(t, source, "clips"), listObjects(t, destination, "clips"))
 	}
 	require.Empty(t, listObjects(t, destination, "other"))
+}
+
+func TestOnlyAShedCopyIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results := []error{client.ErrResourceExhausted, client.ErrResourceExhausted, client.ErrUnavailable, nil}
+		require.ErrorIs(t, repeatWhileShed(t.Context(), func() (err error) {
+			err, results = results[0], results[1:]
+			return err
+		}), client.ErrUnavailable)
+	})
 }

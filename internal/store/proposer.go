@@ -161,12 +161,11 @@ func (p *proposer) admitWrites(r *localReplica, batch *writeBatch) {
 	pressure := p.disk.getRangePressure(r)
 	// admitted shares the request's list up to the first refusal.
 	for index, write := range writes {
+		if batch.results[index] == nil {
+			batch.results[index] = p.checkSpace(r, write, pressure)
+		}
 		switch {
 		case batch.results[index] != nil:
-		case !hasSpaceFor(write, pressure):
-			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: true}
-		case writeop.HasChangeLabel(write) && r.leader.changes.report.GetIsFull():
-			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsChangeQueueFull: true}
 		case len(batch.admitted) == index:
 			batch.admitted = writes[: index+1 : index+1]
 		default:
@@ -200,6 +199,17 @@ func (p *proposer) admitWrites(r *localReplica, batch *writeBatch) {
 	batch.admittedAt, batch.passage = p.loop.Now(), admission.Passage{Cost: int32(cost), UsedCost: int32(q.runningCost), IsAlone: isAlone}
 	p.rounds.RecordArrival(p.loop.Now(), len(batch.admitted), len(q.proposals) > 0)
 	p.enqueueWrites(r.leader, batch)
+}
+
+// checkSpace returns the refusal of write for a full disk or change queue, or nil. A retry of an applied write needs no
+// space, and its caller could otherwise not learn the outcome within the retry window.
+func (p *proposer) checkSpace(r *localReplica, write *wire.Write, pressure wire.DiskPressure) *wire.WriteResult {
+	isDiskFull := !hasSpaceFor(write, pressure)
+	isQueueFull := !isDiskFull && writeop.HasChangeLabel(write) && r.leader.changes.report.GetIsFull()
+	if !isDiskFull && !isQueueFull || write.RequestHashLow|write.RequestHashHigh != 0 && p.findEarlierResult(write, p.loop.WallTime()) != nil {
+		return nil
+	}
+	return &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: isDiskFull, IsChangeQueueFull: isQueueFull}
 }
 
 func (p *proposer) enqueueWrites(l *leadership, batch *writeBatch) {

@@ -9,7 +9,7 @@ stored the old location and enqueued the new one. Separately, a put enqueued a l
 
 **Fix.** From range version 6 on, an `Update` that enqueues a location adds its hash to the object, and a write that reads the object refuses to store such a location.
 The list has 16 hashes. Once it is full, a put with the object's size and checksum and another location needs `if_revision` or `if_location`. Refusing every
-put with `if_version` after a relocation would have been simpler, and would have failed the owner's overwrites for good.
+put with `if_version` after a relocation would have been simpler, and would have failed the owner's overwrites for good. The hashes first appeared in protobuf responses as an unknown field, which the promise check caught, so `AppendObject` leaves them out.
 
 The listing of the garbage queue withholds an entry whose location the object, a version or an attachment of its key has. A check in the write would have read all of those on every replica, and blocked the range's log meanwhile.
 

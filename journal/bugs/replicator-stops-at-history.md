@@ -8,4 +8,6 @@
 
 **Fix.** After that reason it repeats the write with `VERSIONING_SUSPENDED`, which keeps the restored versions and adds at most one.
 
-**Test.** `TestDestinationEqualsSourceAfterEachRun`, whose destination now starts with histories.
+A second test found that it also exited under an account limit, because it started 1,000 copies at once and gave up at the first shed one. It now runs 32 per handler, and repeats after `resource_exhausted`.
+
+**Tests.** `TestOnlyAShedCopyIsRepeated`, and `TestDestinationEqualsSourceAfterEachRun`, whose destination now starts with histories.

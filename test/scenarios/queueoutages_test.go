@@ -110,3 +110,22 @@ func TestPlainVersionDeletionPassesAFullDisk(t *testing.T) {
 	require.Equal(t, metadata, previous.UserMetadata)
 	require.Contains(t, s.waitForReply(s.startCall(s.writerCache, newRequest(request), callTimeout)).GetError().GetMessage(), "a full disk has not kept the first result")
 }
+
+func TestRetryGetsItsFirstResultWhileTheDiskOrTheQueueIsFull(t *testing.T) {
+	for name, isDiskFull := range map[string]bool{"disk": true, "queue": false} {
+		t.Run(name, func(t *testing.T) {
+			s, metadata := newScenario(t, simulation.Options{}), map[string]string{"name": strings.Repeat("v", 8000)}
+			require.Nil(t, s.changeSetting("max-change-backlog", "1MiB", 0))
+			put := &zephyrv1.PutRequest{Key: leftKey, ChangeLabel: "label", RequestId: "id", FirstSentAt: timestamppb.New(s.process.WallTime())}
+			version := s.putObject(put).Version
+			if isDiskFull {
+				s.setFreeSpace(s.getLeader(leftKey), reserveBytes/2)
+			}
+			for putCount := 0; s.getPutError(&zephyrv1.PutRequest{UserMetadata: metadata, ChangeLabel: "label"}) == nil; putCount++ {
+				require.Less(t, putCount, 400)
+				s.RunFor(20 * time.Millisecond)
+			}
+			require.Equal(t, version, s.putObject(put).Version)
+		})
+	}
+}

@@ -25,6 +25,16 @@ func GetEnqueuedLocations(value []byte) EnqueuedLocations {
 	return findField(value, enqueuedLocationsField)
 }
 
+// omitEnqueuedLocations returns value itself unless that has the field.
+func omitEnqueuedLocations(value []byte) []byte {
+	for fields, start := (FieldReader{Rest: value}), 0; fields.ReadNext(); start = len(value) - len(fields.Rest) {
+		if fields.Number == enqueuedLocationsField {
+			return slices.Concat(value[:start], fields.Rest)
+		}
+	}
+	return value
+}
+
 // hashLocation is cryptographic, because users may choose a part of location.
 func hashLocation(location []byte) []byte {
 	digest := sha256.Sum256(location)

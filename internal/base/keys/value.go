@@ -90,9 +90,12 @@ func decodeRevision(value []byte) (revision uint64, isStored bool) {
 }
 
 // AppendObject appends a field with the zephyr.v1.Object of key and its stored value. Unlike a stored
-// value, the object always has its revision.
+// value, the object always has its revision, and never EnqueuedLocations.
 func AppendObject[Key string | []byte](buffer []byte, number protowire.Number, key Key, value []byte) []byte {
 	revision, isStored := decodeRevision(value)
+	if isStored {
+		value = omitEnqueuedLocations(value)
+	}
 	size := protowire.SizeTag(KeyField) + protowire.SizeBytes(len(key)) + len(value)
 	if !isStored {
 		size += 1 + protowire.SizeVarint(revision)

@@ -67,6 +67,13 @@ func TestWriteStoresNoLocationThatAnUpdateHasEnqueued(t *testing.T) {
 	}
 }
 
+func TestListedObjectLacksItsEnqueuedLocations(t *testing.T) {
+	s := newRelocatedStore(t, clusterversion.V6, 1)
+	object := s.scanAllPages(&zephyrv1.ScanRequest{MaxKeys: 1}, nil).Objects[0]
+	require.Empty(t, object.ProtoReflect().GetUnknown())
+	require.Equal(t, []string{"bucket", "cold"}, []string{object.GetBucket(), string(object.Attributes)})
+}
+
 func TestRangeOfVersion5KeepsTheEffectsOfItsRelease(t *testing.T) {
 	s := newRelocatedStore(t, clusterversion.V5, 1)
 	require.Empty(t, keys.GetEnqueuedLocations(s.getValue(keys.Encode("bucket", "k"))))

@@ -38,11 +38,18 @@ func loadRequestStore(engine storage.Engine, reader *Reader) (*requestStore, err
 		return nil, err
 	}
 	s.table.MergeHistory(s.history.committed)
+	ranges, _, _ := reader.readRanges() // They are only a hint here, and Load reports an error.
+	var startKeys [][]byte
+	for _, state := range ranges {
+		startKeys = append(startKeys, state.Range.StartKey)
+	}
+	partition := dedup.NewPartition(startKeys)
 	start, end := getLocalSpan(kindRequestBlob)
 	scanErr := reader.visitSpan(start, end, func(key, blob []byte) bool {
 		id := dedup.BlobID{Bucket: getKeyComponent(key, 0), Number: getKeyComponent(key, 1)}
 		s.blobs.keepBlob(id, blob) // The last writes before a restart are those that are retried.
-		err = errors.Join(s.table.LoadBlob(id, blob), s.spans.Add([]dedup.Blob{{ID: id, Sections: blob}}, nil))
+		groups, groupErr := partition.GroupSections(blob)
+		err = errors.Join(groupErr, s.table.LoadBlob(id, blob), s.spans.Add([]dedup.Blob{{ID: id, Sections: blob}}, groups))
 		return err == nil
 	})
 	s.table.CloseBucket()
@@ -101,7 +108,8 @@ func (s *requestStore) importRecords(history dedup.History, blob []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := s.commitBatch(&storage.Batch{}, unknown, nil); err != nil {
+	// The records are those of one snapshot, so their keys are near each other.
+	if err := s.commitBatch(&storage.Batch{}, unknown, []dedup.Group{{Range: dedup.NewUnboundedRange(), End: len(unknown)}}); err != nil {
 		return err
 	}
 	s.expiryMutex.Lock()

@@ -25,9 +25,12 @@ func TestSnapshotChunkReadsBoundedRecordsOfOtherRanges(t *testing.T) {
 	source.applyWrites(1, own)
 	require.Equal(t, 1, openMemoryStore(t, vfs.NewMem()).installSnapshot(source.takeSnapshot(1)))
 
-	// A boot does not learn the ranges of the records.
+	// The index may select the records of other ranges, as it does after a merge and a split.
 	require.NoError(t, source.Flush())
-	require.GreaterOrEqual(t, target.installSnapshot(source.openAfterCrash(t).takeSnapshot(1)), minChunkCount)
+	source = source.openAfterCrash(t)
+	snapshot := source.takeSnapshot(1)
+	snapshot.remainingBlobs = source.requests.spans.Find([]byte("a"), []byte("z"))
+	require.GreaterOrEqual(t, target.installSnapshot(snapshot), minChunkCount)
 	require.NotZero(t, target.LookupRequest(own, testTime).GetVersion())
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -15,6 +16,38 @@ type Group struct {
 	// Range contains all keys of the sections, or is nil if none is known. It must be immutable.
 	Range *wire.Descriptor
 	End   int
+}
+
+// NewUnboundedRange returns a Group.Range that has all keys. Unlike nil, it keeps the key bounds of its sections apart from all others.
+func NewUnboundedRange() *wire.Descriptor { return &wire.Descriptor{EndKey: []byte{0xff, 0xff}} }
+
+// Partition groups sections whose range is not known, such as those that a boot loads. Their bounds are truncated, and the ranges
+// may have changed since, so it only puts sections with near keys together, and claims nothing about their range.
+type Partition struct {
+	startKeys [][]byte
+	// ranges has one more element than startKeys.
+	ranges []*wire.Descriptor
+}
+
+// NewPartition takes ascending keys.
+func NewPartition(startKeys [][]byte) *Partition {
+	p := &Partition{startKeys: startKeys, ranges: make([]*wire.Descriptor, len(startKeys)+1)}
+	for index := range p.ranges {
+		p.ranges[index] = NewUnboundedRange()
+	}
+	return p
+}
+
+// GroupSections returns a group for each section of blob.
+func (p *Partition) GroupSections(blob []byte) (groups []Group, err error) {
+	offset := 0
+	err = visitSections(blob, func(s section) error {
+		offset += len(s.encoded)
+		index := sort.Search(len(p.startKeys), func(index int) bool { return bytes.Compare(p.startKeys[index], s.minKeyPrefix) > 0 })
+		groups = append(groups, Group{p.ranges[index], offset})
+		return nil
+	})
+	return groups, err
 }
 
 // SpanIndex finds the blobs that may have records for a span, so that a snapshot reads no others. The zero
