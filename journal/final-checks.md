@@ -35,7 +35,7 @@ Of the fresh seeds 9,000,001 to 9,100,000, 99,997 passed. 76,000 ran in `TestRan
 | --- | --- | --- |
 | 9010603 | The last pass over the garbage timed out. | [The simulation's collector](bugs/final-garbage-pass-timeout.md) |
 | 9029200 | A write succeeded 73 s after the clocks were corrected. | [The simulation's client](bugs/list-restarts-fail-clock-check.md) |
-| 9083257 | A LIST had no answer for two minutes after the faults had ended. | [A wait for a destroyed witness](../docs/known-issues.md#a-restarted-cell-waits-for-a-destroyed-witness-after-the-others-were-wiped) |
+| 9083257 | A LIST had no answer for two minutes after the faults had ended. | [A wait for a destroyed witness](bugs/simulation-misjudges-witness-wait.md) |
 
 In the third, one of four witnesses was destroyed at 0.6 s, and the other three were wiped at 2.3 s. The three voters each started again by 2.42 s. All three then waited for the destroyed witness, to rule out a rollback of all stores. The simulation's operator removes a node only where `explainWitnessWait` finds the wait necessary, and it did not. Whether the product or that rule is wrong has not been established. At `383c2d7f`, this replays it:
 

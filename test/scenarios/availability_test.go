@@ -155,3 +155,34 @@ func TestRepairFollowsADeadTimeoutThatWasLoweredAfterAMaintenance(t *testing.T) 
 	store.Kill()
 	s.waitUntil("the store is replaced", func() bool { return !s.isMember(leftKey, store) })
 }
+
+func TestDrainLeavesAStoreThatIsDownThreePositionHolders(t *testing.T) {
+	for _, changesController := range []bool{false, true} {
+		t.Run(fmt.Sprint("changesController=", changesController), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{StoreCount: 10})
+			listEmptyHolders := func(store *node) []*node {
+				return slices.DeleteFunc(store.ListPositionHolders(), func(holder *node) bool { return s.isMember(leftKey, holder) })
+			}
+			spare := s.getSpareStores(leftKey)
+			down := spare[slices.IndexFunc(spare, func(store *node) bool { return len(listEmptyHolders(store)) >= 3 })]
+			holders := listEmptyHolders(down)
+			down.Kill()
+			if changesController {
+				restartNodes(s.FindNode(s.getSystemRoute().LeaderStoreId))
+			}
+			s.RunFor(8 * time.Second)
+			sendDrain := func(store *node) *zephyrv1.DrainResponse {
+				return s.sendDrain(&zephyrv1.DrainRequest{Node: store.Name})
+			}
+			for _, holder := range holders[:2] {
+				s.pollUntil("the drain ends", func() bool { return sendDrain(holder).IsFinished })
+			}
+			sendDrain(holders[2])
+			s.RunFor(5 * time.Second)
+			require.Contains(t, sendDrain(holders[2]).Obstacle, down.Name+" may still need")
+			down.Start()
+			s.pollUntil("the last drain ends", func() bool { return sendDrain(holders[2]).IsFinished })
+			require.NotContains(t, down.ListPositionHolders(), holders[2])
+		})
+	}
+}

@@ -168,6 +168,7 @@ func TestRebuildKeepsARootRangeThatHasAMajority(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, simulation.Options{CellCount: 2, StoreCount: 6, HasNoPositionHolders: true, InitialVersion: version})
 			stores := s.GetNodes(2, simulation.RoleStore)
+			s.holdMessages(func(packet *simloop.Packet) bool { return packet.Message.GetControl().GetAnnounceRoot() != nil })
 			if version == clusterversion.V5 {
 				stores[5].ExtraJoinAddresses = []string{s.GetNodes(1, simulation.RoleStore)[5].Address}
 			}
@@ -353,11 +354,15 @@ func TestRebuildFindsARunningStoreThatNoSurvivorKnows(t *testing.T) {
 		lost.Wipe()
 		s.setLinkPartition(lost, late, true) // Their replacements are at addresses that the last store does not know.
 	}
+	heartbeats := s.holdMessages(func(packet *simloop.Packet) bool { // As if the system range had left the survivor too.
+		return packet.From == late.Address && packet.Message.GetControl().GetHeartbeat().GetIncarnation() != 0
+	})
+	s.RunFor(10 * time.Second) // The last store has searched for a while when the survivor returns.
 	startWithout(late, stores[:3]...)
-	s.RunFor(5 * time.Second)
 	plan, err := s.planRebuildFromAddresses(rebuild.Options{Addresses: []string{survivor.Address}})
 	require.NoError(t, err)
 	require.Contains(t, plan.String(), "The surviving stores are store-1c, store-1d;")
+	heartbeats.stop()
 	s.Heal()
 	require.NoError(t, s.executeRebuild(plan))
 	s.waitForDirectory(1)
@@ -470,4 +475,26 @@ func TestRebuildHearsOfARootRangeThatHasMigratedToAnUnknownCell(t *testing.T) {
 	s.Heal()
 	require.NoError(t, s.executeRebuild(plan))
 	require.Equal(t, []uint32{1, 2}, s.waitForDirectory(1).Cells)
+}
+
+// The leader answers the reports of cell 2 until it notices the loss of its majority.
+func TestRebuildIncludesARootRangeWhoseLeaderHasSurvived(t *testing.T) {
+	s := newScenario(t, simulation.Options{CellCount: 2})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	rootKey, _ := keys.GetSystemSpan(0)
+	if root := s.Ranges.Find(rootKey); root.LeaderStoreId != stores[2].GetID() {
+		s.transferLeadership(root, stores[2])
+	}
+	s.migrateRange(leftKey, 2)
+	s.observeMessages(func(packet *simloop.Packet) bool {
+		if listing := packet.Message.GetControlResponse().GetListCells(); listing != nil {
+			listing.ReachesRoot = true // whatever the timing
+		}
+		return false
+	})
+	for _, store := range stores[:2] {
+		store.Wipe()
+		store.Start()
+	}
+	require.Contains(t, s.rebuildCell(rebuild.Options{}), "and the root range")
 }

@@ -107,10 +107,14 @@ func (e clusterEvidence) explainWait(waiting *Node, destroyed *wire.Member) stri
 
 func (e clusterEvidence) explainWitnessWait(waiting *Node) string {
 	addresses, positionCount := waiting.identity.Get().WitnessAddresses, 0
+	hasVoter := func(replicas []*wire.ReplicaEvidence, store *Node) bool {
+		return slices.ContainsFunc(replicas, func(replica *wire.ReplicaEvidence) bool {
+			return replica.Committed != nil && routing.IsVoter(routing.FindReplicaOnStore(replica.Committed, store.GetID()))
+		})
+	}
 	for _, answer := range e {
-		if answer.IsDiskVerified && answer.node.Cell == waiting.Cell && slices.ContainsFunc(answer.Replicas, func(replica *wire.ReplicaEvidence) bool {
-			return replica.Committed != nil && routing.IsVoter(routing.FindReplicaOnStore(replica.Committed, waiting.GetID()))
-		}) {
+		// A removed learner may still name the waiting store, which asks only the voters of its own replicas.
+		if answer.IsDiskVerified && answer.node.Cell == waiting.Cell && hasVoter(answer.Replicas, waiting) && hasVoter(e.find(waiting.GetMember()).GetReplicas(), answer.node) {
 			return ""
 		}
 		if slices.Contains(addresses, answer.node.Address) && slices.ContainsFunc(answer.node.identity.Get().StoreDurablePositions,

@@ -23,6 +23,7 @@ var rebuildMutants = []mutant{
 	{"rebuild-hears-of-no-later-store", scenariosPackage, replace("control/member", "\tl.queryStores()\n", "")},
 	{"rebuild-hears-of-no-migrated-root", scenariosPackage, replace("control/controller", "report.StoreAddresses = c.members.listStoreAddresses()", "")},
 	{"rebuild-undoes-a-replacement", scenariosPackage, replace("control/controller", "isRebuilt && routing.IsReplaced(record)", "false")},
+	{"drain-strands-a-store", scenariosPackage, replace("control/controller", "2*len(leftIDs) > routing.PositionHolderCount", "false")},
 	{"rebuild-ignores-live-stores", scenariosPackage, replace("control/rebuild", "cmp.Or(p.checkAnswers(), p.chooseVoters())", "cmp.Or(p.chooseVoters())")},
 	{"recovery-trusts-the-survivors-cells", scenariosPackage, replace("control/controller", "hasOriginalRoot || len(clusterCells) > 0", "hasOriginalRoot || len(clusterCells) >= 0")},
 	{"rebuild-fence-omitted-by-cells", scenariosPackage, replace("control/controller", "c.term.LearnEpochs(epochs)", "")},

@@ -238,6 +238,9 @@ func (t memberTarget) findObstacle() string {
 	if c.isAddressNeeded(n.Node.Address) {
 		return fmt.Sprintf("a range without a majority, or with an earlier ID of %s, may need its disk; or the root controller does not answer", n.getName())
 	}
+	if dependent := c.holders.findStrandedStore(n); dependent != nil {
+		return fmt.Sprintf(`%s may still need %s as a position holder; if it is down, start it or run "zephyr remove %[1]s"`, dependent.getName(), n.getName())
+	}
 	return c.migrations.describeUnconfirmed(n.Id)
 }
 

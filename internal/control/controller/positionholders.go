@@ -102,6 +102,38 @@ func chooseHolders(store *node, nodes []*node, currentIDs []uint32) (chosen []*n
 	return chosen
 }
 
+// findStrandedStore returns a store that would keep no majority of its position holders without the draining store leaving,
+// or nil. A store that is down cannot change them, and after its return it would need all that remain.
+func (a *holderAssigner) findStrandedStore(leaving *node) *node {
+	m := a.members
+	if !slices.ContainsFunc(m.nodes, func(n *node) bool { return len(n.holderIDs) > 0 }) {
+		return nil
+	}
+	// Stores whose drain has ended count first, so that the first two of three may leave.
+	hasLeft := func(id uint32) bool {
+		n := m.find(id)
+		return n == nil || n.isDrained || n == leaving
+	}
+	for _, dependent := range m.nodes {
+		if !dependent.isStore() || dependent.IsDraining {
+			continue
+		}
+		holderIDs := dependent.holderIDs
+		if !dependent.hasConnected { // It went down before this term, so any store may be its holder.
+			for _, record := range slices.Concat(m.record.Members, m.record.DepartedMembers) {
+				if record.Node.Role == wire.NodeRole_NODE_ROLE_STORE && record.IsDraining {
+					holderIDs = append(slices.Clip(holderIDs), record.Id)
+				}
+			}
+		}
+		leftIDs := slices.DeleteFunc(slices.Clone(holderIDs), func(id uint32) bool { return !hasLeft(id) })
+		if slices.Contains(leftIDs, leaving.Id) && 2*len(leftIDs) > routing.PositionHolderCount {
+			return dependent
+		}
+	}
+	return nil
+}
+
 // countAvailableHolders returns how many position holders of store answer it and satisfy isAvailable.
 func (n *node) countAvailableHolders(isAvailable func(id uint32) bool) (holderCount int) {
 	for _, id := range n.holderIDs {

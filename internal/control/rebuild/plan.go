@@ -158,7 +158,7 @@ func (p *Plan) checkAnswers() error {
 		if store.IsReplaying {
 			return fmt.Errorf("store %s is still replaying its log; repeat the command when it has finished", store.Store.Address)
 		}
-		if p.fence.IncludesCell && store.Cell == s.cell && store.ReachesController {
+		if p.fence.IncludesCell && store.Cell == s.cell && store.ReachesController && !s.hasAnsweringLeader(s.cell) {
 			return fmt.Errorf("the system range of cell %d is not lost: its controller answers %s"+advice, s.cell, store.Store.Address)
 		}
 		for _, peer := range store.LivePeers {

@@ -150,9 +150,20 @@ func (s *stateCollector) askCells() {
 		s.callController(&wire.Control{Cell: cell, Body: &wire.Control_ListCells{ListCells: query}}, func(reply *wire.Message) {
 			listing := reply.GetControlResponse().GetListCells()
 			s.addCells(listing.GetRecords()...)
-			s.epoch, s.hasRoot = max(s.epoch, listing.GetRootEpoch()), s.hasRoot || listing.GetReachesRoot()
+			s.epoch, s.hasRoot = max(s.epoch, listing.GetRootEpoch()), s.hasRoot || listing.GetReachesRoot() && !s.hasAnsweringLeader(rootCell)
 		})
 	}
+}
+
+// hasAnsweringLeader reports whether a store has described itself as the leader of the system range of cell. That others reach
+// the controller then shows nothing, because a leader answers them for a while after it has lost its majority. Its live peers do.
+func (s *stateCollector) hasAnsweringLeader(cell uint32) bool {
+	d := s.findSystemRange(cell)
+	return d != nil && slices.ContainsFunc(s.listAnsweringStores(), func(store *wire.StoreDescription) bool {
+		return slices.ContainsFunc(store.Replicas, func(route *wire.Route) bool {
+			return route.Range.RangeId == d.RangeId && route.LeaderStoreId == store.Store.Id
+		})
+	})
 }
 
 // refreshLinks updates which nodes store is in contact with.
