@@ -10,6 +10,8 @@
 
 Missing keys used to block every drain of a store, because their unknown descriptor may name the store's address under an earlier ID. If all members have reported, they now block only a store whose address has had such an ID. A rebuild records the stores that it gives up for that purpose, and no departed store is forgotten while keys are missing.
 
+A model-run test of this fix rebuilt two cells. The root gave the missing keys of the second to the first, and `drain --cell` removed the second. A rebuilt cell now stays while another rebuilt one lacks ranges.
+
 **Cost.** `drain --cell` ends only while the root answers, which the removal needed anyway.
 
 **Tests.** `TestKeysWithoutARangeAfterARebuildAreReportedAndKeepTheirCell`, `TestKeysWithoutARangeBlockOnlyTheDrainOfAStoreAtALostAddress` and `TestRebuiltCellIsNotRemovedWithoutTheRoot`.

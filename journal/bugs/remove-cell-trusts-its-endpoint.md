@@ -8,6 +8,8 @@
 
 **Fix.** Each other controller first asks the cell's stores in a dry run, and any answer refuses the command. A terminal gets a prompt, because no check finds a cell behind a complete partition. The command fails until every cell that is not lost has the record.
 
+**Wrong guess.** A controller of version 5 was expected to ignore the new field, and so was the simulation's check of formats. It refuses it, as a model-run test of the fix showed. The command then goes on without that controller's dry run, and the check knows the rule.
+
 **Cost.** One more second. Of two lost cells, the first removal fails after it has been recorded.
 
 **Tests.** `TestRemoveRefusesACellThatAnotherCellReaches` and `TestRemovalOfACellIsIncompleteUntilEachSilentCellIsRemoved`.

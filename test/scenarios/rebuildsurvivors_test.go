@@ -330,7 +330,13 @@ func TestRebuiltCellIsNotRemovedWithoutTheRoot(t *testing.T) {
 
 // The last store joins while the third is down, and neither has the other among its join addresses.
 func TestRebuildFindsARunningStoreThatNoSurvivorKnows(t *testing.T) {
-	s := newScenarioWithoutBootstrap(t, simulation.Options{StoreCount: 4})
+	for _, version := range []clusterversion.Version{clusterversion.V5, clusterversion.Latest} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { findUnknownRunningStore(t, version) })
+	}
+}
+
+func findUnknownRunningStore(t *testing.T, version clusterversion.Version) {
+	s := newScenarioWithoutBootstrap(t, simulation.Options{StoreCount: 4, InitialVersion: version})
 	stores := s.GetNodes(1, simulation.RoleStore)
 	survivor, late := stores[2], stores[3]
 	startWithout := func(unknown *node, started ...*node) {
@@ -497,4 +503,29 @@ func TestRebuildIncludesARootRangeWhoseLeaderHasSurvived(t *testing.T) {
 		store.Start()
 	}
 	require.Contains(t, s.rebuildCell(rebuild.Options{}), "and the root range")
+}
+
+// Both copies of the directory are lost, and so are all replicas of a range of cell 2. The root takes its keys for those of cell 1.
+func TestRebuiltCellIsNotRemovedWhileAnotherRebuiltCellLacksKeys(t *testing.T) {
+	l := newLostSystem(t, simulation.Options{CellCount: 2, StoreCount: 6, HasNoPositionHolders: true})
+	l.migrateRange(leftKey, 2)
+	lost := l.GetNodes(2, simulation.RoleStore)[:3]
+	killNodes(slices.Concat(lost, l.stores[:2])...)
+	for _, cell := range []uint32{1, 2} {
+		plan, err := l.planRebuild(rebuild.Options{Cell: cell, Addresses: []string{l.stores[2].Address}})
+		require.NoError(t, err)
+		require.NoError(t, l.executeRebuild(plan))
+	}
+	l.controller.stop()
+	l.RunFor(25 * time.Second)
+	drain := &wire.Control{Cell: 2, Body: &wire.Control_Drain{Drain: &zephyrv1.DrainRequest{Cell: 2}}}
+	require.Nil(t, l.callController(drain).GetError())
+	l.RunFor(10 * time.Second)
+	require.Contains(t, l.callController(drain).GetControlResponse().GetDrain().GetObstacle(), "for which cell 1 has no range")
+
+	drain.GetDrain().Cancel = true
+	require.Nil(t, l.callController(drain).GetError())
+	startNodes(lost...)
+	l.RunFor(10 * time.Second)
+	l.requireService(leftKey, rightKey)
 }

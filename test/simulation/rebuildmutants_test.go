@@ -16,7 +16,7 @@ var rebuildMutants = []mutant{
 	{"rebuild-declares-no-loss", scenariosPackage, replace("control/rebuild", "for _, lost := range p.listLosses() {", "for _, lost := range p.listLosses()[:0] {")},
 	{"rebuild-root-takes-no-upload", scenariosPackage, replace("control/controller", "c.updateDirectory(upload.Page);", "c.updateDirectory(nil);")},
 	{"rebuild-root-takes-no-descriptor", scenariosPackage, replace("control/controller", "report.Spans = c.listMissingSpans()", "")},
-	{"rebuild-root-awaits-no-cell", scenariosPackage, replace("control/controller", "!c.hasUploaded(cell.Id) && !isLost(cell.Id)", "!c.hasUploaded(cell.Id) && !isLost(cell.Id) && false")},
+	{"rebuild-root-awaits-no-cell", scenariosPackage, replace("control/controller", "!c.hasUploaded(cell.Id) && !c.isCellLost(cell.Id)", "!c.hasUploaded(cell.Id) && !c.isCellLost(cell.Id) && false")},
 	{"rebuild-root-takes-no-settings", scenariosPackage, replace("control/controller", "c.commitSettings(upload.Settings.CloneVT())", "")},
 	{"rebuild-root-assigns-no-lost-keys", scenariosPackage, replace("control/controller", "c.assignRemainingKeys()\n", "\n")},
 	{"rebuild-follows-no-join-address", scenariosPackage, replace("store", "slices.Concat(q.config.JoinAddresses, ", "slices.Concat(")},

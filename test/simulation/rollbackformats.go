@@ -72,7 +72,10 @@ func findUngatedField(version clusterversion.Version, message *wire.Message) err
 			}
 		}
 	}
-	return findNewField(version, message.ProtoReflect(), true)
+	// From version 5 on, a controller ignores unknown fields only in these.
+	control := message.GetControl()
+	isStrict := version >= clusterversion.V5 && control != nil && control.GetHeartbeat() == nil && control.GetCellReport() == nil && control.GetOfferRange() == nil
+	return findNewField(version, message.ProtoReflect(), !isStrict)
 }
 
 // strictMessages have no field that a receiver may ignore, and neither have the messages in them.

@@ -71,6 +71,8 @@ func (c *cellController) findDrainBlocker() string {
 		return "the directory still assigns keys to the cell"
 	case !c.rootClient.isDirectoryCurrent:
 		return "the directory may lack keys of the cell, because the root controller does not answer or waits for a cell"
+	case c.rootClient.cellWithMissingKeys != 0:
+		return fmt.Sprintf("both cells were rebuilt, so the keys for which cell %d has no range may be on stopped stores of this one", c.rootClient.cellWithMissingKeys)
 	}
 	return c.migrations.describeUnconfirmed(0)
 }

@@ -95,6 +95,8 @@ func (v *coverage) lacksKeys() bool {
 	return len(v.missing) > 0 || c.getEpoch() > 0 && !c.directory.hasAllSpans()
 }
 
+func (v *coverage) mayLackRanges() bool { return !v.isComplete() || v.lacksKeys() }
+
 // isFinal reports whether the table has every range that a member can report. The keys without a route, if there
 // are any, are then only on stores that are no longer members.
 func (v *coverage) isFinal() bool {

@@ -178,14 +178,30 @@ func (c *rootController) hasUploaded(cell uint32) bool {
 	return hasFounder
 }
 
+func (c *rootController) isCellLost(id uint32) bool {
+	return slices.ContainsFunc(c.directory.Cells(), func(other *wire.Cell) bool { return slices.Contains(c.summaries[other.Id].lostCells, id) })
+}
+
+// findCellWithMissingKeys returns CellReportResponse.cell_with_missing_keys for reporter. A rebuilt cell has lost its copy of the
+// directory, so the keys that assignRemainingKeys has given to another may be on its stopped stores.
+func (c *rootController) findCellWithMissingKeys(reporter *wire.Cell) uint32 {
+	if c.getEpoch() == 0 || GetCellEpoch(reporter) == 0 {
+		return rootCell
+	}
+	for _, cell := range c.directory.listCells() {
+		summary, hasReported := c.summaries[cell.Id]
+		if cell.Id != reporter.Id && GetCellEpoch(cell) > 0 && (!hasReported || summary.mayLackRanges) && !c.isCellLost(cell.Id) {
+			return cell.Id
+		}
+	}
+	return rootCell
+}
+
 // findAwaitedCell returns a cell whose copy of the directory and the settings a rebuilt root still needs, or rootCell.
 func (c *rootController) findAwaitedCell() uint32 {
-	isLost := func(id uint32) bool {
-		return slices.ContainsFunc(c.directory.Cells(), func(other *wire.Cell) bool { return slices.Contains(c.summaries[other.Id].lostCells, id) })
-	}
 	if c.getEpoch() > 0 {
 		for _, cell := range c.directory.listCells() {
-			if !c.hasUploaded(cell.Id) && !isLost(cell.Id) {
+			if !c.hasUploaded(cell.Id) && !c.isCellLost(cell.Id) {
 				return cell.Id
 			}
 		}

@@ -51,6 +51,7 @@ type cellSummary struct {
 	receivedAt     time.Duration
 	lostCells      []uint32
 	storeAddresses []string
+	mayLackRanges  bool
 }
 
 func newRootController(env *environment, state *persistentState) *rootController {
@@ -153,7 +154,10 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 		record.Version, update = report.Cell.Version|lastCellVersionBits, &wire.RoutingUpdate{Cells: []*wire.Cell{record}}
 	}
 	c.updateDirectory(update)
-	c.summaries[cell] = cellSummary{usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now(), lostCells: report.LostCells, storeAddresses: report.StoreAddresses}
+	c.summaries[cell] = cellSummary{
+		usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now(), lostCells: report.LostCells, storeAddresses: report.StoreAddresses,
+		mayLackRanges: report.MayLackRanges,
+	}
 	c.assignRemainingKeys()
 	c.pairCells()
 
@@ -162,7 +166,7 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	response.IsRebuilding = c.isRebuilding()
 	response.Settings = settings.GetIfNewer(c.settings, report.SettingsRevision)
 	response.RootAddresses, response.Total, response.MigrationTargets = c.getAddresses(), c.pairing.Total, c.pairing.SpaceTargets[cell]
-	response.LimitUsages = c.sumLimitUsages()
+	response.LimitUsages, response.CellWithMissingKeys = c.sumLimitUsages(), c.findCellWithMissingKeys(report.Cell)
 	response.RootRange, response.ClusterVersion = c.term.Range.GetDescriptor(), c.getClusterVersion().Encode()
 	if report.Cell.State == wire.CellState_CELL_STATE_DRAINING {
 		response.MigrationTargets = c.pairing.DrainTargets

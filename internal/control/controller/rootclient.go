@@ -52,6 +52,8 @@ type rootClient struct {
 	upload directoryUpload
 	// isRootRebuilding is from the last response.
 	isRootRebuilding bool
+	// cellWithMissingKeys is from the last response too.
+	cellWithMissingKeys uint32
 	// clusterVersion is the highest that the root has sent.
 	clusterVersion clusterversion.Version
 
@@ -124,6 +126,7 @@ func (u *rootClient) sendReport() {
 	}
 	report.Upload, report.LostCells = u.upload.getPage(c.directory, c.settings), slices.Clone(c.members.record.LostCells)
 	report.StoreAddresses = c.members.listStoreAddresses()
+	report.MayLackRanges = c.coverage.mayLackRanges()
 	if u.isRootRebuilding && len(report.Spans) == 0 {
 		report.Spans = c.listMissingSpans()
 	}
@@ -144,7 +147,7 @@ func (u *rootClient) callRoot(report *wire.CellReport) {
 	}, reportTimeout, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetCellReport()
 		u.total, u.loadTargets, u.migrationTargets = response.GetTotal(), response.GetLoadTargets(), response.GetMigrationTargets()
-		u.limitUsages = response.GetLimitUsages()
+		u.limitUsages, u.cellWithMissingKeys = response.GetLimitUsages(), response.GetCellWithMissingKeys()
 		u.isRootRebuilding = response.GetIsRebuilding() && response.Update.GetIsComplete()
 		u.isDirectoryCurrent = response.GetUpdate().GetIsComplete() && !response.IsRebuilding
 		if response != nil {

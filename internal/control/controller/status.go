@@ -24,7 +24,7 @@ func handleGetStatus(c *cellController, r request) {
 	status.Maintenances = c.maintenance.describe()
 	status.OutdatedRangeCount, status.LostCells = c.countOutdatedRanges(), slices.Clone(c.members.record.LostCells)
 	status.StoreFaults = append(c.liveness.describeStoreFaults(), c.caches.describeFaults()...)
-	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete() || c.coverage.lacksKeys()
+	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), c.coverage.mayLackRanges()
 	c.ranges.backlogs.addToStatus(status, c.loop.WallTime())
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
 		GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}},

@@ -33,12 +33,12 @@ func (c *cellController) handleStoreHeartbeat(r request, n *node, report *wire.S
 		WitnessAddresses: c.holders.listWitnessAddresses(recoveryWitnesses), RecoveryWitnesses: recoveryWitnesses, RestoreVersion: c.restores.publishedVersion,
 	}
 	response.PositionHolders, response.RetiredHolderIds = c.holders.getPositionHolderChange(n, report), c.holders.listRetiredIDs(report.SilentHolderIds)
-	if c.getClusterVersion() >= clusterversion.V6 { // The store saves them.
+	if c.getClusterVersion() >= clusterversion.V6 { // The store saves it.
 		rootKey, _ := keys.GetSystemSpan(rootCell)
 		response.RootRange = c.ranges.routes.Find(rootKey).GetRange()
-		if report.IsFirst || n.sentMembershipVersion != c.members.record.Version {
-			response.StoreAddresses, n.sentMembershipVersion = c.members.listStoreAddresses(), c.members.record.Version
-		}
+	}
+	if report.IsFirst || n.sentMembershipVersion != c.members.record.Version {
+		response.StoreAddresses, n.sentMembershipVersion = c.members.listStoreAddresses(), c.members.record.Version
 	}
 	response.LacksRepairSpace = c.scheduler.isAssessmentComplete() && c.scheduler.assessment.Nodes[n.Id].LacksRepairSpace
 	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {

@@ -75,7 +75,7 @@ func (l *Link) queryWitnesses() {
 // this one joined, and would otherwise give up its data.
 func (l *Link) queryStores() {
 	query := &wire.Control{Cell: l.config.Node.Cell, Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{Node: l.config.Node}}}
-	for _, address := range l.getIdentity().StoreAddresses {
+	for _, address := range l.storeAddresses {
 		if address == l.config.Node.Address {
 			continue
 		}

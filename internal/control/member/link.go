@@ -78,6 +78,8 @@ type Link struct {
 	candidateClusterID uint64
 	// controllerAddresses comes from the last response.
 	controllerAddresses []string
+	// storeAddresses is Identity.store_addresses, which is saved only from version 6 on.
+	storeAddresses []string
 
 	// cells and members are what the controller has last told a cache about the cluster and the cell.
 	cells   routing.CellTable
@@ -114,6 +116,7 @@ func NewLink(loop event.Loop, config LinkConfig) *Link {
 		l.cacheIdentity = &wire.Identity{Incarnation: max(1, loop.Rand().Uint64()), ClusterId: loop.GetIdentity().ClusterID}
 	}
 	l.bindLoop()
+	l.storeAddresses = l.getIdentity().StoreAddresses
 	l.search = &search{startedAt: loop.Now(), queue: l.getSeeds()}
 	l.address, _ = l.search.advance(loop.Now(), nil, l.getSeeds)
 	l.scheduleHeartbeat(0)
@@ -143,6 +146,9 @@ func (l *Link) GetControllerAddresses() []string {
 	}
 	return l.getIdentity().ControllerAddresses
 }
+
+// ListKnownStores returns the addresses of the stores that a store's cell has or had. The caller must not modify the slice.
+func (l *Link) ListKnownStores() []string { return l.storeAddresses }
 
 // ReachesController reports whether the controller has answered the last heartbeat.
 func (l *Link) ReachesController() bool { return l.search == nil }
@@ -340,9 +346,12 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	if len(witnessAddresses) == 0 {
 		witnessAddresses = l.getIdentity().WitnessAddresses
 	}
-	storeAddresses := response.StoreAddresses
-	if len(storeAddresses) == 0 {
-		storeAddresses = l.getIdentity().StoreAddresses
+	if len(response.StoreAddresses) > 0 {
+		l.storeAddresses = response.StoreAddresses
+	}
+	var storeAddresses []string
+	if clusterversion.Decode(max(response.ClusterVersion, l.getIdentity().FormatVersion)) >= clusterversion.V6 {
+		storeAddresses = l.storeAddresses
 	}
 	drainRosterVersion := getDrainRosterVersion(l.getIdentity(), response)
 	formatVersion := uint32(clusterversion.Decode(response.ClusterVersion))

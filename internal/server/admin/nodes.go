@@ -64,7 +64,8 @@ func (s *service) Remove(
 func (s *service) removeDepartedNode(ctx context.Context, departed cellNode) (*connect.Response[zephyrv1.RemoveResponse], error) {
 	if departed.State == "dead" {
 		order := &wire.Control_RetireNode{RetireNode: &wire.RetireNode{DepartedAddress: departed.Address}}
-		if _, err := s.callController(ctx, &wire.Control{Cell: departed.cell.Cell, Body: order}, electionTimeout); err != nil {
+		if _, err := s.callController(ctx, &wire.Control{Cell: departed.cell.Cell, Body: order}, electionTimeout); err != nil &&
+			connect.CodeOf(err) != connect.CodeInvalidArgument { // Version 5 keeps the entry only until its upgrade.
 			return nil, err
 		}
 	}

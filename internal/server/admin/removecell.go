@@ -41,7 +41,7 @@ func (s *service) removeCell(ctx context.Context, statuses []*zephyrv1.CellStatu
 		}
 	}
 	answers = mapConcurrently(answers, func(checked answer) answer {
-		if checked.err != nil {
+		if checked.err != nil && connect.CodeOf(checked.err) != connect.CodeInvalidArgument { // Version 5 has no dry run.
 			return checked
 		}
 		return declare(checked.cell, false)

@@ -1470,7 +1470,7 @@ type Identity struct {
 	EpochFence *EpochFence `protobuf:"bytes,211,opt,name=epoch_fence,json=epochFence,proto3" json:"epoch_fence,omitempty"`
 	// On a store: the newest HeartbeatResponse.root_range. It tells a rebuild where the root range was.
 	RootRange *Descriptor `protobuf:"bytes,220,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
-	// On a store: the last HeartbeatResponse.store_addresses.
+	// On a store, from version 6 on: the last HeartbeatResponse.store_addresses.
 	StoreAddresses []string `protobuf:"bytes,221,rep,name=store_addresses,json=storeAddresses,proto3" json:"store_addresses,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1886,7 +1886,7 @@ type HeartbeatResponse struct {
 	SystemEpochs    *SystemEpochs `protobuf:"bytes,210,opt,name=system_epochs,json=systemEpochs,proto3" json:"system_epochs,omitempty"`
 	// For a store, from version 6 on: the newest descriptor of the root range that the controller knows.
 	RootRange *Descriptor `protobuf:"bytes,220,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
-	// For a store, from version 6 on: the cell's current and departed stores. Empty if the store has them already.
+	// For a store: the cell's current and departed stores. Empty if the store has them already.
 	StoreAddresses []string `protobuf:"bytes,221,rep,name=store_addresses,json=storeAddresses,proto3" json:"store_addresses,omitempty"`
 	ClusterVersion uint32   `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if Heartbeat.settings_revision is older.
@@ -3470,6 +3470,7 @@ type RetireNode struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Instead of node_id: a node that the status lists as dead, although it has no ID or registration any more.
+	// A controller of version 5 answers INVALID_ARGUMENT.
 	DepartedAddress string `protobuf:"bytes,2,opt,name=departed_address,json=departedAddress,proto3" json:"departed_address,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -3524,7 +3525,7 @@ type DeclareCellLost struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Records nothing, and is refused with FAILED_PRECONDITION if a store of the cell answers. The response is a ReplaceCellResponse
-	// with lost_cells. A controller of version 5 ignores the field.
+	// with lost_cells. A controller of version 5 answers INVALID_ARGUMENT.
 	IsDryRun      bool `protobuf:"varint,2,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3714,8 +3715,10 @@ type CellReport struct {
 	LostCells []uint32 `protobuf:"varint,211,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
 	// As in HeartbeatResponse. The root announces itself there if the cell falls silent.
 	StoreAddresses []string `protobuf:"bytes,221,rep,name=store_addresses,json=storeAddresses,proto3" json:"store_addresses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in zephyr.v1.CellStatus.
+	MayLackRanges bool `protobuf:"varint,222,opt,name=may_lack_ranges,json=mayLackRanges,proto3" json:"may_lack_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -3832,6 +3835,13 @@ func (x *CellReport) GetStoreAddresses() []string {
 	return nil
 }
 
+func (x *CellReport) GetMayLackRanges() bool {
+	if x != nil {
+		return x.MayLackRanges
+	}
+	return false
+}
+
 // DirectoryUpload is one page of a cell's copy of the directory, for a root range that has been rebuilt.
 type DirectoryUpload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3914,8 +3924,11 @@ type CellReportResponse struct {
 	// If set, the root has this epoch and needs the next page of the cell's copy. The response then has nothing else.
 	UploadEpoch uint32 `protobuf:"varint,210,opt,name=upload_epoch,json=uploadEpoch,proto3" json:"upload_epoch,omitempty"`
 	// The directory may lack spans, because the root has been rebuilt. The cell reports its ranges for keys that have none.
-	IsRebuilding   bool   `protobuf:"varint,211,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
-	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	IsRebuilding bool `protobuf:"varint,211,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
+	// For a cell that was rebuilt like the root: another such cell that has not reported or lacks ranges, or 0. The root may have
+	// guessed the cell of those keys.
+	CellWithMissingKeys uint32 `protobuf:"varint,220,opt,name=cell_with_missing_keys,json=cellWithMissingKeys,proto3" json:"cell_with_missing_keys,omitempty"`
+	ClusterVersion      uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set if CellReport.settings_revision is older.
 	Settings *Settings `protobuf:"bytes,91,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The sums over all cells.
@@ -4022,6 +4035,13 @@ func (x *CellReportResponse) GetIsRebuilding() bool {
 		return x.IsRebuilding
 	}
 	return false
+}
+
+func (x *CellReportResponse) GetCellWithMissingKeys() uint32 {
+	if x != nil {
+		return x.CellWithMissingKeys
+	}
+	return 0
 }
 
 func (x *CellReportResponse) GetClusterVersion() uint32 {
@@ -5400,7 +5420,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0fmigrating_range\x18F \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x0emigratingRange\x12'\n" +
 	"\x0frestore_version\x18G \x01(\x04R\x0erestoreVersion\"!\n" +
 	"\vLookupSpans\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xa8\x04\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xd1\x04\n" +
 	"\n" +
 	"CellReport\x12\x1d\n" +
 	"\n" +
@@ -5417,11 +5437,12 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x06upload\x18\xd2\x01 \x01(\v2\x1f.zephyr.wire.v1.DirectoryUploadR\x06upload\x12\x1e\n" +
 	"\n" +
 	"lost_cells\x18\xd3\x01 \x03(\rR\tlostCells\x12(\n" +
-	"\x0fstore_addresses\x18\xdd\x01 \x03(\tR\x0estoreAddressesJ\x04\b\x14\x10\x15\"\x90\x01\n" +
+	"\x0fstore_addresses\x18\xdd\x01 \x03(\tR\x0estoreAddresses\x12'\n" +
+	"\x0fmay_lack_ranges\x18\xde\x01 \x01(\bR\rmayLackRangesJ\x04\b\x14\x10\x15\"\x90\x01\n" +
 	"\x0fDirectoryUpload\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x121\n" +
 	"\x04page\x18\x02 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x04page\x124\n" +
-	"\bsettings\x18\x03 \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"\xa1\x05\n" +
+	"\bsettings\x18\x03 \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\"\xd7\x05\n" +
 	"\x12CellReportResponse\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
@@ -5434,7 +5455,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12<\n" +
 	"\fload_targets\x18d \x03(\v2\x19.zephyr.wire.v1.CellUsageR\vloadTargets\x12\"\n" +
 	"\fupload_epoch\x18\xd2\x01 \x01(\rR\vuploadEpoch\x12$\n" +
-	"\ris_rebuilding\x18\xd3\x01 \x01(\bR\fisRebuilding\x12'\n" +
+	"\ris_rebuilding\x18\xd3\x01 \x01(\bR\fisRebuilding\x124\n" +
+	"\x16cell_with_missing_keys\x18\xdc\x01 \x01(\rR\x13cellWithMissingKeys\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x124\n" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsR\bsettings\x12>\n" +
 	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\b\b\x10\t\"\xca\x02\n" +
