@@ -167,7 +167,7 @@ func (r *bulkRound) runBesideClients(random *rand.Rand, arguments ...string) err
 	if err != nil {
 		return err
 	}
-	r.report.addCount(groupOperations, r.bulkKind.String(), len(r.writes))
+	r.report.addCount(groupOperations, r.String(), len(r.writes))
 	return r.checkBucket(random, output, isSuccess)
 }
 
