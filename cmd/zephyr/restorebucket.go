@@ -19,7 +19,7 @@ func addBucketFlags(command *cobra.Command) *backupclient.BucketOptions {
 	flags.Var((*positiveCount)(&options.Import.MaxRate), "max-rate", "with --bucket, load at most this many objects per second (default: no limit)")
 	flags.BoolVar(&options.Import.RecreatesDeleted, "recreate-deleted", false, "with --bucket, also load objects that were deleted after an earlier restore or import")
 	flags.BoolVar(&options.AreBytesKept, "confirm-bytes-kept", false, "with --bucket, confirm that no garbage collector has freed or will free bytes that the backup refers to")
-	flags.BoolVar(&options.AllowsSharedBytes, "allow-shared-bytes", false, "with --as, confirm that no write with enqueue_previous will free bytes that both buckets refer to")
+	flags.BoolVar(&options.AllowsSharedBytes, "allow-shared-bytes", false, "with --bucket, confirm that no write with enqueue_previous will free bytes that the original and a copy share")
 	command.MarkFlagsMutuallyExclusive("bucket", "verify-only")
 	return options
 }

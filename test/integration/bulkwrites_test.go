@@ -313,20 +313,23 @@ func TestBucketRestoreReclaimsMoreEntriesThanFitInAWrite(t *testing.T) {
 	const entryCount = 2500
 	cluster, url := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
 	dialed := cluster.dialClient()
-	cluster.runClientCommand("put", "clips/k").requireSuccess(t)
+	cluster.runClientCommand("put", "clips/k", "--location", "shared").requireSuccess(t)
 	cluster.runClientCommand("delete", "clips/marker", "--versioning", "enabled", "--source-version", "m").requireSuccess(t)
 	cluster.runClientCommand("backup", "--to", url).requireSuccess(t)
 	cluster.runClientCommand("versions", "delete", "clips/marker", "--source-version", "m").requireSuccess(t)
+	cluster.deleteKeys("k")
 	var writers errgroup.Group
 	writers.SetLimit(64)
-	for range entryCount - 1 { // All have the same location, which is empty.
+	for range entryCount {
 		writers.Go(func() error {
-			_, err := dialed.Put(newContext(t), client.PutRequest{Bucket: backupBucket, Key: "k", EnqueuePrevious: true})
+			put, err := dialed.Put(newContext(t), client.PutRequest{Bucket: backupBucket, Key: "k", Location: []byte("shared"), Versioning: client.VersioningEnabled})
+			if err == nil {
+				_, err = dialed.DeleteVersion(newContext(t), client.DeleteVersionRequest{Bucket: backupBucket, Key: "k", Version: &put.Object.Version, EnqueuePrevious: true})
+			}
 			return err
 		})
 	}
 	require.NoError(t, writers.Wait())
-	cluster.runClientCommand("delete", "clips/k", "--enqueue-previous").requireSuccess(t)
 	output := cluster.runClientCommand("restore", "--from", url, "--bucket", backupBucket, "--confirm-bytes-kept").requireSuccess(t)
 	require.Contains(t, output, fmt.Sprintf("removed %d entries", entryCount))
 	cluster.deleteKeys("k")
@@ -349,7 +352,8 @@ func TestBulkWritesNeedVersion6(t *testing.T) {
 	c.runClientCommand(strings.Fields(restore+"located")...).requireFailure(t, 1, "--confirm-bytes-kept")
 	commandLines := []string{
 		"versions import " + writeInput(t, formatHistory(backupBucket)), "import-unproven " + writeUnprovenPuts(t, "k"),
-		restore + "queued --confirm-bytes-kept", restore + "marked --as marked-copy", restore + "attached --as attached-copy",
+		restore + "queued --confirm-bytes-kept",
+		restore + "marked --as marked-copy --confirm-bytes-kept", restore + "attached --as attached-copy --confirm-bytes-kept",
 	}
 	for _, commandLine := range commandLines {
 		c.runClientCommand(strings.Fields(commandLine)...).requireFailure(t, 2, finalizationAdvice)
@@ -358,8 +362,54 @@ func TestBulkWritesNeedVersion6(t *testing.T) {
 		c.installBinary(machine, binaryPath)
 	}
 	c.runClientCommand("upgrade", "finalize").requireSuccess(t)
+	c.runClientCommand(strings.Fields(restore+"located")...).requireFailure(t, 1, "--confirm-bytes-kept") // The ranges have no record of earlier collections.
 	for _, commandLine := range commandLines {
 		c.runClientCommand(strings.Fields(commandLine)...).requireSuccess(t)
 	}
 	c.waitUntilVerified()
+}
+
+func TestChangedInputOfVersionsImportUndoesNoRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
+	dialed, addedLine := cluster.dialClient(), `{"bucket":"added","key":"k","modified_at":"2001-01-01T00:00:00Z"}`
+	cluster.runClientCommand("versions", "import", writeInput(t, formatHistory(backupBucket))).requireSuccess(t)
+	for remainingCount := historyLength - 1; remainingCount > 0; remainingCount-- {
+		require.NoError(t, deleteLatestVersion(newContext(t), dialed, backupBucket))
+		cluster.runClientCommand("versions", "import", writeInput(t, formatHistory(backupBucket)+addedLine)).requireFailure(t, 1, "clips/k has a version of this input from another one")
+		require.Len(t, listBucketVersions(t, dialed, backupBucket), remainingCount)
+	}
+	cluster.runClientCommand("versions", "import", writeInput(t, addedLine)).requireSuccess(t)
+}
+
+func TestObjectWithoutALocationReclaimsOnlyItsOwnGarbage(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
+	dialed := cluster.dialClient()
+	for bucket, command := range map[string][]string{"objects": {"import"}, "versions": {"versions", "import"}} {
+		for _, fields := range []string{"--size 1 --modified-at 2001-01-01T00:00:00Z", "--size 2 --modified-at 2001-01-01T00:00:00Z", "--size 1"} {
+			cluster.runClientCommand(strings.Fields("put --enqueue-previous " + bucket + "/k " + fields)...).requireSuccess(t)
+		}
+		cluster.runClientCommand("delete", bucket+"/k", "--enqueue-previous").requireSuccess(t)
+		expected := listAllGarbage(t, dialed, client.ListGarbageRequest{Bucket: bucket})[1:]
+		input := writeInput(t, fmt.Sprintf(`{"bucket":%q,"key":"k","size":1,"modified_at":"2001-01-01T00:00:00Z"}`, bucket))
+		cluster.runClientCommand(append(command, input)...).requireSuccess(t)
+		require.Equal(t, expected, listAllGarbage(t, dialed, client.ListGarbageRequest{Bucket: bucket}), bucket)
+	}
+}
+
+func TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes(t *testing.T) {
+	t.Parallel()
+	source, url := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
+	source.runClientCommand("put", "clips/a", "--location", "blob").requireSuccess(t)
+	source.runClientCommand("backup", "--to", url).requireSuccess(t)
+	target := startCluster(t, localcluster.Options{Caches: 1})
+	runRestore := func(arguments ...string) commandResult {
+		return target.runClientCommand(append([]string{"restore", "--from", url, "--bucket", backupBucket}, arguments...)...)
+	}
+	runRestore("--as", "preview").requireSuccess(t)
+	runRestore().requireFailure(t, 1, "bucket clips would refer to the same bytes as bucket preview")
+	runRestore("--as", "other").requireFailure(t, 1, "bucket other would refer to the same bytes as bucket preview")
+	target.runClientCommand("delete", "preview/a").requireSuccess(t)
+	runRestore().requireSuccess(t)
 }

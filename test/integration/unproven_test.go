@@ -48,3 +48,21 @@ func TestUnprovenPutUndoesNoDeleteSinceTheRestore(t *testing.T) {
 	target.runClientCommand("import-unproven", writeUnprovenPuts(t, "k"), "--recreate-deleted").requireSuccess(t)
 	target.requireKeys("edited", "k", "marked-in-backup")
 }
+
+func TestUnprovenDeletesBlockNoUnprovenPut(t *testing.T) {
+	t.Parallel()
+	source, url := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
+	dialed := source.dialClient()
+	var deletes strings.Builder
+	for index := range 100 { // A range cannot record all of these.
+		put, err := dialed.Put(newContext(t), client.PutRequest{Bucket: backupBucket, Key: fmt.Sprint(index, strings.Repeat("k", 900))})
+		require.NoError(t, err)
+		fmt.Fprintf(&deletes, `{"bucket":"clips","key":%q,"backup_version":"%d","writes":[{"operation":"delete"}]}`+"\n", put.Object.Key, put.Object.Version)
+	}
+	source.runClientCommand("backup", "--to", url, "--allow-partial").requireSuccess(t)
+	target := startCluster(t, localcluster.Options{Caches: 1})
+	target.runClientCommand("restore", "--from", url, "--allow-partial").requireSuccess(t)
+	target.runClientCommand("import-unproven", writeInput(t, deletes.String())).requireSuccess(t)
+	target.runClientCommand("import-unproven", writeUnprovenPuts(t, "k")).requireSuccess(t)
+	target.requireKeys("k")
+}

@@ -163,6 +163,9 @@ func (r *bucketRestorer) checkLoad(ctx context.Context, plan importer.Plan) erro
 // prepareLoad precedes the first object or version.
 func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) error {
 	if r.TargetBucket != r.Bucket {
+		if err := r.recordCopy(ctx); err != nil {
+			return err
+		}
 		if err := r.removeOriginalGarbage(ctx, plan); err != nil {
 			return err
 		}

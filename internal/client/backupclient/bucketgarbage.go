@@ -94,8 +94,8 @@ func (r *bucketRestorer) visitGarbage(ctx context.Context, bucket string, plan i
 			return cmp.Or(attachments.err, errStopped)
 		}
 		value, enqueuedAt := keys.DecodeGarbageValue(garbageValue)
-		location := keys.GetLocation(value)
-		isRestored := history != nil && history.key == string(key) && history.hasLocation(location) || len(location) > 0 && attached.hasLocation(location)
+		id := keys.GetDataID(keys.SplitValue(value))
+		isRestored := history != nil && history.key == string(key) && history.hasData(id) || len(keys.GetLocation(value)) > 0 && attached.hasData(id)
 		if !isRestored || plan.Skipped.Contains(keys.Encode(r.TargetBucket, string(key))) {
 			return nil
 		}

@@ -21,8 +21,8 @@ type keyHistory struct {
 	values [][]byte
 	// hasObject is set if values[0] is the current object.
 	hasObject bool
-	// locations has those of values, once hasLocation has been called.
-	locations map[string]bool
+	// dataIDs has those of values, once hasData has been called.
+	dataIDs map[keys.DataID]bool
 }
 
 // versionCursor reads the objects of a bucket, its noncurrent versions and delete markers, or its attachments.
@@ -86,16 +86,16 @@ func (r *bucketRestorer) listHistories(ctx context.Context) iter.Seq2[*keyHistor
 	}
 }
 
-func (h *keyHistory) hasLocation(location []byte) bool {
-	if h.locations == nil {
-		h.locations = map[string]bool{}
+func (h *keyHistory) hasData(id keys.DataID) bool {
+	if h.dataIDs == nil {
+		h.dataIDs = map[keys.DataID]bool{}
 		for _, value := range h.values {
 			if !keys.DecodeVersionFields(value).IsDeleteMarker {
-				h.locations[string(keys.GetLocation(value))] = true
+				h.dataIDs[keys.GetDataID(keys.SplitValue(value))] = true
 			}
 		}
 	}
-	return h.locations[string(location)]
+	return h.dataIDs[id]
 }
 
 // newWrites returns the writes that create h in bucket, newest first. Before version 6, imports and writes during a restore could leave two states

@@ -14,73 +14,46 @@ import (
 // maxReclaimedRevisions bounds the garbage entries that one write deletes.
 const maxReclaimedRevisions = 1000
 
-// Reclaimer finds the garbage entries that writes must delete, because they store those locations again. It reads the queue
-// in pages from the key that it is asked for, so ascending keys cost the least.
+// Reclaimer finds the garbage entries that writes must delete, because they refer to the same bytes. Ascending keys cost the least.
 type Reclaimer struct {
-	loader *Loader
-	// revisions has the entries of key by their locations, without those that a write has taken.
-	key       []byte
-	revisions map[string][]uint64
-	// page has the records above those of key, and below page.ReadEnd. It is nil before the first read.
-	page *wire.ImportTarget
+	garbage recordCursor
+	// revisions has the entries of garbage.key, without those that a write has taken.
+	revisions map[keys.DataID][]uint64
 }
 
 // NewReclaimer returns a reclaimer for one goroutine.
-func NewReclaimer(loader *Loader) *Reclaimer { return &Reclaimer{loader: loader} }
+func NewReclaimer(loader *Loader) *Reclaimer {
+	return &Reclaimer{garbage: recordCursor{loader: loader, keyspace: keys.Garbage}}
+}
 
-// PrepareWrite makes write a part of run, which may be nil, and gives it the entries with the location that it stores.
+// PrepareWrite makes write a part of run, which may be nil, and gives it the entries of the bytes that it refers to.
 func (r *Reclaimer) PrepareWrite(ctx context.Context, write *wire.Write, run *wire.ImportRun) error {
 	if write.Arguments == nil {
 		write.Arguments = &wire.WriteArguments{}
 	}
 	write.Arguments.Import = &wire.ImportedWrite{Run: run}
-	location := keys.GetLocation(write.Body)
-	if write.Arguments.WritesOnlyAttachments {
-		location = write.Arguments.Attachments[0].Location
-	}
-	if write.IsDelete || write.Arguments.WritesOnlyAttachments && len(location) == 0 {
+	var id keys.DataID
+	switch arguments := write.Arguments; {
+	case write.IsDelete:
 		return nil
+	case arguments.WritesOnlyAttachments:
+		id = keys.NewDataID(arguments.Attachments[0].Location) // No entry has the ID of an empty location.
+	default:
+		id = keys.GetDataID(arguments.GetModifiedUnixNanoseconds(), write.Body)
 	}
-	if !bytes.Equal(write.Key, r.key) {
-		if err := r.readEntries(ctx, write.Key); err != nil {
+	if !bytes.Equal(write.Key, r.garbage.key) {
+		r.revisions = map[keys.DataID][]uint64{}
+		err := r.garbage.visitKey(ctx, write.Key, func(_, garbageValue []byte) {
+			value, _ := keys.DecodeGarbageValue(garbageValue)
+			entryID := keys.GetDataID(keys.SplitValue(value))
+			r.revisions[entryID] = append(r.revisions[entryID], keys.GetRevision(value))
+		})
+		if err != nil {
 			return err
 		}
 	}
-	write.Arguments.Import.ReclaimedRevisions = r.revisions[string(location)]
-	delete(r.revisions, string(location))
-	return nil
-}
-
-func (r *Reclaimer) readEntries(ctx context.Context, key []byte) error {
-	start := keys.Garbage.AppendKeyPrefix(nil, key)
-	end := keys.GetPrefixEnd(start)
-	if bytes.Compare(key, r.key) < 0 {
-		r.page = nil
-	}
-	r.key, r.revisions = key, map[string][]uint64{}
-	for bytes.Compare(start, end) < 0 {
-		if bytes.Compare(start, r.page.GetReadEnd()) >= 0 {
-			err := r.loader.retry(ctx, &start, func() (err error) {
-				r.page, err = r.loader.prepareImport(ctx, &wire.PrepareImport{Key: start, ReadBounds: [][]byte{start, []byte(keys.Garbage.End)}}, r.page)
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		for garbageKey, garbageValue := range listRecords(r.page.ReadRecords) {
-			if bytes.Compare(garbageKey, end) >= 0 {
-				break
-			}
-			r.page.ReadRecords = r.page.ReadRecords[getRecordBytes(garbageKey, garbageValue):]
-			if bytes.Compare(garbageKey, start) >= 0 {
-				value, _ := keys.DecodeGarbageValue(garbageValue)
-				location := string(keys.GetLocation(value))
-				r.revisions[location] = append(r.revisions[location], keys.GetRevision(value))
-			}
-		}
-		start = r.page.ReadEnd
-	}
+	write.Arguments.Import.ReclaimedRevisions = r.revisions[id]
+	delete(r.revisions, id)
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -56,7 +55,12 @@ func RunVersions(ctx context.Context, config VersionsConfig, inputs []Input) (re
 	if err := job.Prepare(ctx, "zephyr versions import", nil); err != nil {
 		return result, err
 	}
-	// A new input may continue the histories of another, and a repetition names the keys that have been deleted.
+	if !job.HasBegun() && !config.RecreatesDeleted {
+		if err := checkNotPartlyImported(ctx, job); err != nil {
+			return result, err
+		}
+	}
+	// The buckets may have other versions, and a repetition names the keys that have been deleted.
 	if err := job.CheckDeletesAreKnown(job.progress.unopenedKey == nil); err != nil {
 		return result, err
 	}
@@ -157,10 +161,8 @@ func (w *historyWriter) readLatest(ctx context.Context, bucket, key string) (lat
 // findLatestIndex returns the index in history of the write that has created latest, or -1. Versions without a
 // source_version can be equal in all fields, and then only the key's number of versions tells them apart.
 func (w *historyWriter) findLatestIndex(ctx context.Context, history []*wire.Write, latest *zephyrv1.Object) (int, error) {
-	matchesLatest := func(write *wire.Write) bool {
-		return string(keys.DecodeVersionFields(write.Body).SourceVersion) == latest.SourceVersion && write.IsDelete == latest.IsDeleteMarker &&
-			write.Arguments.GetModifiedUnixNanoseconds() == latest.ModifiedAt.AsTime().UnixNano() && bytes.Equal(keys.GetLocation(write.Body), latest.Location)
-	}
+	latestID := versionID{latest.SourceVersion, string(latest.Location), latest.ModifiedAt.AsTime().UnixNano(), latest.IsDeleteMarker}
+	matchesLatest := func(write *wire.Write) bool { return getWrittenVersionID(write) == latestID }
 	index := slices.IndexFunc(history, matchesLatest)
 	if index < 0 || !slices.ContainsFunc(history[index+1:], matchesLatest) {
 		return index, nil

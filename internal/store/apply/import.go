@@ -126,7 +126,7 @@ func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) er
 			existingKey, _ = existing.Seek(key)
 		}
 		if !bytes.Equal(existingKey, key) && !loaded.Contains(key) && !dependents.hasHistory(key) {
-			dependents.visitGarbage(key, keys.GetLocation(value), func(garbageKey []byte) { b.writes.addWrite(garbageKey, &writeop.Mutation{IsDelete: true}) })
+			dependents.visitGarbage(key, value, func(garbageKey []byte) { b.writes.addWrite(garbageKey, &writeop.Mutation{IsDelete: true}) })
 			version := baseVersion + keys.GetVersion(value)
 			state.LastVersion = max(state.LastVersion, version, keys.GetRevision(value))
 			next.Body = keys.AppendWithVersion(next.Body[:0], value, version)

@@ -76,13 +76,14 @@ func (c *ownerCursor) seekOwner(owner []byte) bool {
 
 func (d *dependentRecords) hasHistory(key []byte) bool { return d != nil && d.history.seekOwner(key) }
 
-// visitGarbage calls visit for the garbage records of key that have location.
-func (d *dependentRecords) visitGarbage(key, location []byte, visit func(garbageKey []byte)) {
+// visitGarbage calls visit for the garbage records of key that refer to the same bytes as the stored value.
+func (d *dependentRecords) visitGarbage(key, value []byte, visit func(garbageKey []byte)) {
 	if d == nil || !d.garbage.seekOwner(key) {
 		return
 	}
+	id := keys.GetDataID(keys.SplitValue(value))
 	for c := &d.garbage; bytes.HasPrefix(c.key, c.prefix); c.key, c.value = c.Next() {
-		if value, _ := keys.DecodeGarbageValue(c.value); bytes.Equal(keys.GetLocation(value), location) {
+		if removed, _ := keys.DecodeGarbageValue(c.value); keys.GetDataID(keys.SplitValue(removed)) == id {
 			visit(c.key)
 		}
 	}

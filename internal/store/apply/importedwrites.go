@@ -5,6 +5,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
@@ -69,5 +70,13 @@ func (b *Batch) reclaimGarbage(revisions []uint64) {
 	for _, revision := range revisions {
 		b.entry.key = keys.AppendGarbageKey(b.entry.key[:0], b.entry.anchor, revision)
 		b.storeRecord(b.entry.key, &writeop.Mutation{IsDelete: true})
+	}
+}
+
+// recordEarlierCollections takes the change to version 6 for an acknowledgement of garbage, because earlier ones have left no record.
+func recordEarlierCollections(state *wire.RangeState, change *wire.Command) {
+	if clusterversion.GetRangeVersion(state.Range) < clusterversion.V6 && clusterversion.GetRangeVersion(change.Change.Range) >= clusterversion.V6 &&
+		state.LastVersion > 0 && !routing.IsSystem(state.Range) {
+		state.ImportHistory = importhistory.AddCollection(state.ImportHistory, change.UnixNanoseconds)
 	}
 }

@@ -110,7 +110,7 @@ func (b *Batch) applyWrite(state *wire.RangeState, writes []*wire.Write, result 
 	if writes[0].AcknowledgesGarbage && e.RangeVersion >= clusterversion.V6 {
 		entry.readError = cmp.Or(entry.readError, b.setImportHistory(state, importhistory.AddCollection(state.ImportHistory, e.UnixNanoseconds)))
 	}
-	if entry.recordsDeletes {
+	if entry.recordsDeletes && (imported == nil || imported.Run != nil) {
 		entry.collectDeletes(writes[0], mutations)
 	}
 	if imported != nil && result.Code == wire.Code_CODE_UNSPECIFIED {

@@ -661,7 +661,7 @@ type ImportHistory struct {
 	IsTruncated bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	// The highest sequence with which a restore of disk format 4 or later has fenced earlier runs.
 	RestoreSequence uint64 `protobuf:"varint,5,opt,name=restore_sequence,json=restoreSequence,proto3" json:"restore_sequence,omitempty"`
-	// At version 6, a time after the range's last acknowledgement of garbage, or 0. The objects of an earlier backup may have lost their bytes.
+	// At version 6, a time after the range's last acknowledgement of garbage or its upgrade, or 0. The objects of an earlier backup may have lost their bytes.
 	CollectedUntilUnixNanoseconds int64 `protobuf:"varint,30,opt,name=collected_until_unix_nanoseconds,json=collectedUntilUnixNanoseconds,proto3" json:"collected_until_unix_nanoseconds,omitempty"`
 	unknownFields                 protoimpl.UnknownFields
 	sizeCache                     protoimpl.SizeCache
@@ -1152,6 +1152,7 @@ func (x *LoadPartsResponse) GetRecordCount() uint64 {
 type ImportedWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If it is set, the write fails unless the run has an open span with the key, and no other span excludes the key.
+	// Otherwise the write repeats one from before a restore, and no open span records it as a delete.
 	Run *ImportRun `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// If the write succeeds, it deletes the garbage records of its key with these revisions. They have the location that it stores.
 	ReclaimedRevisions []uint64 `protobuf:"varint,2,rep,packed,name=reclaimed_revisions,json=reclaimedRevisions,proto3" json:"reclaimed_revisions,omitempty"`
