@@ -12,6 +12,9 @@ per write would be quadratic again. `zephyr import` and `versions import` had th
 
 Removing the entries before or after the load cannot be right for a key that a client takes in between: one order leaks, and the other frees live bytes.
 
+My first version kept the old comparison, in which empty locations are equal, and so spread a leak to both imports. A second model-run test found that. An object without a
+location now matches only an entry with its `modified_at`, size and checksum, which `TestObjectWithoutALocationReclaimsOnlyItsOwnGarbage` checks.
+
 **Cost.** Files cannot delete a record, so keys with garbage entries are loaded through the log.
 
 **What remains.** With `--as`, the entries are under other keys, and are still removed first. A client that writes such a key of the copy before the command does leaks its bytes.

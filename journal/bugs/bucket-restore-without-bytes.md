@@ -10,8 +10,12 @@ in one bucket destroyed the object of the other.
 **Fix.** No check can find that out, so the command refuses until the operator states it, with `--confirm-bytes-kept` or `--allow-shared-bytes`. It asks only where there is a risk.
 Entries that are still in the queue show one. Entries that have been acknowledged leave no trace, so at version 6 a range records the time of its last acknowledgement.
 
+A second model-run test found two gaps in that. A range that was upgraded took its missing record for no collection, so the upgrade now counts as one. In a new cluster,
+a copy and a later restore of the original shared bytes unnoticed, so a copy now leaves its name in the import history of the original's first range.
+
 **Cost.** A range with a collector rewrites its descriptor record once a minute. Scripts that restore a bucket beside collectors need the flag.
 
-**What remains.** The command cannot see another cluster that shares the bytes. A range that replaces a lost one has no record until its next acknowledgement.
+**What remains.** The command cannot see another cluster that shares the bytes. A full import history drops the name of a copy.
 
-**Tests.** `TestBucketRestoresIntoALiveCluster`, `TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed` and `TestRangeRecordsItsLastCollectionFromVersion6`.
+**Tests.** `TestBucketRestoresIntoALiveCluster`, `TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes`, `TestBulkWritesNeedVersion6`,
+`TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed` and `TestRangeRecordsItsLastCollectionFromVersion6`.

@@ -15,9 +15,13 @@ version, also if that promotes another. It no longer records a delete marker, wh
 Two simpler designs fail. With the condition alone, a paused write applies once a client has removed what its repetition wrote. A check of the history in the
 command has the same gap between its read and its write. The API has no place for a run, so the writes go to the stores, as those of `zephyr import` do.
 
-**Cost.** `versions import` needs the admin certificate, the native ports and cluster version 6. The limits of accounts do not apply to it, so it has `--max-rate`. It shares
+A second model-run test showed that one more line made a new input, which created the removed versions again. So did the same input after a restore of the cluster. I had kept
+that open so that later inputs could add versions. The command now refuses a new input of which the cluster has only some versions, as `zephyr import` does.
+
+**Cost.** Such a later input needs `--recreate-deleted`. `versions import` needs the admin certificate, the native ports and cluster version 6. The limits of accounts do not apply to it, so it has `--max-rate`. It shares
 the limits of the import history: about 1,000 deletes ahead of it and 2,000 inputs per range. A bucket's restore copies its versions to `--temp-dir`.
 
-**What remains.** Another input knows nothing of this one's deletes. A `DeleteVersion` of a version that has not arrived yet has no effect, and is not recorded.
+**What remains.** A new input is loaded if clients have removed every version that it shares with an earlier one, because nothing then shows that they existed. A `DeleteVersion` of a version that has not arrived yet has no effect, and is not recorded.
 
-**Tests.** `TestVersionsImportWritesNothingAfterAClient`, `TestDelayedWriteOfVersionsImportHasNoEffect`, `TestImportedWriteFollowsNoDeleteThatItCouldUndo`, and the promise check.
+**Tests.** `TestVersionsImportWritesNothingAfterAClient`, `TestDelayedWriteOfVersionsImportHasNoEffect`, `TestChangedInputOfVersionsImportUndoesNoRemoval`,
+`TestImportedWriteFollowsNoDeleteThatItCouldUndo`, and the promise check.
