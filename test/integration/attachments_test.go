@@ -84,7 +84,8 @@ func TestAttachmentsSurviveBackupsAndRestores(t *testing.T) {
 	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy").requireSuccess(t), "restored 4 attachments\nleft out 3")
 	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--confirm-bytes-kept", "--allow-shared-bytes").requireSuccess(t), "restored 7 attachments\nremoved 3 entries")
 	require.Equal(t, expected, listAttachmentNames(t, restored, all))
-	target.runClientCommand("restore", "--from", url, "--number", "1", "--bucket", "clips", "--resume").requireFailure(t, 1, "the buckets are not empty")
+	target.runClientCommand("restore", "--from", url, "--number", "1", "--bucket", "clips", "--resume", "--confirm-bytes-kept", "--allow-shared-bytes").
+		requireFailure(t, 1, "the buckets are not empty")
 	require.Equal(t, expected, listAttachmentNames(t, restored, all), "the object of z has the location of an attachment in backup 1")
 	target.waitUntilVerified()
 }
