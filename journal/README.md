@@ -175,42 +175,51 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Destructive actions in the controllers and commands](destructive-actions-in-controllers.md)
 - [What a store deletes, and on what evidence](destructive-actions-in-stores.md)
 - [Stalled leaders, and two waits in scenarios](stalled-leaders.md)
-- [A location that passed from the object to an attachment became garbage](bugs/attached-location-is-enqueued.md)
-- [One ListVersions crashed every replica of a range](bugs/list-versions-starts-below-prefix.md)
-- [A versioned write during a restore lost a version](bugs/versioned-write-during-restore.md)
-- [A restarted cache served a blocked account](bugs/restarted-cache-ignores-limits.md)
-- [Acknowledged changes withheld garbage](bugs/acknowledged-changes-withhold-garbage.md)
-- [The simulation's last pass over the garbage exceeded its timeout](bugs/final-garbage-pass-timeout.md)
-- [A resumed restore of a bucket skipped versions](bugs/resumed-restore-skips-versions.md)
-- [A read behind a lagging replica was reported as shed](bugs/lagging-read-is-shed.md)
-- [Lenient base64 merged different values](bugs/lenient-base64.md)
-- [Unknown commands and conditions were ignored](bugs/unknown-fields-ignored.md)
+- [An abandoned import keeps its span open, which loses no data](bugs/abandoned-import.md)
 - [A majority did not serve because one of its voters was absent](bugs/absent-voter.md)
 - [AckGarbage shed itself, and hid partial effects](bugs/ack-garbage-sheds-itself.md)
+- [Acknowledged changes withheld garbage](bugs/acknowledged-changes-withhold-garbage.md)
 - [A store that was added to a full cell stayed empty](bugs/added-store-stays-empty.md)
 - [Another node at its address retired an intact store](bugs/address-retires-intact-store.md)
 - [An adopted snapshot ended an upload without its object](bugs/adoption-ends-unfinished-upload.md)
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bugs/alarm-is-cleared-by-merge.md)
+- [A store that caught up on attachments exceeded its memory in every boot](bugs/apply-batch-has-no-write-bound.md)
+- [A location that passed from the object to an attachment became garbage](bugs/attached-location-is-enqueued.md)
+- [`--attachment` dropped a null condition and truncated base64](bugs/attachment-flag-is-lenient.md)
 - [One replica that awaited a snapshot blocked all checkpoints](bugs/awaited-snapshot-blocks-checkpoints.md)
+- [Backups kept a delete that only a salvage had applied](bugs/backup-builds-on-salvage.md)
 - [A backup to a full destination exited with 4](bugs/backup-exit-code.md)
 - [A hung backup directory blocks other backups and delays a store's exit](bugs/backup-hung-directory.md)
 - [The garbage records of one key came from several moments of a backup](bugs/backup-keeps-acknowledged-garbage.md)
 - [A power loss removed backups whose URL needed two new directories](bugs/backup-new-directories-not-durable.md)
-- [The previous release's backup and salvage lost the new records](bugs/old-commands-lose-records.md)
+- [A range of similar objects was never backed up](bugs/backup-of-similar-objects.md)
 - [An incremental backup built on damaged files](bugs/backup-on-damaged-base.md)
+- [Backups succeeded on a damaged file](bugs/backup-trusts-reused-files.md)
 - [An unreadable sector in the log or the manifest was a crash loop](bugs/bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bugs/bad-sector.md)
+- [A `zephyr batch` that had timed out applied 35 s later](bugs/batch-command-without-identity.md)
+- [One batch was shed on a slow machine](bugs/batch-shed-on-slow-machine.md)
 - [`bench` could count the servers' work from before the measured interval](bugs/bench-counts-warm-up.md)
 - [The generators of `bench` divided an import differently, and left gaps](bugs/bench-preload-has-gaps.md)
 - [A store panicked at boot after the removal of a replica](bugs/boot-panics-after-removal.md)
 - [One broken link kept a range frozen](bugs/broken-link-keeps-range-frozen.md)
+- [One broken S3 response ended a backup or a restore](bugs/broken-s3-response.md)
+- [A resumed restore of a bucket dropped garbage entries, and a long history took quadratic time](bugs/bucket-restore-drops-garbage.md)
+- [A bucket's restore revived the intent of a committed upload, and undid early deletes](bugs/bucket-restore-revives-attachments.md)
+- [A bucket's restore stalled after an outage of 30 s](bugs/bucket-restore-stalls-after-outage.md)
+- [A bucket's restore succeeded although its bytes were shared or being collected](bugs/bucket-restore-without-bytes.md)
 - [The promise check tolerated failed imports, backups and restores](bugs/bulk-commands-beside-faults.md)
+- [One stopped node of any cell failed imports and restores](bugs/bulk-load-needs-every-cell.md)
 - [A restore or an import moved ranges to a lost cell](bugs/bulk-load-waits-for-lost-cell.md)
+- [`versions import` and a bucket's restore wrote above clients' versions, and again after deletes](bugs/bulk-writes-cover-clients.md)
 - [A restored object had no bytes, and a wrong clock shortened the retention](bugs/bytes-freed-too-early.md)
+- [A cache exited before its load balancer noticed](bugs/cache-exits-before-health-checks-fail.md)
 - [Caches that could not reach the store of the controller went unnoticed](bugs/caches-cut-off-from-controller.md)
+- [One damaged file made the restore of a cell refuse the intact backup](bugs/cell-restore-skips-verification.md)
+- [The restore of a cell succeeded without having loaded anything](bugs/cell-restore-trusts-incomplete-listing.md)
 - [A cell without witnesses stopped at the loss of one store](bugs/cell-without-witnesses.md)
 - [A certificate that became valid later was never loaded](bugs/certificate-not-yet-valid.md)
-- [One batch was shed on a slow machine](bugs/batch-shed-on-slow-machine.md)
+- [A suspended write removed a version, and no change had it](bugs/change-lacks-removed-null-version.md)
 - [The backlog in Go clients outlasted a flood](bugs/client-backlog-outlasts-flood.md)
 - [Errors outlasted a flood because two waits in the client added up](bugs/client-waits-add-up.md)
 - [A Go client kept the routing of an isolated cache](bugs/client-watches-isolated-cache.md)
@@ -218,15 +227,19 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The commands weakened a write's protection](bugs/command-write-flags.md)
 - [One sender could hold all connections](bugs/connection-lockout.md)
 - [A connection to the wrong witness blocked writes for good](bugs/connection-to-another-witness.md)
+- [One busy key or unavailable range stalled a consumer](bugs/consumer-stalls-behind-one-span.md)
 - [The manual contradicted itself](bugs/contradicting-promises.md)
 - [A current disk was quarantined after a boot from an old image](bugs/current-disk-taken-for-old.md)
 - [One damaged page during a replay cost the whole store](bugs/damage-during-replay.md)
+- [Damaged leaders were never repaired while every store had damage](bugs/damaged-leaders-never-repaired.md)
 - [Two damaged stores could give up their data together](bugs/damaged-stores-rebuild-together.md)
+- [One damaged file of a system range made a store discard all its replicas](bugs/damaged-system-range-retires-store.md)
 - [Datagrams hid a dead TCP connection from the Go client](bugs/datagrams-hide-dead-stream.md)
+- [A dead learner kept three running voters from an election](bugs/dead-learner-blocks-election.md)
 - [Plain deletes used up the disk reserve](bugs/deletes-outrun-compactions.md)
 - [A cache forwarded the requests of its own healthy range to a lost cell](bugs/denied-route-is-never-retried.md)
-- [A deposed controller left Go clients only its own cache](bugs/deposed-controller-unlists-caches.md)
 - [A deposed controller replaced healthy witnesses](bugs/deposed-controller-replaces-witnesses.md)
+- [A deposed controller left Go clients only its own cache](bugs/deposed-controller-unlists-caches.md)
 - [A destroyed voter returned, and its store gave up an intact disk](bugs/destroyed-voter-returns.md)
 - [`Dial` failed before its deadline](bugs/dial-fails-early.md)
 - [Differing `--witness-lease` values gave stale reads](bugs/differing-leases.md)
@@ -238,39 +251,64 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`drain` called a store drained that held 13 ranges](bugs/drain-of-another-cells-node.md)
 - [`remove` failed when repeated, and drain orders were lost](bugs/drain-orders-are-lost.md)
 - [`drain` did not say that too few stores remain](bugs/drain-stalls-without-reason.md)
+- [Drains left a store that was down without a majority of its holders](bugs/drain-strands-store-without-holders.md)
 - [A drain waits while the link between two other stores is broken](bugs/drain-waits-for-broken-link.md)
 - [`drain` reported stores as drained that were still needed](bugs/drain-without-evidence.md)
+- [A drained change queue stayed full](bugs/drained-change-queue-stays-full.md)
+- [The restore of a bucket succeeded without the objects that an interrupted run had loaded](bugs/emptied-bucket-restore-skips-keys.md)
+- [An empty bucket argument discarded the changes of all buckets](bugs/empty-bucket-argument.md)
 - [Errors during a backup](bugs/errors-during-backup.md)
+- [The simulation's last pass over the garbage exceeded its timeout](bugs/final-garbage-pass-timeout.md)
+- [`upgrade finalize` ignored witnesses and caches that were down](bugs/finalize-ignores-departed-nodes.md)
 - [An upgrade out of order revoked witnesses within their leases](bugs/first-release-leases.md)
 - [A scenario assumed that a replay takes at most 500 ms](bugs/flaky-frozen-range-scenario.md)
 - [Tests that failed by chance](bugs/flaky-tests.md)
 - [Clients that read no replies stalled the others on a slow cache](bugs/flaky-unread-objects.md)
+- [A flood's own queue passed for a slow disk](bugs/flood-raises-base-latency.md)
 - [One forgotten election after a skip lost acknowledged writes](bugs/forgotten-vote-after-skip.md)
 - [A forwarded List could shed itself](bugs/forwarded-list-sheds-itself.md)
 - [A founder with a disk from before `init` never rejoined](bugs/founder-never-rejoins.md)
+- [One frame from a client crashed the process of a cache](bugs/frame-with-two-bodies.md)
+- [Nothing could be deleted from a versioned bucket on a full disk](bugs/full-disk-refuses-delete-version.md)
+- [A full disk or change queue refused the retry of an applied write](bugs/full-disk-refuses-retry.md)
 - [A clock that was ahead causes a later write outage](bugs/future-dates-refuse-writes.md)
 - [ListGarbage never answered behind large, recent entries](bugs/garbage-listing-timeout.md)
+- [One key with many changes stalled every garbage pass](bugs/garbage-pass-rereads-changes.md)
 - [DeleteObjects went on long after its client had gone](bugs/gateway-abandoned-deletes.md)
+- [An abandoned gateway request reverted a bucket's settings](bugs/gateway-abandoned-settings.md)
 - [An upload could not be aborted at a store's disk reserve](bugs/gateway-abort-at-disk-reserve.md)
 - [Multipart uploads ran a gateway out of memory after many failed PUTs](bugs/gateway-complete-loads-all-intents.md)
+- [All concurrent conditional deletes of one object succeeded](bugs/gateway-conditional-delete-winners.md)
 - [A copy onto itself undid a later write](bugs/gateway-copy-onto-itself.md)
+- [The gateway served damaged bytes, and gave their copies valid checksums](bugs/gateway-damaged-bytes.md)
 - [The gateway misjudged a damaged or unsynced directory](bugs/gateway-damaged-directory.md)
+- [A gateway's DELETE followed settings that had changed](bugs/gateway-delete-without-intent.md)
 - [A gateway accepted an empty mount point as its directory](bugs/gateway-empty-directory.md)
 - [The gateway exited when it ran out of file descriptors](bugs/gateway-exits-without-descriptors.md)
 - [`100 Continue` revived an abandoned PUT](bugs/gateway-expect-continue.md)
 - [The recovery of a failed complete undid a later write](bugs/gateway-failed-complete.md)
+- [The gateway ignored unknown elements of a completion and of tags](bugs/gateway-ignored-elements.md)
+- [A gateway started on an incomplete copy, and the intact directory was then refused](bugs/gateway-incomplete-copy.md)
 - [The gateway took a delay as proof that a write was lost](bugs/gateway-late-commit.md)
+- [A lifecycle pass acted on a history that had changed](bugs/gateway-lifecycle-stale-decisions.md)
+- [A limit on one bucket stalled the uploads of all buckets](bugs/gateway-limited-bucket.md)
 - [A listed part's upload failed](bugs/gateway-listed-part.md)
 - [The gateway's listings skipped uploads and keys](bugs/gateway-listings.md)
 - [A long completion or copy never succeeded](bugs/gateway-long-copy.md)
+- [A copy with a checksum algorithm in lower case made its object unreadable](bugs/gateway-lower-case-algorithm.md)
 - [The gateway misread lists of ETags, and ignored a misspelled condition](bugs/gateway-misread-conditions.md)
 - [A PUT without a length emptied its object](bugs/gateway-missing-content-length.md)
+- [A part copy with an open range panicked and leaked memory](bugs/gateway-open-copy-range.md)
 - [A part number above 32 bits replaced another part](bugs/gateway-part-number.md)
+- [A lifecycle rule deleted objects long after its removal](bugs/gateway-removed-rule.md)
 - [A restored cluster freed the blobs of the live one](bugs/gateway-restored-cluster.md)
 - [After a restore, the collector removed the blob of a live object](bugs/gateway-restored-intent-frees-live-blob.md)
+- [A retention beyond the year 9999 could not be read](bugs/gateway-retention-year.md)
 - [A gateway on an outdated copy of its directory lost acknowledged bytes](bugs/gateway-stale-copy.md)
+- [Stalled uploads blocked a gateway for good](bugs/gateway-stalled-transfers.md)
 - [An interrupted S3 upload replaced the object](bugs/gateway-truncated-upload.md)
 - [The gateway stored bytes that it had not verified](bugs/gateway-unverified-payload.md)
+- [A delayed write of a killed gateway upgrade replaced an acknowledged part](bugs/gateway-upgrade-delayed-write.md)
 - [The Go client delayed or refused calls without need](bugs/go-client-delays.md)
 - [gRPC clients and proxies could not use some errors](bugs/grpc-errors.md)
 - [The controller repeated an impossible hand-off without end](bugs/hand-off-to-unreachable-store.md)
@@ -284,9 +322,10 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [HTTP calls took a cache far past its memory](bugs/http-memory.md)
 - [A store with a hung disk blocked the recovery of its peers](bugs/hung-voter-blocks-recovery.md)
 - [Two idle cells kept 7 and 5 of 12 ranges, and a test accepted it](bugs/idle-cells-stay-uneven.md)
-- [An abandoned import keeps its span open, which loses no data](bugs/abandoned-import.md)
+- [A repeated import undid deletes after the restore of a cell](bugs/import-after-cell-restore-undoes-deletes.md)
 - [A replica without imported files blocked an election](bugs/import-blocks-election.md)
 - [An import trusted a history that disk format 3 had truncated](bugs/import-history-of-format-3.md)
+- [An import, and writes at the start of a restore, ignored version histories](bugs/import-ignores-history.md)
 - [Import changed its input, and dump missed damage](bugs/import-input-and-dump.md)
 - [Deletes in other buckets stopped an import of more than 64 buckets](bugs/import-of-many-buckets.md)
 - [An import or restore outlasted its `--timeout`](bugs/import-outlasts-timeout.md)
@@ -298,13 +337,24 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A repeated `init` failed once all founders had been replaced](bugs/init-fails-after-replacement.md)
 - [A leader with long pauses or recurring delays kept its ranges](bugs/intermittently-slow-leader.md)
 - [Listings created boundaries that made backups unrestorable](bugs/invalid-range-boundaries.md)
+- [A read behind a lagging replica was reported as shed](bugs/lagging-read-is-shed.md)
 - [A lagging store verified its rolled-back peers](bugs/lagging-store-verifies-peers.md)
+- [One large request made a quiet account wait for the write throttle](bugs/large-request-exceeds-overdraft.md)
 - [The last copy of a lost write was deleted without an alert](bugs/last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bugs/late-commit.md)
 - [A leader that neither a cache nor the controller reached kept its ranges](bugs/leader-cut-off-from-cache-and-controller.md)
+- [Lenient base64 merged different values](bugs/lenient-base64.md)
 - [The simulation blamed clocks for a LIST that restarted after every failed page](bugs/list-restarts-fail-clock-check.md)
+- [One ListVersions crashed every replica of a range](bugs/list-versions-starts-below-prefix.md)
+- [A restore or an import succeeded with objects missing](bugs/load-continues-after-recovery.md)
+- [The penalty of a cache's own store never decayed](bugs/local-store-penalty-never-decayed.md)
+- [A power loss could destroy acknowledged frames in the log's last block](bugs/log-tail-is-rewritten.md)
 - [A gRPC call that waited 10 minutes got `Internal`](bugs/long-grpc-call-gets-internal.md)
 - [A store stayed declared as lost after its return](bugs/loss-declared-during-return.md)
+- [A lost cell blocked the finalization that its restore needs](bugs/lost-cell-blocks-finalization.md)
+- [A real bad sector was a crash loop](bugs/medium-error-crash-loop.md)
+- [A merge hid the last copy of a lost write](bugs/merge-hides-last-copy.md)
+- [Two merges undid each other for ever](bugs/merges-cut-and-copy-for-ever.md)
 - [A restarted cell had no route to a range that had left it while the root was down](bugs/migration-known-only-to-the-root.md)
 - [Noise and pauses in the load caused migrations between cells](bugs/migrations-settle-slowly.md)
 - [Ranges whose splits a store had missed returned one at a time](bugs/missed-splits-delay-elections.md)
@@ -312,8 +362,9 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Ranges waited for evidence that they did not need](bugs/needless-evidence.md)
 - [A needless wait, and two wrong lines of `status`](bugs/needless-waits-in-status.md)
 - [A cell that has just joined is not found](bugs/new-cell-is-not-found.md)
-- [One failing link stopped ranges for the clients of a cache](bugs/one-link-cuts-cache-off.md)
+- [The previous release's backup and salvage lost the new records](bugs/old-commands-lose-records.md)
 - [A very old range counted as recovered, and its recovery repeated versions](bugs/old-range-counts-as-recovered.md)
+- [One failing link stopped ranges for the clients of a cache](bugs/one-link-cuts-cache-off.md)
 - [A witness at the address of a dead cache called valid writes invalid](bugs/other-role-at-cache-address.md)
 - [An outdated descriptor hid an unreachable range](bugs/outdated-descriptor-hides-range.md)
 - [Caches and cells kept outdated routes for good](bugs/outdated-route-is-kept.md)
@@ -327,9 +378,14 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A partial backup skipped a healthy range that had just split](bugs/partial-backup-skips-splitting-range.md)
 - [Partial partitions and a full disk stopped writes while `status` was healthy](bugs/partial-partitions-count-as-health.md)
 - [A manual split lost its pin in a migration](bugs/pin-is-lost-in-migration.md)
+- [Timed polling capped an import at 100 MB/s](bugs/polling-capped-bulk-transfers.md)
+- [A lifecycle rule removed the latest delete marker](bugs/promoted-marker-keeps-revision.md)
+- [A conditional put restored a freed location](bugs/put-restores-freed-location.md)
 - [Quarantined data blocked a rebuild just above the reserve](bugs/quarantine-blocks-rebuild.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bugs/read-overload.md)
 - [Caches stayed ready while ranges failed through them](bugs/ready-cache-fails-ranges.md)
+- [After a rebuild, keys without a range counted as healthy](bugs/rebuild-hides-keys-without-range.md)
+- [A rebuild trusted an outdated survivor](bugs/rebuild-trusts-outdated-survivor.md)
 - [`recover` ran beside a majority that no fence could reach](bugs/recover-beside-running-majority.md)
 - [`recover` dropped writes that had survived](bugs/recover-drops-surviving-writes.md)
 - [`recover` found no range whose new stores were lost at the end of a migration](bugs/recover-finds-no-migrating-range.md)
@@ -343,32 +399,40 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` refused an intact survivor that had missed an import](bugs/recover-refuses-survivor-without-import.md)
 - [`recover` refused usable replicas](bugs/recover-refuses-usable-replicas.md)
 - [`recover` chose a damaged survivor, and deleted the intact one](bugs/recover-uses-damaged-survivor.md)
-- [Two merges undid each other for ever](bugs/merges-cut-and-copy-for-ever.md)
-- [The penalty of a cache's own store never decayed](bugs/local-store-penalty-never-decayed.md)
-- [Timed polling capped an import at 100 MB/s](bugs/polling-capped-bulk-transfers.md)
 - [Recovered ranges never merged](bugs/recovered-ranges-never-merge.md)
 - [`import --recreate-deleted` undid the deletes that followed its start](bugs/recreation-undoes-later-deletes.md)
 - [Refused snapshots delayed all others](bugs/refused-snapshots.md)
+- [`remove` accepted a running store beside one broken link](bugs/remove-accepts-live-store.md)
+- [`remove --cell` trusted its endpoint](bugs/remove-cell-trusts-its-endpoint.md)
 - [`remove` refused the witnesses that `status` named](bugs/remove-refuses-awaited-witness.md)
 - [A repair waited out its timeout for a dead target](bugs/repair-waits-for-dead-target.md)
+- [A repair waited for a maintenance that was over](bugs/repair-waits-for-ended-maintenance.md)
 - [A repeated `remove NAME` informed no store](bugs/repeated-remove-informs-no-store.md)
 - [Two replicas could split the vote several times in a row](bugs/repeated-split-votes.md)
+- [A replaced cell served old data on a healthy network](bugs/replaced-cell-boots-first.md)
 - [A replaced cell forgot its replacement at its second boot](bugs/replaced-cell-forgets-its-replacement.md)
 - [The restore of a lost cell reported success while a range stayed unavailable](bugs/replacement-ignores-departing-range.md)
+- [The keys of a replaced cell stayed without a range](bugs/replacement-leaves-keys-without-range.md)
 - [The ranges that replaced a lost cell issued lower versions](bugs/replacement-misses-restore-version.md)
 - [A store discarded its intact disk during a replay](bugs/replay-discards-disk.md)
 - [A store that restarted with less memory exceeded it](bugs/replay-exceeds-memory.md)
 - [Replayed ClientHellos kept nodes from connecting](bugs/replayed-client-hello.md)
+- [The replicator exited at the same change on every start](bugs/replicator-stops-at-history.md)
 - [Large replies queued without a bound on their delay](bugs/reply-queues.md)
 - [More requests took a node past its memory](bugs/request-paths-exceed-memory.md)
-- [Two pinned loops that swapped threads lost a CPU](bugs/swapped-loop-threads.md)
+- [After a restart, each snapshot read all deduplication records of its store](bugs/restart-slows-snapshots.md)
 - [A restarted cell waited for its drained witnesses](bugs/restart-waits-for-drained-witnesses.md)
+- [A restarted cache delayed the revocation of witnesses](bugs/restarted-cache-delays-revocation.md)
+- [A restarted cache served a blocked account](bugs/restarted-cache-ignores-limits.md)
+- [A backup of many parts never restored](bugs/restore-fills-import-history.md)
 - [A restore into an emptied cluster repeated versions](bugs/restore-into-emptied-cluster.md)
 - [The restore of one lost cell waited for another lost cell](bugs/restore-of-a-cell-waits-for-another.md)
 - [Restores and backups misjudged their target](bugs/restore-repetition-and-cluster-checks.md)
 - [A restore issued versions again, and a repetition chose another backup](bugs/restore-reuses-versions.md)
 - [A restore skipped garbage records after a merge](bugs/restore-skips-garbage-after-merge.md)
 - [A restore undid a delete of a key that it had yet to load](bugs/restore-undoes-deletes.md)
+- [A resumed restore of a bucket skipped versions](bugs/resumed-restore-skips-versions.md)
+- [A lost position holder returned and proved an old disk](bugs/returned-holder-proves-old-disk.md)
 - [A store that had missed every move of the controller never found it](bugs/returned-store-finds-no-controller.md)
 - [A returned store stayed fenced after half of the recovered range had left the cell](bugs/returned-store-stays-fenced.md)
 - [A range waits for a dead store after all of its witnesses were revoked](bugs/revoked-witnesses-beside-dead-store.md)
@@ -392,33 +456,46 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage skipped conditional writes and imports if range records were damaged](bugs/salvage-skips-writes-without-range-records.md)
 - [An old damaged disk undid the deletes of an intact one](bugs/salvage-undoes-deletes-of-intact-disk.md)
 - [Caches without enough CPU served almost nothing](bugs/saturated-caches.md)
+- [A scan counted a promoted version several times](bugs/scan-repeats-promoted-version.md)
+- [A lifecycle rule deleted a version that had just been current](bugs/scan-token-outlives-promotion.md)
+- [A second restore issued lower versions than the first cluster](bugs/second-restore-lowers-versions.md)
 - [A restart of the endpoint failed a backup in segments](bugs/segment-listing-is-not-retried.md)
+- [The controller had several definitions of availability](bugs/several-definitions-of-availability.md)
 - [One account's writes filled a Go client's window for all](bugs/shared-client-window.md)
-- [A restarted cache delayed the revocation of witnesses](bugs/restarted-cache-delays-revocation.md)
-- [A cache exited before its load balancer noticed](bugs/cache-exits-before-health-checks-fail.md)
-- [`status` and `remove` misreported a wait for a store](bugs/status-and-remove-during-a-wait.md)
 - [A short rollback of all stores went unnoticed](bugs/short-rollback-of-all-stores.md)
+- [The simulation took a necessary wait for an outage](bugs/simulation-misjudges-witness-wait.md)
 - [A restart made a range forget that it had skipped a voter](bugs/skip-forgotten.md)
 - [A silent voter was skipped without proof](bugs/skip-without-proof.md)
 - [Repeated skips could use up a range's terms](bugs/skips-use-up-terms.md)
 - [Messages between nodes took stores past their memory](bugs/slow-follower-exceeds-memory.md)
+- [A slow follower made each merge freeze a range and abort](bugs/slow-follower-freezes-merges.md)
+- [Slow position holders kept a range without a leader](bugs/slow-holders-keep-range-leaderless.md)
 - [An import with a low rate loaded nothing beside other imports](bugs/slow-import-starves.md)
+- [A busy range never finished a move to a slower or distant store](bugs/slower-learner-never-promoted.md)
 - [Small observations about the gateway and the clients](bugs/small-observations-at-the-edge.md)
 - [Small requests for large objects exceeded a store's memory](bugs/small-requests-large-values.md)
 - [A replica on a full disk never caught up with a large range](bugs/snapshot-exceeds-free-space.md)
 - [Snapshots to a hung disk stopped a range with two healthy stores](bugs/snapshots-to-hung-disk.md)
+- [A silent controller stalled the consumers of other cells](bugs/span-listing-waits-for-silent-cell.md)
 - [Two intact stores deleted the right half of a split](bugs/split-last-copy.md)
 - [A crash during an import stopped a range for good](bugs/staged-files-deleted-during-replay.md)
 - [All caches failed `/readyz` while the system range could not commit](bugs/stalled-controller-unreadies-caches.md)
+- [`status` and `remove` misreported a wait for a store](bugs/status-and-remove-during-a-wait.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bugs/status-calls-dead-range-healthy.md)
 - [`status` showed a healthy cell that took no put](bugs/status-hides-full-disk.md)
 - [`status` hid the lost majority of a range in the last step of a move](bugs/status-misses-old-voters.md)
 - [`status` counted no unavailable range while one waited for a voter](bugs/status-misses-waiting-range.md)
+- [The status page misreported maintenances and limits](bugs/status-page-misreports-planned-events.md)
 - [`status` and the status page misreported outages and load](bugs/status-page.md)
 - [Three stopped clocks gave stale reads](bugs/stopped-clocks.md)
 - [The summary of a salvage overcounted the objects](bugs/summary-counts-cut-parts.md)
+- [Two pinned loops that swapped threads lost a CPU](bugs/swapped-loop-threads.md)
+- [Unknown commands and conditions were ignored](bugs/unknown-fields-ignored.md)
+- [`import-unproven` created deleted objects, also in a surviving cell](bugs/unproven-writes-undo-deletes.md)
 - [The upgrade passed its space check and filled the disk](bugs/upgrade-fills-disk.md)
 - [`verify` skipped the keys of a range that split or merged meanwhile](bugs/verify-skips-changed-ranges.md)
+- [A versioned write during a restore lost a version](bugs/versioned-write-during-restore.md)
+- [`versions import` accepted a key's versions in the wrong order](bugs/versions-import-wrong-order.md)
 - [Replicas disagreed about the versions of an earlier build](bugs/versions-without-bounds.md)
 - [Witnesses never spread over the zones again](bugs/witnesses-stay-in-one-zone.md)
 - [Three faults of a cache's limit on writes](bugs/write-limit-side-effects.md)

@@ -52,6 +52,7 @@ func newRemoveCommand() *cobra.Command {
 		Long: `Declare a store or witness lost for good. NODE is a name or a native address.
 
 Restarted replicas stop waiting for the store, so writes that only it had are lost.
+Erase its disk before it starts again.
 The node's ranges are repaired at once. The command needs no controller for a store,
 and refuses a node that is alive: use "zephyr drain" for that.
 

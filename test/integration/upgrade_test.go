@@ -150,6 +150,8 @@ func checkRollingUpgrade(t *testing.T, previous clusterversion.Version) {
 		c.runClientCommand("settings", "set", "dead-timeout", "1m").requireFailure(t, 2, `run "zephyr upgrade finalize"`)
 	}
 
+	requireRefusalOfVersion6(c)
+
 	// Every machine of cell 1 has run the new release, and written with it, when the whole cell rolls back.
 	installBinary(machines[1], binaryPath)
 	installBinary(machines[2], binaryPath)
@@ -162,6 +164,7 @@ func checkRollingUpgrade(t *testing.T, previous clusterversion.Version) {
 		installBinary(machine, binaryPath)
 	}
 	require.Contains(t, c.runClientCommand("upgrade", "status").requireSuccess(t), fmt.Sprintf("cluster version %d, ready for version %d", previous, latest))
+	requireRefusalOfVersion6(c)
 	require.Regexp(t, fmt.Sprintf(`(?m)^%s .* %d +-$`, machines[0][0], latest), c.runClientCommand("status").requireSuccess(t))
 
 	stoppedName := machines[5][0]
@@ -175,6 +178,8 @@ func checkRollingUpgrade(t *testing.T, previous clusterversion.Version) {
 	for _, location := range []string{"second", "third"} {
 		c.runClientCommand("update", "relocated/key", "--location", location, "--enqueue-previous").requireSuccess(t)
 	}
+	_, err = c.dialClient().Put(newContext(t), client.PutRequest{Bucket: "relocated", Key: "other", IfLatestVersion: new(uint64(1))})
+	require.ErrorIs(t, err, client.ErrFailedPrecondition)
 	released.waitForProgress()
 	require.Empty(t, listAllGarbage(t, c.dialClient(), client.ListGarbageRequest{Bucket: "relocated"}))
 	requireNoRollback(c, machines[1], previousPath)
@@ -184,6 +189,15 @@ func checkRollingUpgrade(t *testing.T, previous clusterversion.Version) {
 	l.stopAndRequireLinearizable()
 	require.NoError(t, l.getFirstError())
 	c.waitUntilVerified()
+}
+
+// requireRefusalOfVersion6 uses enough keys to reach the caches of both releases.
+func requireRefusalOfVersion6(c *testCluster) {
+	native := c.dialClient()
+	for index := range 12 {
+		_, err := native.Put(newContext(c.t), client.PutRequest{Bucket: "relocated", Key: fmt.Sprint(index), IfLatestVersion: new(uint64(0))})
+		require.ErrorContains(c.t, err, "needs cluster version 6")
+	}
 }
 
 func requireNoRollback(c *testCluster, machine []string, previousPath string) {
