@@ -35,6 +35,8 @@ type controllerHost struct {
 	redirectedCaches queue.Unique[string]
 	// searchingAddresses has the last stores that have called the cell's controller while this one had none: those of the cell and of the root range.
 	searchingAddresses []string
+	// Until rootHeardUntil, the root counts as running because of its last announcement.
+	rootHeardUntil time.Duration
 }
 
 // hostedController implements systemrange.Range for one leadership.
@@ -148,13 +150,17 @@ func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
 	rpc.Reply(conn, message, rpc.WrapError(failure))
 }
 
-// recordCallers updates searchingAddresses.
+// recordCallers updates searchingAddresses and rootHeardUntil.
 func (h *controllerHost) recordCallers(control *wire.Control) {
 	const maxAddressCount = 256
+	const announcementTimeout = 4 * time.Second // The root repeats it every 3 s.
 	if control.GetCell() != h.config.Node.Cell || h.link.ReachesController() {
 		return
 	}
 	addresses := control.GetAnnounceRoot().GetAddresses()
+	if len(addresses) > 0 {
+		h.rootHeardUntil = h.loop.Now() + announcementTimeout
+	}
 	if sender := control.GetHeartbeat().GetNode(); sender.GetRole() == wire.NodeRole_NODE_ROLE_STORE {
 		addresses = []string{sender.Address}
 	}

@@ -529,3 +529,15 @@ func TestRebuiltCellIsNotRemovedWhileAnotherRebuiltCellLacksKeys(t *testing.T) {
 	l.RunFor(10 * time.Second)
 	l.requireService(leftKey, rightKey)
 }
+
+func TestRebuildKeepsARootRangeThatOnlyTheSurvivorsHearFrom(t *testing.T) {
+	s := newScenario(t, simulation.Options{CellCount: 2, StoreCount: 6, HasNoPositionHolders: true})
+	killNodes(s.GetNodes(2, simulation.RoleStore)[:3]...)
+	for _, store := range s.GetNodes(1, simulation.RoleStore) {
+		s.SetPartition("operator", store.Address, true)
+	}
+	s.RunFor(5 * time.Second)
+	plan, err := s.planRebuild(rebuild.Options{Cell: 2, HasRoot: true})
+	require.NoError(t, err)
+	require.NotContains(t, plan.String(), "root range")
+}

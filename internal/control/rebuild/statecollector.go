@@ -42,7 +42,7 @@ type stateCollector struct {
 	pendingCount int
 	onIdle       func()
 	// hasController and hasRoot mean that the controller of the cell or the root has confirmed its leadership. The root also
-	// counts if it answers a cell.
+	// counts if it answers a cell or calls a store.
 	hasController, hasRoot bool
 
 	// rootAddresses is from the copies of the directory. The other fields are the highest values in any answer.
@@ -172,6 +172,7 @@ func (s *stateCollector) refreshLinks(store *wire.StoreDescription) {
 	s.call(store.Store.Address, wrapRequest(&wire.StoreRequest{Operation: &wire.StoreRequest_Describe{Describe: query}}), func(reply *wire.Message) {
 		if current := reply.GetStoreDescription(); current != nil {
 			store.LivePeers, store.ReachesController = current.LivePeers, current.ReachesController
+			s.hasRoot = s.hasRoot || current.HearsRoot && !s.hasAnsweringLeader(rootCell)
 			for _, peer := range store.LivePeers {
 				s.addStore(peer)
 			}

@@ -114,7 +114,9 @@ type StoreDescription struct {
 	// As in StoreReport, for the replicas of this page. A system replica with a damaged file counts too, because it runs no controller.
 	StoppedRangeIds []uint64 `protobuf:"fixed64,22,rep,packed,name=stopped_range_ids,json=stoppedRangeIds,proto3" json:"stopped_range_ids,omitempty"`
 	// The store has yet to apply its log after a boot, so the replicas and records are older than its disk.
-	IsReplaying   bool `protobuf:"varint,23,opt,name=is_replaying,json=isReplaying,proto3" json:"is_replaying,omitempty"`
+	IsReplaying bool `protobuf:"varint,23,opt,name=is_replaying,json=isReplaying,proto3" json:"is_replaying,omitempty"`
+	// A root controller has just announced itself to the store, as it does while the store's cell is silent.
+	HearsRoot     bool `protobuf:"varint,40,opt,name=hears_root,json=hearsRoot,proto3" json:"hears_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *StoreDescription) GetIsReplaying() bool {
 	return false
 }
 
+func (x *StoreDescription) GetHearsRoot() bool {
+	if x != nil {
+		return x.HearsRoot
+	}
+	return false
+}
+
 var File_zephyr_wire_v1_describe_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
@@ -317,7 +326,7 @@ const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"\x1dzephyr/wire/v1/describe.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/settings.proto\"P\n" +
 	"\bDescribe\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12'\n" +
-	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\xff\a\n" +
+	"\x0frecord_prefixes\x18\x02 \x03(\tR\x0erecordPrefixes\"\x9e\b\n" +
 	"\x10StoreDescription\x12,\n" +
 	"\x05store\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -345,7 +354,9 @@ const file_zephyr_wire_v1_describe_proto_rawDesc = "" +
 	"\n" +
 	"root_range\x18\x15 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12*\n" +
 	"\x11stopped_range_ids\x18\x16 \x03(\x06R\x0fstoppedRangeIds\x12!\n" +
-	"\fis_replaying\x18\x17 \x01(\bR\visReplayingB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\fis_replaying\x18\x17 \x01(\bR\visReplaying\x12\x1d\n" +
+	"\n" +
+	"hears_root\x18( \x01(\bR\thearsRootB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_describe_proto_rawDescOnce sync.Once
