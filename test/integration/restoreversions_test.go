@@ -34,5 +34,9 @@ func TestRestoreStartsAboveTheRecoveriesOfEarlierClusters(t *testing.T) {
 	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "--read-only")
 	target.requireKeys()
 	target.runClientCommand("restore", "--from", url, "--read-only").requireSuccess(t)
-	require.Greater(t, target.putObject("key").Version, lastVersion+skippedVersionCount)
+	version := target.putObject("key").Version
+	require.Greater(t, version, lastVersion+skippedVersionCount)
+	target = startCluster(t, localcluster.Options{Caches: 1})
+	target.runClientCommand("restore", "--from", url, "--read-only").requireSuccess(t)
+	require.Greater(t, target.putObject("key").Version, version, "the age of the backup orders restores without a record")
 }

@@ -209,3 +209,17 @@ func TestReplacementIgnoresAReplicaFromBeforeAMigration(t *testing.T) {
 	l.orderReplacement()
 	l.finishReplacement()
 }
+
+func TestCellThatHasReturnedNoLongerCountsAsLost(t *testing.T) {
+	l := newLostCell(t, nil)
+	l.declareLoss()
+	l.isDeclaredLost = false
+	listLostCells := func() []uint32 {
+		status := &wire.Control{Cell: 1, Body: &wire.Control_GetStatus{GetStatus: &zephyrv1.GetStatusRequest{}}}
+		return l.callController(status).GetControlResponse().GetGetStatus().Cells[0].LostCells
+	}
+	l.RunFor(5 * time.Second)
+	require.Equal(t, []uint32{2}, listLostCells())
+	l.StartAll()
+	l.pollUntil("cell 1 knows no lost cell", func() bool { return len(listLostCells()) == 0 })
+}

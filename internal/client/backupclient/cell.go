@@ -127,18 +127,23 @@ func (l *cellRestorer) checkBeforeReplacement(ctx context.Context) error {
 		spans = append(spans, listing.unreported...)
 	}
 	var requestCount atomic.Uint64
-	return l.verifySpans(ctx, spans, func(stream) []byte {
+	chooseKey := func(stream) []byte {
 		if len(listing.leaderKeys) == 0 {
 			return nil
 		}
 		return listing.leaderKeys[requestCount.Add(1)%uint64(len(listing.leaderKeys))]
-	})
+	}
+	if err := l.verifySpans(ctx, spans, l.AllowsGaps, chooseKey); err != nil {
+		return err
+	}
+	return l.verifySpans(ctx, listing.leaderless, true, chooseKey) // A partial backup lacks those that are only unavailable.
 }
 
-// verifySpans returns an error unless the backup has intact files for all keys of spans. chooseKey is that of verifyStreams.
-func (l *cellRestorer) verifySpans(ctx context.Context, spans []storage.Span, chooseKey func(stream) []byte) error {
+// verifySpans returns an error if a file of spans is damaged, or without allowsGaps if the backup lacks any of their keys.
+// chooseKey is that of verifyStreams.
+func (l *cellRestorer) verifySpans(ctx context.Context, spans []storage.Span, allowsGaps bool, chooseKey func(stream) []byte) error {
 	spans = importhistory.NewSpanSet(slices.DeleteFunc(slices.Clone(spans), l.verified.Covers))
-	totalBytes, err := measureLostSpans(ctx, l.files, l.manifest, spans, l.AllowsGaps)
+	totalBytes, err := measureLostSpans(ctx, l.files, l.manifest, spans, allowsGaps)
 	if err == nil {
 		err = l.verifyStreams(ctx, l.newSpanVisitor(spans, totalBytes), totalBytes, chooseKey)
 	}
@@ -179,7 +184,7 @@ func measureLostSpans(
 
 // restoreClosedSpans loads nothing before it has verified all files, so that no range opens with a backup that the others cannot load.
 func (l *cellRestorer) restoreClosedSpans(ctx context.Context, spans []storage.Span) error {
-	if err := l.verifySpans(ctx, spans, func(s stream) []byte { return s.span.Start }); err != nil {
+	if err := l.verifySpans(ctx, spans, l.AllowsGaps, func(s stream) []byte { return s.span.Start }); err != nil {
 		return err
 	}
 	totalBytes, err := measureLostSpans(ctx, l.files, l.manifest, spans, l.AllowsGaps)

@@ -22,6 +22,8 @@ type cellListing struct {
 	// unreported are the keys for which no cell lists a range. With hasOtherLostCell, they include those of that cell.
 	unreported       []storage.Span
 	hasOtherLostCell bool
+	// leaderless are the ranges without a leader in other cells. One may have migrated to the lost cell without its source knowing.
+	leaderless []storage.Span
 	// leaderKeys has a key of a working range for each store that leads any.
 	leaderKeys [][]byte
 }
@@ -45,6 +47,8 @@ func listLostCell(ctx context.Context, lostCell uint32, options RestoreOptions) 
 		}
 		if listed.Leader != "" && !listed.IsLoadUnknown && listed.State != "unavailable" {
 			keysByLeader[storeName{listed.Cell, listed.Leader}] = listed.StartKey
+		} else if !listed.IsLoadUnknown {
+			listing.leaderless = append(listing.leaderless, storage.Span{Start: listed.StartKey, End: listed.EndKey})
 		}
 	})
 	if err != nil {
@@ -77,19 +81,19 @@ func checkDeclaredLosses(ctx context.Context, cells map[uint32]bool, options Res
 		`the controller of cell %d does not answer; if that cell is lost too, run "zephyr remove --cell %[1]d"`, slices.Min(slices.Collect(maps.Keys(cells)))))
 }
 
-// listClosedSpans returns the bounds of the ranges that replace keys of lostCell, and are not open yet. It fails unless
-// it can account for every key.
+// listClosedSpans returns the bounds of the ranges that replace keys of lostCell, and are not open yet. It returns
+// none only if no such range can be missing from the listing.
 func listClosedSpans(ctx context.Context, lostCell uint32, options RestoreOptions) (spans []storage.Span, err error) {
 	var earlierGaps []storage.Span
 	err = adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
 		listing, err := listLostCell(ctx, lostCell, options)
-		if spans = listing.closed; err != nil || len(listing.unreported)+len(listing.remaining) == 0 {
+		if spans = listing.closed; err != nil || len(spans) > 0 || len(listing.unreported)+len(listing.remaining) == 0 {
 			return err
 		}
-		// A listing can miss a range that is splitting or migrating, whereas the gaps of a lost cell stay.
+		// A listing can miss a range that is splitting or migrating, whereas the gaps of another lost cell or range stay.
 		gaps := slices.Concat(listing.unreported, listing.remaining)
 		isLasting := slices.EqualFunc(gaps, earlierGaps, func(a, b storage.Span) bool { return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End) })
-		if earlierGaps = gaps; !listing.hasOtherLostCell || !isLasting || len(listing.remaining) > 0 {
+		if earlierGaps = gaps; !isLasting || len(listing.remaining) > 0 {
 			return connect.NewError(connect.CodeUnavailable, errors.New("no cell reports a range for some keys"))
 		}
 		// This call fails while a cell that is not lost lacks the report of a new range.

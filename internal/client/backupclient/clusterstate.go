@@ -26,7 +26,7 @@ const (
 	// The gap grows by one for each versionInterval of the backup's age, which is faster than a range issues
 	// versions. That orders the restores that have no record of each other, unless the earlier has had a recovery.
 	versionInterval = 16 * time.Nanosecond
-	// maxVersionFloor allows for 4,096 restores from one URL, and leaves half of all versions to later clusters.
+	// maxVersionFloor allows for 4,096 restores of recent backups from one URL, and leaves half of all versions to later clusters.
 	maxVersionFloor = 1 << 63
 )
 
@@ -148,7 +148,7 @@ func (s clusterState) chooseMarker(manifest *zephyrv1.BackupManifest, summary *S
 	for _, target := range s {
 		marker.Version = max(marker.Version, target.LastVersion)
 	}
-	marker.Version = max(marker.Version+uint64(now.Sub(manifest.StartedAt.AsTime()).Abs()/versionInterval), floor) + versionGap
+	marker.Version = max(marker.Version, floor) + versionGap + uint64(now.Sub(manifest.StartedAt.AsTime()).Abs()/versionInterval)
 	return marker
 }
 

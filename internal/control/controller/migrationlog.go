@@ -36,9 +36,16 @@ func (l *migrationLog) add(d *wire.Descriptor, targetCell uint32) {
 	span.Cell = targetCell
 	l.spans[d.RangeId], l.sources[d.RangeId] = span, d
 	l.cell.storage.commit(newRecord(newNumberKey(migrationPrefix, d.RangeId), span))
-	if m := l.cell.members; l.isCellLost(targetCell) { // It has returned after all.
-		m.record.LostCells = slices.DeleteFunc(m.record.LostCells, func(cell uint32) bool { return cell == targetCell })
+	l.withdrawLoss(targetCell)
+}
+
+// withdrawLoss notes that cell runs, although an operator may have declared it lost.
+func (l *migrationLog) withdrawLoss(cell uint32) {
+	if m := l.cell.members; l.isCellLost(cell) {
+		m.record.LostCells = slices.DeleteFunc(m.record.LostCells, func(lost uint32) bool { return lost == cell })
 		m.save()
+		delete(l.cell.replacements.haveLeasesEnded, cell)
+		l.cell.events.add("join", 0, "cell %d has returned, and no longer counts as lost", cell)
 	}
 }
 

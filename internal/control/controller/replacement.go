@@ -84,13 +84,13 @@ type replacementSet struct {
 	// queryCount selects the cell that queryNextCell asks.
 	queryCount int
 	// haveLeasesEnded has an entry for each lost cell for which this term waits or has waited.
-	haveLeasesEnded map[uint32]bool
+	haveLeasesEnded map[uint32]*bool
 	// isRequested has the lost cells whose replacement an operator has asked for since the last tick that could act on it.
 	isRequested map[uint32]bool
 }
 
 func newReplacementSet(c *cellController) *replacementSet {
-	s := &replacementSet{cell: c, haveLeasesEnded: map[uint32]bool{}, isRequested: map[uint32]bool{}}
+	s := &replacementSet{cell: c, haveLeasesEnded: map[uint32]*bool{}, isRequested: map[uint32]bool{}}
 	if c.term.IsAfterBoot {
 		for _, other := range s.listOtherCells() {
 			s.pendingAnswerCount++
@@ -98,6 +98,7 @@ func newReplacementSet(c *cellController) *replacementSet {
 		}
 	}
 	event.Every(c.loop, replacementQueryInterval, s.queryNextCell)
+	event.Every(c.loop, replacementQueryInterval, s.probeLostCells)
 	return s
 }
 
@@ -137,6 +138,24 @@ func (s *replacementSet) queryNextCell() (shouldRepeat bool) {
 		s.queryOwnRecord(others[s.queryCount%len(others)], func() {})
 	}
 	return !routing.IsReplaced(c.directory.GetCell(c.term.Cell))
+}
+
+// probeLostCells withdraws the declaration of each lost cell whose controller answers. The finalization and the
+// restore of another cell would otherwise skip that cell whenever it is silent.
+func (s *replacementSet) probeLostCells() (shouldRepeat bool) {
+	c := s.cell
+	for _, cell := range c.members.record.LostCells {
+		if record := c.directory.GetCell(cell); record == nil || record.State == wire.CellState_CELL_STATE_REMOVED {
+			continue
+		}
+		query := &wire.Control{Cell: cell, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}
+		c.rootClient.caller.Call(query, replacementQueryInterval, func(reply *wire.Message) {
+			if reply.GetError() == nil && !routing.IsReplaced(c.directory.GetCell(cell)) {
+				c.migrations.withdrawLoss(cell)
+			}
+		})
+	}
+	return true
 }
 
 // checkOwnCell returns a failure while the cell is or may be replaced.
@@ -184,11 +203,12 @@ func (s *replacementSet) findObjection(lostCell uint32) (failure *wire.Message) 
 		return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
 			`cell %d does not know cell %d as lost; if no store of that cell ever runs again, run "zephyr remove --cell %[2]d"`, c.term.Cell, lostCell)
 	}
-	if _, isWaiting := s.haveLeasesEnded[lostCell]; !isWaiting {
-		s.haveLeasesEnded[lostCell] = false
-		c.revoker.runAfterLeases(func() { s.haveLeasesEnded[lostCell] = true })
+	if s.haveLeasesEnded[lostCell] == nil {
+		haveEnded := new(false)
+		s.haveLeasesEnded[lostCell] = haveEnded
+		c.revoker.runAfterLeases(func() { *haveEnded = true })
 	}
-	if !s.haveLeasesEnded[lostCell] || !c.rootClient.isDirectoryCurrent || len(c.rootClient.unconfirmedSpans) > 0 {
+	if !*s.haveLeasesEnded[lostCell] || !c.rootClient.isDirectoryCurrent || len(c.rootClient.unconfirmedSpans) > 0 {
 		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, `cell %d waits for the leases of cell %d to run out, and for the root range; `+
 			`if that range was in cell %[2]d, first run "zephyr rebuild --root --cell %[1]d"`, c.term.Cell, lostCell)
 	}
