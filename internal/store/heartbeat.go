@@ -51,7 +51,7 @@ func (h *heartbeatExchange) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst boo
 	report.SilentHolderIds, report.LaggingStoreIds = h.recovery.ListSilentHolderIDs(), h.listLaggingStoreIDs()
 	h.metrics.holders.Set(float64(len(report.PositionHolderIds)))
 	h.metrics.silentHolders.Set(float64(len(report.SilentHolderIds)))
-	heartbeat.Store = report
+	report.HasHeardController, heartbeat.Store = h.controllers.hasHeardController, report
 }
 
 // listLaggingStoreIDs skips the quiescent leaders, whose live followers have the whole log.

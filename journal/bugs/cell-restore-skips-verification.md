@@ -10,6 +10,8 @@
 and the verification then precedes the load. A file can still be damaged later, so a run for another backup now deletes the records of a closed range. Its first
 entry replaces the range's spans with one that no run takes for its progress, and its last removes that one.
 
+The test failed once although it was right: the source of a recent migration still listed a lost range as its own. Every range without a leader is now verified too.
+
 **Cost.** The files are read twice, as in a whole restore. The deletion needs version 6.
 
-**Tests.** `TestRestoresRefuseEachDamagedFileAndOutlastFaults` and `TestInterruptedRestoreOfACellContinuesWithAnotherBackup`.
+**Tests.** `TestFileOfALeaderlessRangeIsVerifiedBeforeTheReplacement`, `TestRestoresRefuseEachDamagedFileAndOutlastFaults` and `TestInterruptedRestoreOfACellContinuesWithAnotherBackup`.

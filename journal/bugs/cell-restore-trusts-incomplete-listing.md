@@ -6,7 +6,10 @@
 
 **Cause.** It accepted an incomplete listing if a later call found all cells answering.
 
-**Fix.** A listing counts only if each silent cell is declared lost, which the status of a cell now reports. Beside such a cell, two listings must have the same
-gaps, and every other cell must have the reports of the new ranges.
+**Fix.** A listing counts only if each silent cell is declared lost, which the status of a cell now reports. The command ends beside a gap only if two listings
+have the same gaps, and every other cell has the reports of the new ranges.
 
-**Test.** `TestRestoresRefuseEachDamagedFileAndOutlastFaults` fails three of every four listings, replacements and splits.
+The first fix allowed such a gap only beside another lost cell. A model-run test showed that a lost range of a surviving cell then kept the closed ranges from
+being loaded at all, as it had in the release.
+
+**Tests.** `TestUnrelatedGapDoesNotBlockTheRestoreOfACell`. `TestRestoresRefuseEachDamagedFileAndOutlastFaults` fails three of every four listings, replacements and splits.

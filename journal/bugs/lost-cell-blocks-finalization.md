@@ -8,4 +8,7 @@
 
 **Fix.** Both skip such a cell if another knows it as lost.
 
-**Test.** `TestLostCellIsNoObstacleToAnUpgrade`.
+A model-run test of this fix showed that a declaration outlived the return of its cell, so the finalization skipped a serving cell of the old release during a
+short outage. A controller now asks each lost cell once per second, and withdraws the declaration when it answers.
+
+**Tests.** `TestLostCellIsNoObstacleToAnUpgrade` and `TestCellThatHasReturnedNoLongerCountsAsLost`.

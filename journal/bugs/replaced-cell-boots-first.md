@@ -9,6 +9,9 @@ also served for good if it had once known the other as lost.
 
 **Fix.** It asks every cell, and waits up to 10 s. Waiting only while some node of the other cell answers would not cover machines that boot a few seconds later.
 
+A model-run test of this fix then showed an outage of 10 s when only two stores of a cell restarted. A store's heartbeat now says whether it has heard an earlier
+controller, which ends the wait.
+
 **Cost.** A whole cell that boots while another is silent serves 10 s later instead of 1 s. [A longer silence](../lost-cells.md#a-cell-that-returns) stays an assumption.
 
-**Tests.** `TestReplacedCellWaitsForACellThatBootsLater` and `TestReplacedCellAsksACellThatItKnowsAsLost`.
+**Tests.** `TestReplacedCellWaitsForACellThatBootsLater`, `TestCellWithARunningStoreWaitsForNoSilentCell` and `TestReplacedCellAsksACellThatItKnowsAsLost`.

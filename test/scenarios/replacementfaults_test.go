@@ -223,3 +223,19 @@ func TestCellThatHasReturnedNoLongerCountsAsLost(t *testing.T) {
 	l.StartAll()
 	l.pollUntil("cell 1 knows no lost cell", func() bool { return len(listLostCells()) == 0 })
 }
+
+func TestCellWithARunningStoreWaitsForNoSilentCell(t *testing.T) {
+	l := newLostCell(t, nil)
+	voters, others := l.listStoresBySystemRole()
+	for _, store := range voters {
+		store.Kill()
+		store.Start()
+	}
+	require.True(t, others[0].IsRunning())
+	l.RunFor(5 * time.Second)
+	status := &wire.Control{Cell: 1, Body: &wire.Control_GetStatus{GetStatus: &zephyrv1.GetStatusRequest{}}}
+	startedAt := l.Now()
+	require.Nil(t, l.callController(status).GetError())
+	require.Less(t, l.Now()-startedAt, time.Second)
+	l.StartAll()
+}

@@ -142,3 +142,45 @@ func TestStreamsStartOnlyAtValidBoundaries(t *testing.T) {
 	}
 	require.True(t, slices.EqualFunc(manifest.Parts, parts, func(a, b *zephyrv1.BackupPart) bool { return proto.Equal(a, b) }))
 }
+
+// gappedAdmin lists no range for the keys from "m" to "n", although all cells answer.
+type gappedAdmin struct {
+	zephyrv1connect.AdminServiceClient
+	restoringCell uint32
+	replacement   error
+}
+
+func (a gappedAdmin) ListRanges(context.Context, *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+	return connect.NewResponse(&zephyrv1.ListRangesResponse{Ranges: []*zephyrv1.RangeStatus{
+		{Cell: 1, StartKey: userStart, EndKey: []byte("m"), Leader: "store"}, {Cell: 1, StartKey: []byte("n"), EndKey: userEnd, RestoringCell: a.restoringCell},
+	}}), nil
+}
+
+func (a gappedAdmin) ReplaceCell(context.Context, *connect.Request[zephyrv1.ReplaceCellRequest]) (*connect.Response[zephyrv1.ReplaceCellResponse], error) {
+	return nil, a.replacement
+}
+
+func TestUnrelatedGapDoesNotBlockTheRestoreOfACell(t *testing.T) {
+	listSpans := func(admin gappedAdmin) ([]storage.Span, error) {
+		return listClosedSpans(t.Context(), 2, RestoreOptions{Admin: admin, Loader: &importer.Loader{Timeout: time.Minute}})
+	}
+	errUnreported := errors.New("a cell lacks the report of a new range")
+	spans, err := listSpans(gappedAdmin{restoringCell: 2, replacement: errUnreported})
+	require.NoError(t, err)
+	require.Equal(t, []storage.Span{{Start: []byte("n"), End: userEnd}}, spans)
+	spans, err = listSpans(gappedAdmin{})
+	require.NoError(t, err)
+	require.Empty(t, spans)
+	_, err = listSpans(gappedAdmin{replacement: errUnreported})
+	require.ErrorIs(t, err, errUnreported)
+}
+
+// The source of a migration can list a range that is in the lost cell.
+func TestFileOfALeaderlessRangeIsVerifiedBeforeTheReplacement(t *testing.T) {
+	manifest := &zephyrv1.BackupManifest{Parts: []*zephyrv1.BackupPart{{
+		StartBound: backup.EncodeBound([]byte("n")), EndBound: backup.EncodeBound(userEnd), Base: &zephyrv1.BackupFile{BackupNumber: 1, Checksum: []byte{1}},
+	}}}
+	options := RestoreOptions{Admin: gappedAdmin{}, AllowsGaps: true, Loader: &importer.Loader{Timeout: time.Minute}, Progress: io.Discard}
+	restorer := &cellRestorer{streamLoader: newStreamLoader(options, &backuptest.Repository{}, manifest, nil), lostCell: 2}
+	require.ErrorContains(t, restorer.checkBeforeReplacement(t.Context()), "read backup file data/00000001/01")
+}

@@ -127,6 +127,9 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 		c.redirectRequest(r, control.Cell)
 		return
 	}
+	if control.GetHeartbeat().GetStore().GetHasHeardController() {
+		c.replacements.hasRunningStore = true
+	}
 	if failure := c.replacements.checkOwnCell(); failure != nil && control.GetListCells() == nil {
 		r.send(failure)
 		return

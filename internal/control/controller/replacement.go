@@ -81,6 +81,8 @@ type replacementSet struct {
 	cell *cellController
 	// pendingAnswerCount is the number of cells that have yet to say whether this one is replaced.
 	pendingAnswerCount int
+	// hasRunningStore means that a store has outlasted the boot of this one. The cell then needs no answer, as if that store led.
+	hasRunningStore bool
 	// queryCount selects the cell that queryNextCell asks.
 	queryCount int
 	// haveLeasesEnded has an entry for each lost cell for which this term waits or has waited.
@@ -165,7 +167,7 @@ func (s *replacementSet) checkOwnCell() *wire.Message {
 		failure := rpc.NewError(wire.Code_CODE_UNAVAILABLE, `cell %d was declared lost, and "zephyr restore" has given its keys to other cells; stop its nodes`, cell)
 		failure.GetError().IsCellReplaced = true
 		return failure
-	case s.pendingAnswerCount > 0:
+	case s.pendingAnswerCount > 0 && !s.hasRunningStore:
 		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the controller of cell %d is starting", cell)
 	}
 	return nil

@@ -2359,8 +2359,10 @@ type StoreReport struct {
 	Health *HealthReport `protobuf:"bytes,200,opt,name=health,proto3" json:"health,omitempty"`
 	// The running stores that are far behind in a range which this one leads.
 	LaggingStoreIds []uint32 `protobuf:"varint,210,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A controller has answered this process before, so the cell has not been down as a whole since.
+	HasHeardController bool `protobuf:"varint,180,opt,name=has_heard_controller,json=hasHeardController,proto3" json:"has_heard_controller,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -2615,6 +2617,13 @@ func (x *StoreReport) GetLaggingStoreIds() []uint32 {
 		return x.LaggingStoreIds
 	}
 	return nil
+}
+
+func (x *StoreReport) GetHasHeardController() bool {
+	if x != nil {
+		return x.HasHeardController
+	}
+	return false
 }
 
 // HealthReport is the state of a node's health.Monitor.
@@ -5294,8 +5303,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xfb\n" +
-	"\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xae\v\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -5333,7 +5341,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x17awaited_restore_version\x18F \x01(\x04R\x15awaitedRestoreVersion\x120\n" +
 	"\x14has_diverged_replica\x18P \x01(\bR\x12hasDivergedReplica\x125\n" +
 	"\x06health\x18\xc8\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\x12+\n" +
-	"\x11lagging_store_ids\x18\xd2\x01 \x03(\rR\x0flaggingStoreIds\"\xae\x01\n" +
+	"\x11lagging_store_ids\x18\xd2\x01 \x03(\rR\x0flaggingStoreIds\x121\n" +
+	"\x14has_heard_controller\x18\xb4\x01 \x01(\bR\x12hasHeardController\"\xae\x01\n" +
 	"\fHealthReport\x120\n" +
 	"\x05links\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LinkHealthR\x05links\x122\n" +
 	"\x06faults\x18\x02 \x03(\x0e2\x1a.zephyr.wire.v1.StoreFaultR\x06faults\x128\n" +
