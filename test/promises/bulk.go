@@ -127,7 +127,9 @@ func (l *bulkLane) runKind(ctx context.Context, kind bulkKind, bucket string) er
 	}
 	arguments := map[string][]string{
 		"import": {"import", path}, "versions import": {"versions", "import", path},
-		"restore --bucket": {"restore", "--from=" + l.backupURL, "--bucket=" + getTemplateBucket(kind.hasHistories), "--as=" + bucket, "--resume", "--confirm-bytes-kept"},
+		"restore --bucket": {
+			"restore", "--from=" + l.backupURL, "--bucket=" + getTemplateBucket(kind.hasHistories), "--as=" + bucket, "--resume", "--confirm-bytes-kept", "--allow-shared-bytes",
+		},
 	}[kind.command]
 	return round.runBesideClients(l.random, append(arguments, bulkRate, "--temp-dir="+l.report.directory)...)
 }
