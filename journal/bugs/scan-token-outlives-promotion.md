@@ -11,6 +11,7 @@ The same happened if a page ended at the latest delete marker, which then got it
 **Fix.** The token also has the key's latest version. A promotion requires that this is gone, so the time is valid while that version exists, or while
 the latest is an older one that the scan has passed. Otherwise the page reads the actual successor. Comparing revisions alone would have taken each tagged version for a promoted one.
 
-**Cost.** Eight bytes in such a token, and up to four lookups per page. A store of the previous release ignores the longer token's time, and uses that of the latest version.
+**Cost.** Eight bytes in such a token, and up to four lookups per page. A store of the previous release ignores the time of a longer token, and a test across an upgrade saw a differing `noncurrent_at`.
+So until the finalization a token has its old form, whose time is valid only for an object that still has its first revision.
 
 **Tests.** `TestNoncurrentTimeLiesBetweenTheReplacementAndTheNextVersion` and `TestScanKeepsTheNoncurrentTimeWhileItsCallerRemovesVersions`.

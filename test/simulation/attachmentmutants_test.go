@@ -20,7 +20,7 @@ var attachmentMutants = []mutant{
 	{"attachments-are-written-during-restore", scenariosPackage, replace("store/writeop", "c.ReadsHistory || c.ReadsAttachments", "c.ReadsHistory")},
 
 	{"scans-ignore-range-end", simulationPackage, replace("store/apply", "(selection.EndKey), rangeEnd)", "(selection.EndKey), []byte(keys.UserEnd))")},
-	{"scans-forget-the-noncurrent-time", statePackage, replace("store/apply", "len(suffix) == versionSuffixBytes+1+8+8", "len(suffix) < 0")},
+	{"scans-forget-the-noncurrent-time", statePackage, replace("store/apply", "switch len(suffix) {", "switch 0 * len(suffix) {")},
 	{"scans-keep-the-time-across-a-promotion", statePackage, replace("store/apply", "{Version: survivor})) > 0", "{Version: survivor})) >= 0")},
 	{"scans-resume-before-a-promoted-object", statePackage, replace("store/apply", "passedVersion == 0 || nextVersion < passedVersion", "true")},
 

@@ -15,6 +15,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/cache/pagetoken"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -46,6 +47,9 @@ func (s *testStore) visitPages(request *zephyrv1.ScanRequest, boundaries []strin
 		selection := &wire.FilteredScan{StartKey: start, EndKey: end, Filter: request.Filter, Aggregate: request.Aggregate}
 		page, err := s.Scan(&wire.Scan{MaxItems: uint32(request.MaxKeys), SummaryOnly: request.SummaryOnly, Filtered: selection}, findRangeEnd(start, boundaries), nil, nil)
 		require.NoError(s.t, err)
+		if clusterversion.GetRangeVersion(s.states[1].Range) == clusterversion.V5 {
+			page.ResumeKey = GetVersion5Position(page.ResumeKey)
+		}
 		response := &zephyrv1.ScanResponse{}
 		require.NoError(s.t, response.UnmarshalVT(page.Items))
 		require.Equal(s.t, int(page.ItemCount), len(response.Objects)+len(response.Usage))
@@ -153,8 +157,8 @@ func describeScannedObjects(objects []*zephyrv1.Object) (lines []string) {
 }
 
 func TestFilteredScanMatchesModel(t *testing.T) {
-	for seed := range uint64(8) {
-		s, m := newVersionedStore(t), &scanModel{rand.New(rand.NewPCG(seed, 0)), map[string][]*zephyrv1.Object{}}
+	for seed := range uint64(16) {
+		s, m := newStoreOfSeed(t, seed), &scanModel{rand.New(rand.NewPCG(seed, 0)), map[string][]*zephyrv1.Object{}}
 		for step := range 100 {
 			if m.writeRandomly(s); step%30 == 0 {
 				require.NoError(t, s.Flush())
@@ -241,22 +245,24 @@ func TestScanHasEachVersionOnceWhileOthersAreWritten(t *testing.T) {
 }
 
 func TestScanKeepsTheNoncurrentTimeWhileItsCallerRemovesVersions(t *testing.T) {
-	s, noncurrentSeconds := newVersionedStore(t), []int64{}
-	for seconds := range int64(4) {
-		s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Versioning: enabled, ModifiedAt: &timestamppb.Timestamp{Seconds: seconds}}))
+	for seed := range uint64(2) {
+		s, noncurrentSeconds := newStoreOfSeed(t, seed), []int64{}
+		for seconds := range int64(4) {
+			s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Versioning: enabled, ModifiedAt: &timestamppb.Timestamp{Seconds: seconds}}))
+		}
+		request := &zephyrv1.ScanRequest{IncludesHistory: true, MaxKeys: 1, Filter: &zephyrv1.ScanFilter{NoncurrentBefore: timestamppb.New(testTime)}}
+		s.visitPages(request, nil, func(page *zephyrv1.ScanResponse) {
+			noncurrentSeconds = append(noncurrentSeconds, page.Objects[0].NoncurrentAt.Seconds)
+			s.applyWrites(1, newVersionDeletion("k", page.Objects[0].Version), newVersionedPut("k"))
+		})
+		require.Equal(t, []int64{3, 2, 1}, noncurrentSeconds)
 	}
-	request := &zephyrv1.ScanRequest{IncludesHistory: true, MaxKeys: 1, Filter: &zephyrv1.ScanFilter{NoncurrentBefore: timestamppb.New(testTime)}}
-	s.visitPages(request, nil, func(page *zephyrv1.ScanResponse) {
-		noncurrentSeconds = append(noncurrentSeconds, page.Objects[0].NoncurrentAt.Seconds)
-		s.applyWrites(1, newVersionDeletion("k", page.Objects[0].Version), newVersionedPut("k"))
-	})
-	require.Equal(t, []int64{3, 2, 1}, noncurrentSeconds)
 }
 
 // Between the pages, one key is rolled back and overwritten. Each version's modified_at is its number in seconds.
 func TestNoncurrentTimeLiesBetweenTheReplacementAndTheNextVersion(t *testing.T) {
 	for seed := range uint64(300) {
-		s, random := newVersionedStore(t), rand.New(rand.NewPCG(seed, 2))
+		s, random := newStoreOfSeed(t, seed), rand.New(rand.NewPCG(seed, 2))
 		// replacedAt has, for each noncurrent version, the time at which it last ceased to be the latest.
 		var versions []uint64
 		replacedAt := map[uint64]int64{}

@@ -32,6 +32,15 @@ func newVersionedStore(t *testing.T) *testStore {
 	return s
 }
 
+// newStoreOfSeed returns a store whose range has version 5 for an odd seed, and otherwise the latest.
+func newStoreOfSeed(t *testing.T, seed uint64) *testStore {
+	s := newVersionedStore(t)
+	if seed%2 == 1 {
+		s.states[1].Range.StateMachineVersion = uint32(clusterversion.V5)
+	}
+	return s
+}
+
 func encodeWrite[Request any](key string, encode func(*wire.Write, *Request), request *Request) *wire.Write {
 	write := &wire.Write{Key: keys.Encode("bucket", key)}
 	encode(write, request)
@@ -101,6 +110,7 @@ type historyModel struct {
 	versions    map[string][]*zephyrv1.Object
 	garbage     []string
 	lastVersion uint64
+	hasVersion6 bool
 }
 
 var historyKeys = []string{"a", "a\x00", "a/1", "a/2", "a0", "b/c/1", "b/d", "c"}
@@ -137,6 +147,9 @@ func (m *historyModel) removeVersion(key string, index int) {
 // drawWrite applies a random write to the model, and returns it with its expected code.
 func (m *historyModel) drawWrite() (*wire.Write, wire.Code) {
 	key := historyKeys[m.random.IntN(len(historyKeys))]
+	if !m.hasVersion6 {
+		return m.drawWriteOfKey(key)
+	}
 	var latestVersion uint64
 	if len(m.versions[key]) > 0 {
 		latestVersion = m.versions[key][0].Version
@@ -183,7 +196,7 @@ func (m *historyModel) drawWriteOfKey(key string) (*wire.Write, wire.Code) {
 	write := encodeWrite(key, writeop.EncodeDeleteVersion, &zephyrv1.DeleteVersionRequest{EnqueuePrevious: true})
 	if write.Arguments.DeleteVersion = selector; index >= 0 {
 		m.removeVersion(key, index)
-		if rest := m.versions[key]; index == 0 && len(rest) > 0 {
+		if rest := m.versions[key]; index == 0 && len(rest) > 0 && (m.hasVersion6 || !rest[0].IsDeleteMarker) {
 			m.lastVersion++
 			rest[0].Revision = m.lastVersion
 		}
@@ -235,9 +248,9 @@ func (m *historyModel) listVersions(prefix, delimiter string) (versions, prefixe
 }
 
 func TestHistoryMatchesModel(t *testing.T) {
-	for seed := range uint64(8) {
-		s, random := newVersionedStore(t), rand.New(rand.NewPCG(seed, 0))
-		m := &historyModel{random: random, versions: map[string][]*zephyrv1.Object{}}
+	for seed := range uint64(16) {
+		s, random := newStoreOfSeed(t, seed), rand.New(rand.NewPCG(seed, 0))
+		m := &historyModel{random: random, versions: map[string][]*zephyrv1.Object{}, hasVersion6: clusterversion.GetRangeVersion(s.states[1].Range) >= clusterversion.V6}
 		for range 60 {
 			s.drawPageLimits(random)
 			batch := s.NewBatch()

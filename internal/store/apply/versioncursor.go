@@ -14,6 +14,9 @@ import (
 // versionSuffixBytes is the length of the result of keys.AppendVersionSuffix.
 const versionSuffixBytes = 1 + 8
 
+// timedSuffixBytes is the length of the suffix of a position with a time, and without the key's latest version.
+const timedSuffixBytes = versionSuffixBytes + 1 + 8
+
 // versionCursor iterates over the versions of some keys, newest first within a key. It merges the objects and the
 // histories of one view, so all versions of a key are of the same state.
 //
@@ -103,13 +106,20 @@ func (c *versionCursor) resumeSuccessor(start []byte) {
 		return
 	}
 	history := c.records.openHistory(c.owner.key)
-	if _, suffix := keys.History.DecodeKey(start); len(suffix) == versionSuffixBytes+1+8+8 {
-		earlierLatest := binary.BigEndian.Uint64(suffix[versionSuffixBytes+1+8:])
-		if survivor := min(earlierLatest, c.owner.latestVersion); survivor != 0 && c.precedesPosition(survivor, start) &&
-			len(history.FindVersion(&wire.VersionSelector{Version: survivor})) > 0 {
-			c.owner.successorUnixNanoseconds, c.owner.hasSuccessor = int64(binary.BigEndian.Uint64(suffix[versionSuffixBytes+1:])), true
-			return
-		}
+	_, suffix := keys.History.DecodeKey(start)
+	isTimeValid := false
+	switch len(suffix) {
+	case timedSuffixBytes + 8:
+		survivor := min(binary.BigEndian.Uint64(suffix[timedSuffixBytes:]), c.owner.latestVersion)
+		isTimeValid = survivor != 0 && c.precedesPosition(survivor, start) && len(history.FindVersion(&wire.VersionSelector{Version: survivor})) > 0
+	case timedSuffixBytes: // A promotion would have changed the revision of an object.
+		nextVersion := ^binary.BigEndian.Uint64(suffix[1:]) - 1
+		next := c.records.GetRecord(keys.AppendVersionKey(nil, c.owner.key, nextVersion))
+		isTimeValid = len(next) > 0 && keys.GetRevision(next) == nextVersion && !keys.DecodeVersionFields(next).IsDeleteMarker
+	}
+	if isTimeValid {
+		c.owner.successorUnixNanoseconds, c.owner.hasSuccessor = int64(binary.BigEndian.Uint64(suffix[versionSuffixBytes+1:])), true
+		return
 	}
 	c.owner.setSuccessor(history.FindVersion(&wire.VersionSelector{}))
 	c.findSuccessor(storage.Span{Start: keys.AppendVersionKey(nil, c.owner.key, c.owner.latestVersion), End: start})
@@ -255,6 +265,17 @@ func (c *versionCursor) getHistoryPosition() []byte {
 	}
 	position := append(keys.AppendVersionKey(nil, c.owner.key, passedVersion), 0)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(position, uint64(c.owner.successorUnixNanoseconds)), c.owner.latestVersion)
+}
+
+// GetVersion5Position returns position without the key's latest version, with which a store of version 5 would ignore its time.
+func GetVersion5Position(position []byte) []byte {
+	if keys.FindKeyspace(position) != keys.History {
+		return position
+	}
+	if _, suffix := keys.History.DecodeKey(position); len(suffix) == timedSuffixBytes+8 {
+		return position[:len(position)-8]
+	}
+	return position
 }
 
 // getCost returns the work so far in point lookups, if that for the versions has been itemCost.

@@ -3,7 +3,9 @@ package readpath
 import (
 	"slices"
 
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
 // maxPooledValueBytes holds a full batch of typical objects.
@@ -24,6 +26,9 @@ func (j *readJob) run(source *Source) {
 	for _, item := range j.items {
 		if item.Request.Scan != nil {
 			item.Response.Page, item.Err = source.config.Machine.Scan(item.Request.Scan, item.rangeEnd, item.pageBuffer, source.pageCache)
+			if page := item.Response.Page; page != nil && item.Request.Scan.Filtered != nil && item.rangeVersion < clusterversion.V6 {
+				page.ResumeKey = apply.GetVersion5Position(page.ResumeKey)
+			}
 		} else {
 			j.addRead(item)
 		}

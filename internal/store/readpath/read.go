@@ -8,6 +8,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -52,6 +53,8 @@ type readState struct {
 	replica  *Replica
 	onDone   func(*Read)
 	rangeEnd []byte
+	// rangeVersion is set for a scan.
+	rangeVersion clusterversion.Version
 	// pageBuffer is memory for the items of a scan.
 	pageBuffer []byte
 	// hasAwaitedPosition is set if the read has entered the waitSet.

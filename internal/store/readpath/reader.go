@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage/blockio"
@@ -83,7 +84,7 @@ func (r *Reader) TryStart(item *Read) bool {
 		item.Response.Position, item.rangeEnd = uint64(applied), d.EndKey
 		r.trigger.Schedule()
 		if request.Scan != nil || item.NeedsDisk || len(r.loopBatch.lookups)+len(request.Keys) > maxLoopReads || item.hasReplyBacklog() {
-			request.Scan = r.applyMinAge(request.Scan)
+			request.Scan, item.rangeVersion = r.applyMinAge(request.Scan), clusterversion.GetRangeVersion(d)
 			r.queue.admit(item)
 		} else {
 			r.loopBatch.addRead(item)
