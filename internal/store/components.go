@@ -33,6 +33,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 		Node: s.config.Node, Identity: s.config.Identity, JoinAddresses: s.config.JoinAddresses, ClusterID: s.config.ClusterID, Logger: s.logger,
 		FillHeartbeat: s.heartbeats.fillHeartbeat,
 		OnResponse:    s.heartbeats.handleResponse, OnCellReplaced: s.handleCellReplaced,
+		GetCallerAddresses: func() []string { return s.controllers.searchingAddresses },
 	})
 	s.reporter = newReporter(s.resources, s.link)
 

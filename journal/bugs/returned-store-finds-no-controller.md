@@ -10,7 +10,7 @@
 
 **Rejected.** Putting the witnesses into each round of the search would delay it by the timeout of every silent one.
 
-**Limit.** If all its witnesses were replaced too, the store needs a current address in `--join`.
+**Limit.** If all its witnesses were replaced too, the store needed a current address in `--join`, until [the controller began to call it](returned-store-knows-no-running-node.md).
 
 **Cost.** One message per witness and 1.5 s from each store and cache that lacks a controller.
 

@@ -19,6 +19,8 @@ const (
 	// returns in that time, it only drops its obsolete replicas.
 	retireTimeoutFactor = 10
 	retireCheckInterval = 5 * time.Second
+	// absentStoreCallInterval is the silence after which the controller calls a store, and the time between those calls.
+	absentStoreCallInterval = 5 * time.Second
 	// fullDiskDelay lets a store end a shortage by a flush or a merge before its replicas move.
 	fullDiskDelay = 5 * time.Second
 )
@@ -197,6 +199,15 @@ func (t *livenessTracker) tick() {
 		}
 		t.updateState(n)
 		t.updateFullness(n)
+		t.callAbsentStore(n)
+	}
+}
+
+// callAbsentStore makes this store known to n. Every node that n knows may have been replaced while it was away.
+func (t *livenessTracker) callAbsentStore(n *node) {
+	if c := t.cell; n.isStore() && c.uptime-n.lastSeenAt >= absentStoreCallInterval && c.uptime%absentStoreCallInterval == 0 {
+		host := &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: c.term.Cell, Address: c.term.Host.Address}
+		c.stores.peers.GetMember(n.getMember()).Call(member.NewStoreQuery(host), absentStoreCallInterval, func(*wire.Message) {})
 	}
 }
 

@@ -74,12 +74,15 @@ func (l *Link) queryWitnesses() {
 // queryStores makes a store known to all that its cell has or had. A rebuild may start from one that has been away since before
 // this one joined, and would otherwise give up its data.
 func (l *Link) queryStores() {
-	query := &wire.Control{Cell: l.config.Node.Cell, Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{Node: l.config.Node}}}
-	for _, address := range l.storeAddresses {
+	query, addresses := NewStoreQuery(l.config.Node), l.storeAddresses
+	if l.config.GetCallerAddresses != nil {
+		addresses = appendMissing(slices.Clone(addresses), l.config.GetCallerAddresses()...)
+	}
+	for _, address := range addresses {
 		if address == l.config.Node.Address {
 			continue
 		}
-		l.pollPeers.Get(address).Call(&wire.Message{Body: &wire.Message_Control{Control: query}}, heartbeatTimeout, func(reply *wire.Message) {
+		l.pollPeers.Get(address).Call(query, heartbeatTimeout, func(reply *wire.Message) {
 			// Only a controller notices that the query is no valid heartbeat.
 			failure := reply.GetError()
 			if l.search != nil && (failure.GetCode() == wire.Code_CODE_INVALID_ARGUMENT || failure.GetReachesController()) {
@@ -87,6 +90,12 @@ func (l *Link) queryStores() {
 			}
 		})
 	}
+}
+
+// NewStoreQuery returns the request by which sender makes itself known to a store of its cell, and asks it for the controller.
+func NewStoreQuery(sender *wire.Node) *wire.Message {
+	query := &wire.Control{Cell: sender.Cell, Body: &wire.Control_Heartbeat{Heartbeat: &wire.Heartbeat{Node: sender}}}
+	return &wire.Message{Body: &wire.Message_Control{Control: query}}
 }
 
 func (l *Link) recordWitnessAnswer(reply *wire.Message) {

@@ -59,6 +59,8 @@ type LinkConfig struct {
 	// GetFallbackAddresses returns stores and witnesses that may know the controller once all the
 	// usual stores have been replaced.
 	GetFallbackAddresses func() []string
+	// GetCallerAddresses returns the stores that have called the node while it had no controller.
+	GetCallerAddresses func() []string
 	// OnIsolationChange learns whether no store of the node's cell has answered for DefaultDeadTimeout,
 	// or the stores have named a controller for as long that the node cannot reach.
 	OnIsolationChange func(isIsolated bool)
