@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -45,14 +46,40 @@ func readFiles(directory, role string) (f files, err error) {
 		if err != nil {
 			return f, fmt.Errorf("load the certificates: %w", err)
 		}
-		file.content = string(content)
+		// A concatenation of files can have a byte order mark before each block, which would hide that block.
+		file.content = strings.ReplaceAll(string(content), "\uFEFF", "")
 	}
 	return f, nil
+}
+
+// checkCertificates returns an error if f has a certificate that the PEM decoder or a certificate pool would silently skip.
+func (f file) checkCertificates() error {
+	const header = "-----BEGIN CERTIFICATE-----"
+	if strings.Contains(f.content, strings.Join(strings.Split(header, ""), "\x00")) {
+		return fmt.Errorf("%s has a certificate in UTF-16, expected ASCII or UTF-8", f.path)
+	}
+	count := 0
+	for block, rest := pem.Decode([]byte(f.content)); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" || len(block.Headers) > 0 {
+			continue
+		}
+		count++
+		if _, err := x509.ParseCertificate(block.Bytes); err != nil {
+			return fmt.Errorf("parse certificate %d of %s: %w", count, f.path, err)
+		}
+	}
+	if headerCount := strings.Count(f.content, header); count != headerCount {
+		return fmt.Errorf("only %d of the %d certificates in %s are valid PEM; each BEGIN and END marker needs a line of its own", count, headerCount, f.path)
+	}
+	return nil
 }
 
 // parse applies every check that a peer will apply, because TLS does not tell a refused side the
 // cause. host may be empty.
 func (f files) parse(role, host string) (_ *keyMaterial, err error) {
+	if err := cmp.Or(f.authorities.checkCertificates(), f.chain.checkCertificates()); err != nil {
+		return nil, err
+	}
 	material := &keyMaterial{authorities: x509.NewCertPool()}
 	if !material.authorities.AppendCertsFromPEM([]byte(f.authorities.content)) {
 		return nil, fmt.Errorf("%s contains no PEM certificate", f.authorities.path)
