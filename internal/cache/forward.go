@@ -42,7 +42,9 @@ func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 	if span == nil {
 		router.loader.requestSpan(key)
 	}
-	if cell := router.findForeignCell(key, o.target); cell != nil && o.hopCount < maxHopCount {
+	cell := router.findForeignCell(key, o.target)
+	mayForward := cell != nil && o.hopCount < maxHopCount
+	if mayForward {
 		if hop, isFound := o.worker.findNextHop(cell, keyHash); isFound {
 			if span.GetCell() == cell.Id {
 				o.sendSpanHint(span)
@@ -50,9 +52,14 @@ func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 			o.task.forwardTo(hop)
 			return nil
 		}
-		// Nothing else updates a route of another cell whose replicas have all moved.
-		if o.target == nil || o.target.isDenied() || !o.target.checkMajority() {
+	}
+	// Nothing else updates a route of another cell whose replicas have all moved, or a span from an outdated directory.
+	if o.target == nil || o.target.isDenied() || !o.target.checkMajority() {
+		if mayForward {
 			router.finder.lookUpRoute(cell.Id, key)
+		}
+		if span != nil {
+			router.refresher.requestSpan(key)
 		}
 	}
 	if o.target == nil {

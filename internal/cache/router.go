@@ -39,8 +39,9 @@ type router struct {
 	cells  routing.CellTable
 	feed   *cellFeed
 	spans  *sharedSpans
-	loader *spanLoader
-	// controllers carries the calls of finder and loader.
+	// loader asks for missing spans, and refresher for those that may be outdated.
+	loader, refresher *spanLoader
+	// controllers carries the calls of finder, loader and refresher.
 	controllers *member.Caller
 
 	ranges  map[routing.Tag]*rangeState
@@ -72,6 +73,8 @@ func newRouter(loop event.Loop, node *wire.Node, spans *sharedSpans, grants *gra
 	r.controllers = member.NewCaller(loop, func(cell uint32) []string { return r.cells.GetCell(cell).GetControllerAddresses() })
 	r.finder = &routeFinder{loop: loop, routes: r.routes, caller: r.controllers, lookupCounts: map[uint32]int{}}
 	r.loader = newSpanLoader(loop, spans, &r.cells, r.controllers, node.Cell)
+	r.refresher = newSpanLoader(loop, spans, &r.cells, r.controllers, node.Cell)
+	r.refresher.isRefresher = true
 	r.sweeper = event.NewTrigger(loop, r.sweepRanges)
 	return r
 }
@@ -190,6 +193,10 @@ func (r *router) requestRegistration(cell uint32) {
 func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 	for _, route := range update.Routes {
 		r.routes.Update(route)
+	}
+	if update.IsComplete { // The cache has subscribed, so its own controller answers.
+		r.loader.resetSourceCell()
+		r.refresher.resetSourceCell()
 	}
 	previous := r.cells.GetCell(r.cell).GetCacheAddresses()
 	r.feed.applyUpdate(update)

@@ -23,6 +23,8 @@ const (
 	// A silent store takes a whole call, and the next call avoids it. After the loss of a zone every cell has
 	// one, so a cell gets several calls.
 	spanLookupsPerCell = 3
+	// spanRefreshBackoff follows a refresh that has changed nothing, as all do while the keys' cell is down.
+	spanRefreshBackoff = 250 * time.Millisecond
 )
 
 // sharedSpans is the part of the directory's span map that the loops of a cache have used. The
@@ -59,6 +61,14 @@ func (s *sharedSpans) findCellID(key []byte) uint32 {
 	return s.cache.FindCellID(key)
 }
 
+func (s *sharedSpans) findCellIDs(keys [][]byte) []uint32 {
+	cells := make([]uint32, len(keys))
+	for index, key := range keys {
+		cells[index] = s.findCellID(key)
+	}
+	return cells
+}
+
 func (s *sharedSpans) getSnapshot() []*wire.Span {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -72,16 +82,22 @@ type spanLoader struct {
 	spans  *sharedSpans
 	cells  *routing.CellTable
 	caller *member.Caller
-	// sourceCell is the cache's own cell until calls fail. Every controller has the whole directory.
-	sourceCell   uint32
-	failureCount int
-	missingKeys  map[string]bool
-	sender       *event.Trigger
-	isInFlight   bool
+	// isRefresher is set if the loader asks for spans that are known, but lead to no range. Any controller's copy of
+	// the directory may be outdated, so an answer that changes nothing counts as a failure. The higher generation wins.
+	isRefresher bool
+	// sourceCell is ownCell until calls fail. It then alternates between that and the other cells, of which
+	// lastOtherCell was the latest. Every controller has the whole directory.
+	sourceCell, ownCell, lastOtherCell uint32
+	failureCount                       int
+	missingKeys                        map[string]bool
+	sender                             *event.Trigger
+	isInFlight                         bool
 }
 
 func newSpanLoader(loop event.Loop, spans *sharedSpans, cells *routing.CellTable, caller *member.Caller, ownCell uint32) *spanLoader {
-	l := &spanLoader{loop: loop, spans: spans, cells: cells, caller: caller, sourceCell: ownCell, missingKeys: map[string]bool{}}
+	l := &spanLoader{
+		loop: loop, spans: spans, cells: cells, caller: caller, sourceCell: ownCell, ownCell: ownCell, lastOtherCell: ownCell, missingKeys: map[string]bool{},
+	}
 	l.sender = event.NewTrigger(loop, l.sendLookup)
 	return l
 }
@@ -94,36 +110,61 @@ func (l *spanLoader) requestSpan(key []byte) {
 	}
 }
 
+// resetSourceCell sends the next lookup to the cache's own controller.
+func (l *spanLoader) resetSourceCell() { l.sourceCell, l.failureCount = l.ownCell, 0 }
+
 func (l *spanLoader) sendLookup() {
 	if l.isInFlight {
 		return
 	}
 	lookup := &wire.LookupSpans{}
 	for _, key := range slices.Sorted(maps.Keys(l.missingKeys)) {
-		if key := []byte(key); l.spans.findCellID(key) == 0 {
+		if key := []byte(key); l.isRefresher || l.spans.findCellID(key) == 0 {
 			lookup.Keys = append(lookup.Keys, key)
 		}
 	}
 	clear(l.missingKeys)
 	if l.isInFlight = len(lookup.Keys) > 0; l.isInFlight {
-		l.caller.Call(&wire.Control{Cell: l.sourceCell, Body: &wire.Control_LookupSpans{LookupSpans: lookup}}, spanLookupTimeout, l.handleReply)
+		l.caller.Call(&wire.Control{Cell: l.sourceCell, Body: &wire.Control_LookupSpans{LookupSpans: lookup}}, spanLookupTimeout, func(reply *wire.Message) {
+			l.handleReply(lookup.Keys, reply.GetControlResponse().GetLookupSpans())
+		})
 	}
 }
 
-func (l *spanLoader) handleReply(reply *wire.Message) {
-	if update := reply.GetControlResponse().GetLookupSpans(); update != nil {
+// handleReply takes the answer to a lookup of keys, which is nil after a failure.
+func (l *spanLoader) handleReply(keys [][]byte, update *wire.RoutingUpdate) {
+	previousCells := l.spans.findCellIDs(keys)
+	if update != nil {
 		l.spans.applyUpdate(update)
+	}
+	isUnchanged := l.isRefresher && slices.Equal(previousCells, l.spans.findCellIDs(keys))
+	if update != nil && !isUnchanged {
 		l.failureCount = 0
 	} else if l.failureCount++; l.failureCount%spanLookupsPerCell == 0 {
 		l.advanceSourceCell()
 	}
+	if isUnchanged {
+		l.loop.After(spanRefreshBackoff, l.finishLookup)
+	} else {
+		l.finishLookup()
+	}
+}
+
+func (l *spanLoader) finishLookup() {
 	l.isInFlight = false
 	l.sender.Schedule()
 }
 
+// advanceSourceCell skips removed cells, which stay in the table for good.
 func (l *spanLoader) advanceSourceCell() {
-	if cells := l.cells.Cells(); len(cells) > 0 {
-		nextIndex := slices.IndexFunc(cells, func(cell *wire.Cell) bool { return cell.Id > l.sourceCell })
-		l.sourceCell = cells[max(nextIndex, 0)].Id
+	others := slices.DeleteFunc(slices.Clone(l.cells.Cells()), func(cell *wire.Cell) bool {
+		return cell.Id == l.ownCell || cell.State == wire.CellState_CELL_STATE_REMOVED
+	})
+	if l.sourceCell != l.ownCell || len(others) == 0 {
+		l.sourceCell = l.ownCell
+		return
 	}
+	nextIndex := slices.IndexFunc(others, func(cell *wire.Cell) bool { return cell.Id > l.lastOtherCell })
+	l.lastOtherCell = others[max(nextIndex, 0)].Id
+	l.sourceCell = l.lastOtherCell
 }
