@@ -45,7 +45,7 @@ func (h nativeHandler) handleCall(conn event.Conn, m *method.Method, request *wi
 		conn.Send(reply)
 	}
 	if !conn.TryReserve(reservedBytes) {
-		refusal := rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the proxy has no memory for further calls of this connection")
+		refusal := rpc.WrapError(rpc.NewShedError("the proxy has no memory for further calls of this connection"))
 		p.countReply(m, refusal)
 		sendReply(refusal)
 		return

@@ -91,8 +91,12 @@ func (p *Proxy) GetClusterID() uint64 { return p.clusterID }
 // and the operations of a Batch are calls of their own.
 func (p *Proxy) GetClusterVersion() clusterversion.Version { return clusterversion.Latest }
 
-// IsReady reports whether the proxy has the routing map. Until then, the caches at its endpoints forward its calls.
-func (p *Proxy) IsReady() bool { return p.group.Members[0].IsReady() }
+// IsReady reports whether the proxy has the routing map, and has lately reached a cache. Without the map, the caches at
+// its endpoints forward its calls.
+func (p *Proxy) IsReady() bool {
+	first := p.group.Members[0]
+	return first.IsReady() && !first.IsIsolated()
+}
 
 // IsCrowded reports whether the loop with index has so many calls that it may delay them to save wake-ups. It must be called on that loop.
 func (p *Proxy) IsCrowded(index int) bool {

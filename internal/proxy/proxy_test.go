@@ -30,6 +30,7 @@ type fixture struct {
 	proxy             *proxy.Proxy
 	metrics           *prometheus.Registry
 	client            *clientcore.Client
+	caches            map[string]*simloop.Process
 	// senders has, for each cache, the connections on which it has received calls.
 	senders map[string]map[event.Conn]bool
 	// respond returns a cache's reply, or nil for none. The default returns the cache's address and the key as the value.
@@ -42,6 +43,7 @@ func echoKey(cache string, request *wire.Message) *wire.Message {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, world: simloop.NewWorld(1), senders: map[string]map[event.Conn]bool{}, respond: echoKey, metrics: prometheus.NewRegistry()}
+	f.caches = map[string]*simloop.Process{}
 	f.startCache("a")
 	f.startCache("b")
 	f.process = f.world.StartProcess("proxy")
@@ -68,7 +70,8 @@ func (f *fixture) startCache(address string) {
 		IsComplete: true,
 	}
 	f.senders[address] = map[event.Conn]bool{}
-	f.world.StartProcess(address).Listen(rpc.Serve(simloop.HandlerFunc(func(conn event.Conn, request *wire.Message) {
+	f.caches[address] = f.world.StartProcess(address)
+	f.caches[address].Listen(rpc.Serve(simloop.HandlerFunc(func(conn event.Conn, request *wire.Message) {
 		if request.GetWatchRouting() != nil {
 			conn.Send(&wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: routing}})
 			return

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"time"
 
@@ -151,8 +152,8 @@ func (c *cacheConn) sendAttempt(o *Operation) {
 }
 
 // errNoCredit is shared, because a flood fails millions of calls with it.
-var errNoCredit = newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
-	"the cluster is overloaded: the account's calls wait in the client's queue for 1/%d of their timeout", creditWaitDivisor)
+var errNoCredit = rpc.NewShedError(fmt.Sprintf(
+	"the cluster is overloaded: the account's calls wait in the client's queue for 1/%d of their timeout", creditWaitDivisor))
 
 // shedAttempt ends an operation that has waited for credit until latestStart. A silent cache grants none, without being overloaded.
 func (c *cacheConn) shedAttempt(o *Operation, _ time.Duration) {

@@ -5,6 +5,7 @@ package clientcore
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -120,9 +121,18 @@ func newMember(group *Group, loop event.Loop, home homeCell, config Config) *Cli
 // go to the configured caches, which forward them.
 func (c *Client) IsReady() bool { return c.watcher.isReady }
 
-// AwaitReady calls done once IsReady holds, or else after timeout.
+// AwaitReady calls done once IsReady holds, or else after timeout. The cells from a seed suffice after half of timeout,
+// because the spans only save hops, and the cache that was asked for them may be paused.
 func (c *Client) AwaitReady(timeout time.Duration, done func(isReady bool)) {
-	c.watcher.readiness.Wait(c.loop.Now()+timeout, c.IsReady, done)
+	w, deadline := c.watcher, c.loop.Now()+timeout
+	w.readiness.Wait(deadline-timeout/2, c.IsReady, func(bool) {
+		w.readiness.Wait(deadline, func() bool { return w.isReady || w.hasCells() }, func(isReady bool) {
+			if isReady {
+				w.setReady()
+			}
+			done(isReady)
+		})
+	})
 }
 
 // GetOutstandingCount returns the number of unfinished operations.
@@ -161,8 +171,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 		return c.rejectOperation(o, newClosedError())
 	}
 	if !c.group.tryAcquireSlot(o.account) {
-		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
-			"the client has reached its limit of %d outstanding operations", c.maxOutstanding))
+		return c.rejectOperation(o, rpc.NewShedError(fmt.Sprintf("the client has reached its limit of %d outstanding operations", c.maxOutstanding)))
 	}
 	timeout = cmp.Or(timeout, rpc.DefaultTimeout)
 	o.deadline, o.latestStart = c.loop.Now()+timeout, c.loop.Now()+timeout/creditWaitDivisor

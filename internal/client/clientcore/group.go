@@ -33,6 +33,9 @@ type Group struct {
 	// home is the first member's.
 	home atomic.Pointer[homeCell]
 
+	// accountHashKey is random, so that no customer can choose a name with the hash of another account.
+	accountHashKey uint64
+
 	spanMutex sync.RWMutex
 	spans     *routing.SpanCache
 	// accounts counts the outstanding operations that are not canceled.
@@ -52,6 +55,7 @@ func NewGroup(loops []event.Loop, config Config) *Group {
 	g := &Group{spans: routing.NewSpanCache(maxSpanBytes), accounts: admission.NewFairBudget(admission.GetFilledCapacity(config.MaxOutstanding))}
 	home := homeCell{seed: loops[0].Rand().Uint64(), directCellCount: cmp.Or(config.MaxDirectCells, DefaultMaxDirectCells)}
 	g.home.Store(&home)
+	g.accountHashKey = home.seed
 	for _, loop := range loops {
 		g.Members = append(g.Members, newMember(g, loop, home, config))
 	}

@@ -127,4 +127,5 @@ func (c *Client) recordSuccess(winner *attemptState) {
 	}
 	c.getRetryBudget(o.cell).addTokens(tokens, now)
 	winner.cache.recordLatency(o, winner.sentAt)
+	c.router.renewBypass(&o.cacheOrder, winner.cache)
 }

@@ -23,10 +23,15 @@ type homeCell struct {
 	maxDirectOffset uint32
 }
 
+// listServingCells returns those of cells that have caches.
+func listServingCells(cells []*wire.Cell) []*wire.Cell {
+	return slices.DeleteFunc(slices.Clone(cells), func(cell *wire.Cell) bool { return len(cell.CacheAddresses) == 0 })
+}
+
 // chooseCell uses rendezvous hashing, so that few clients move when a cell comes or goes. cells is in
 // ID order.
 func (h *homeCell) chooseCell(cells []*wire.Cell) {
-	cells = slices.DeleteFunc(slices.Clone(cells), func(cell *wire.Cell) bool { return len(cell.CacheAddresses) == 0 })
+	cells = listServingCells(cells)
 	h.id, h.maxDirectOffset = 0, math.MaxUint32
 	var bestScore uint64
 	var homeIndex int

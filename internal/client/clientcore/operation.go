@@ -202,8 +202,11 @@ func (c *Client) startMessage(m *method.Method, request *wire.Message, timeout t
 	if err := m.Validate(request); err != nil {
 		return c.rejectInvalidRequest(receiver, err)
 	}
+	if parts := divideAcknowledgement(m, request); len(parts) > 1 {
+		return c.startParts(m, parts, timeout, receiver)
+	}
 	o := &Operation{receiver: receiver}
-	o.message.Body = request.Body
+	o.message.Body, o.message.IsBackground = request.Body, request.IsBackground
 	if m.GetWriteIdentity != nil {
 		identity := m.GetWriteIdentity(request)
 		o.firstSentAt = c.chooseFirstSentAt(*identity.FirstSentAt, &timestamppb.Timestamp{})
@@ -216,10 +219,10 @@ func (c *Client) startMessage(m *method.Method, request *wire.Message, timeout t
 // routeOperation sets the method, the account, the cost, the cell and the key hash of o, whose message is a request of m.
 func (c *Client) routeOperation(o *Operation, m *method.Method) {
 	target := m.GetTarget(&o.message)
-	o.method, o.account = m, keys.HashAccount(0, target.Account, target.Bucket)
+	o.method, o.account = m, keys.HashAccount(c.group.accountHashKey, target.Account, target.Bucket)
 	o.minVersion = m.GetMinVersion(&o.message)
-	if o.class = m.Class; m.IsBackground(&o.message) {
-		o.class = admission.ClassBackground
+	if o.class = m.Class; o.message.IsBackground || m.IsBackground(&o.message) {
+		o.class, o.minVersion = admission.ClassBackground, max(o.minVersion, clusterversion.V5)
 	}
 	c.router.locateKey(o, target.Bucket, target.Key)
 	switch m.Kind {

@@ -15,6 +15,8 @@ type cacheOrder struct {
 	cell    uint32
 	keyHash uint64
 	rank    int
+	// needsForwarding is set if cell is the home cell, standing in for the key's. Any other cell can do that equally well.
+	needsForwarding bool
 	// firstAddress, unless it is empty, precedes them until a cache is skipped. See affinity.
 	firstAddress string
 	// remoteCaches have no replica of the key, so the first attempt avoids them.
@@ -88,7 +90,7 @@ func (r *router) pickPreferredCache(o *cacheOrder) *cacheConn {
 	if cache := r.findResponsiveCache(listed, o); cache != nil {
 		return cache
 	}
-	if len(listed) == 0 || r.tryBypassCell(o.cell) {
+	if len(listed) == 0 || o.needsForwarding || r.tryBypassCell(o.cell) {
 		if cache := r.findFallbackCache(o); cache != nil {
 			return cache
 		}

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -38,7 +39,7 @@ type proxyConn struct {
 	firstLateAt, lastLateAt time.Duration
 }
 
-var errProxyBacklog = newError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the proxy lacks CPU: calls wait for over %v before it reads them", maxProxyWait)
+var errProxyBacklog = rpc.NewShedError(fmt.Sprintf("the proxy lacks CPU: calls wait for over %v before it reads them", maxProxyWait))
 
 // hasBacklog reports whether a new call must be refused. The proxy cannot see the wait in its sockets, so it would
 // otherwise spend all its time on calls whose callers have given up.
@@ -147,14 +148,4 @@ func (p *proxyConn) tryEndBypass() bool {
 	c.router.caches = nil // A closed connection would count as a failed one in the next bypass.
 	clear(c.router.cachesByAddress)
 	return true
-}
-
-// HasNoConnection reports whether every connection to a cache has failed. A cache that is only slow keeps its connection.
-func (c *Client) HasNoConnection() bool {
-	for _, cache := range c.router.caches {
-		if cache.peer.CheckResponsiveness() || cache.peer.GetLastError() == nil {
-			return false
-		}
-	}
-	return len(c.router.caches) > 0
 }

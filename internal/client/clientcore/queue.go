@@ -15,7 +15,7 @@ func (c *Client) ListGarbage(
 	return startCall(c, method.ListGarbage, request.CloneVT(), timeout, listReceiver(done))
 }
 
-// AckGarbage removes entries from the garbage queue. They must fit one part of keys.BatchAcknowledgements.
+// AckGarbage removes entries from the garbage queue.
 func (c *Client) AckGarbage(
 	request *zephyrv1.AckGarbageRequest, timeout time.Duration, done func(*wire.WriteReply, *wire.Error),
 ) *Operation {
@@ -29,7 +29,7 @@ func (c *Client) ListChanges(
 	return startCall(c, method.ListChanges, request.CloneVT(), timeout, listReceiver(done))
 }
 
-// AckChanges removes entries from the change queue. They must fit one part of keys.BatchAcknowledgements.
+// AckChanges removes entries from the change queue.
 func (c *Client) AckChanges(
 	request *zephyrv1.AckChangesRequest, timeout time.Duration, done func(*wire.WriteReply, *wire.Error),
 ) *Operation {

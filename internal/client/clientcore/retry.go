@@ -164,11 +164,12 @@ func (c *Client) isExpired(o *Operation) bool {
 // so it must not follow an attempt that may have been applied.
 func (c *Client) abortOperation(o *Operation, failure *wire.Error) {
 	if failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED && o.isOutcomeUnknown {
-		failure = &wire.Error{
-			Code:                   wire.Code_CODE_UNAVAILABLE,
-			Message:                "an earlier attempt may have been applied, and the last was shed: " + failure.Message,
-			RetryAfterMilliseconds: failure.RetryAfterMilliseconds,
-		}
+		failure = newPartialShedError("an earlier attempt may have been applied, and the last was shed", failure)
 	}
 	c.finishOperation(o, nil, failure)
+}
+
+// newPartialShedError replaces refusal for an operation that may have changed something, which explanation describes.
+func newPartialShedError(explanation string, refusal *wire.Error) *wire.Error {
+	return &wire.Error{Code: wire.Code_CODE_UNAVAILABLE, Message: explanation + ": " + refusal.Message, RetryAfterMilliseconds: refusal.RetryAfterMilliseconds}
 }

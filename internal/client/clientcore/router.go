@@ -30,14 +30,19 @@ type router struct {
 	// It has the last known caches of the home cell.
 	seedSubstitutes []string
 
+	// servingCells has those of cells that have caches, in ID order. A removed cell stays in cells for good.
+	servingCells []*wire.Cell
+
 	cells   routing.CellTable
 	home    homeCell
 	hotKeys hotKeyDetector
 	// affinities has the cells of which a cache has ever made an offer.
 	affinities  map[uint32]*affinity
 	remoteSpans remoteSpans
-	// bypassedAt holds, for the silent cells whose operations go to other cells, when one last did.
+	// bypassedAt holds, for the silent cells whose operations go to other cells, the bypass's start or last success.
 	bypassedAt map[uint32]time.Duration
+	// bypassRequests has the cells that wait for a bypass, in the order of their first refusals.
+	bypassRequests []bypassRequest
 
 	// hasSlowStart is set if the handshake of the watch has shown that the caches have many clients.
 	hasSlowStart bool
@@ -61,7 +66,9 @@ func newRouter(group *Group, loop event.Loop, seeds []string, home homeCell, new
 func (r *router) locateKey(o *Operation, bucket, key string) {
 	r.keyBuffer = keys.Append(r.keyBuffer[:0], bucket, key)
 	o.keyHash, o.remoteCaches = keys.Hash(r.keyBuffer), r.remoteSpans.findCaches(r.keyBuffer, r.loop.Now())
-	o.cell, o.message.IsIndirect = r.home.redirectCell(r.group.findCellID(r.keyBuffer))
+	owner := r.group.findCellID(r.keyBuffer)
+	o.cell, o.message.IsIndirect = r.home.redirectCell(owner)
+	o.needsForwarding = o.cell != owner
 }
 
 // spreadHotKey records the read o, and gives it a random rank if its key is hot.
@@ -131,6 +138,7 @@ func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 		for _, cell := range update.GetCells() {
 			r.postponeNewCaches(previous.GetCell(cell.Id).GetCacheAddresses(), r.cells.GetCell(cell.Id).CacheAddresses)
 		}
+		r.servingCells = listServingCells(r.cells.Cells())
 		r.home.chooseCell(r.cells.Cells())
 		if r.home.id != 0 && slices.ContainsFunc(r.cells.Cells(), routing.IsReplaced) {
 			r.seedSubstitutes = r.cells.GetCell(r.home.id).CacheAddresses

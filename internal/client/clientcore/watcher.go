@@ -68,9 +68,11 @@ type routingWatcher struct {
 	isPinging   bool
 	// failureCount counts the connections that have failed since a watch last succeeded.
 	failureCount int
-	slowUntil    time.Duration
-	lastError    error
-	isRunning    bool
+	// firstFailureAt is when the first of them failed.
+	firstFailureAt time.Duration
+	slowUntil      time.Duration
+	lastError      error
+	isRunning      bool
 }
 
 // newRoutingWatcher returns a watcher that has no connection until start.
@@ -90,6 +92,8 @@ func (w *routingWatcher) setReady() {
 	w.isReady = true
 	w.readiness.Signal()
 }
+
+func (w *routingWatcher) hasCells() bool { return len(w.router.cells.Cells()) > 0 }
 
 func (w *routingWatcher) connect() {
 	if !w.isRunning || w.conn != nil {
@@ -189,6 +193,7 @@ func (w *routingWatcher) HandleMessage(conn event.Conn, message *wire.Message) {
 		conn.Close()
 		w.conn = nil
 		w.connect()
+		w.readiness.Signal()
 	default:
 		w.isComplete, w.failureCount, w.lastError = true, 0, nil
 		w.shareConnection()
@@ -228,9 +233,12 @@ func (w *routingWatcher) HandleClose(conn event.Conn, err error) {
 		return
 	}
 	w.lastError = fmt.Errorf("watch routing at %s: %w", w.address, err)
-	w.isReady = w.isReady || len(w.router.cells.Cells()) > 0
+	w.isReady = w.isReady || w.hasCells()
 	w.readiness.Signal()
 	w.logger.Debug("lost the routing connection", "address", w.address, "error", err)
+	if w.failureCount == 0 {
+		w.firstFailureAt = w.loop.Now()
+	}
 	// Every other attempt remains for the caches in the map. That includes the first, because discovery
 	// costs each endpoint a handshake just when it takes over the failed cache's load.
 	if w.failureCount++; w.failureCount%2 == 0 {

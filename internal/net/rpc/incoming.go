@@ -8,7 +8,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
-// shedRetryMilliseconds is the delay that [IncomingCall.Shed] asks of the caller.
+// shedRetryMilliseconds is the delay that [NewShedError] asks of the caller.
 const shedRetryMilliseconds = 20
 
 // IncomingCall is the return address of a request, which outlives the request's message. The zero
@@ -66,5 +66,10 @@ func (c IncomingCall) Fail(code wire.Code, format string, arguments ...any) {
 
 // Shed refuses the call because of load.
 func (c IncomingCall) Shed(message string) {
-	c.Reply(WrapError(&wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: message, RetryAfterMilliseconds: shedRetryMilliseconds}))
+	c.Reply(WrapError(NewShedError(message)))
+}
+
+// NewShedError returns a RESOURCE_EXHAUSTED error that suggests a delay before the retry.
+func NewShedError(message string) *wire.Error {
+	return &wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: message, RetryAfterMilliseconds: shedRetryMilliseconds}
 }
