@@ -88,6 +88,9 @@ func (a *admitter) submit(o *operation) {
 	}
 	work := o.getWork(uint32(o.method.Kind))
 	work.Deadline = min(o.deadline, now+maxQueueTime)
+	if o.limit != nil { // The HTTP server's queue has held it for the same limit.
+		work.Deadline = min(work.Deadline, now+max(maxQueueTime-o.gateWait, admission.SweepInterval))
+	}
 	a.queue.Push(work, o, now)
 	a.countContender(o, 1)
 	a.server.Schedule()

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"time"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
@@ -46,6 +48,7 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 	r := request{
 		method: m, client: client, callID: message.CallId, mayBeLost: message.MayBeLost, isIndirect: message.IsIndirect,
 		arrivedAt: w.loop.Now(), deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount,
+		gateWait: time.Duration(message.QueueWaitMilliseconds) * time.Millisecond,
 	}
 	if r.hopCount == 0 && !m.IsQueueCall {
 		w.stats.names.observe(m, message)

@@ -26,7 +26,9 @@ type request struct {
 	callID              uint64
 	arrivedAt, deadline time.Duration
 	// queueWait is how long the request has waited for admission and for credit.
-	queueWait  time.Duration
+	queueWait time.Duration
+	// gateWait is how long it has waited in the HTTP server before it arrived.
+	gateWait   time.Duration
 	hopCount   uint32
 	mayBeLost  bool
 	isIndirect bool

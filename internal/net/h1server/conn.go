@@ -57,6 +57,7 @@ func (c *conn) serve() net.Conn {
 	if config.ConnContext != nil {
 		ctx = config.ConnContext(ctx, c.socket)
 	}
+	c.output.expiry = unary.GetConnectionExpiry(ctx)
 	c.readDeadline.update(time.Now(), cmp.Or(config.ReadHeaderTimeout, config.ReadTimeout), c.socket.SetDeadline)
 	c.writeDeadline = c.readDeadline
 	secured, isTLS := c.socket.(*tls.Conn)
@@ -70,7 +71,7 @@ func (c *conn) serve() net.Conn {
 
 	c.input = bufio.NewReaderSize(c.socket, maxHeadBytes)
 	err := c.serveRequest(ctx)
-	for err == nil && c.server.draining.Err() == nil {
+	for err == nil && !c.output.isClosing && c.server.draining.Err() == nil {
 		if err = c.waitForNextRequest(); err == nil {
 			err = c.serveRequest(ctx)
 		}

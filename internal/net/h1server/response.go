@@ -19,9 +19,11 @@ var outputBuffers = sync.Pool{New: func() any { return new([firstWriteBytes]byte
 
 // responseWriter implements unary.ResponseWriter.
 type responseWriter struct {
-	socket   io.Writer
-	draining context.Context
-	date     unary.DateCache
+	socket           io.Writer
+	draining, expiry context.Context
+	// isClosing is set once a response has announced the end of the connection.
+	isClosing bool
+	date      unary.DateCache
 	// err is the result of the last response.
 	err error
 }
@@ -36,7 +38,7 @@ func (w *responseWriter) WriteResponse(response *unary.Response) {
 	for _, header := range response.Headers {
 		head = appendHeader(head, header.Name, header.Value)
 	}
-	if w.draining.Err() != nil {
+	if w.isClosing = w.draining.Err() != nil || w.expiry.Err() != nil; w.isClosing {
 		head = appendHeader(head, "connection", "close")
 	}
 	head = appendHeader(head, "date", w.date.FormatDate(time.Now()))

@@ -14,6 +14,7 @@ import (
 	"crypto/tls"
 	"io"
 	"log"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -41,6 +42,8 @@ const (
 	headerTableBytes   = 4 << 10
 	// closeTimeout is how long a client has to read the last frames of a connection.
 	closeTimeout = time.Second
+	// drainGracePeriod is how long a client has to read the first GOAWAY of a connection that has expired.
+	drainGracePeriod = 10 * time.Second
 )
 
 // Install makes server use this package for HTTP/2, with its MaxHeaderBytes, timeouts, ConnContext and
@@ -56,6 +59,7 @@ func Install(server *http.Server, unaryHandler unary.Handler) {
 		_ = socket.SetDeadline(time.Time{})
 		c := newConn(handler.(interface{ BaseContext() context.Context }).BaseContext(), server, socket, handler, unaryHandler)
 		defer context.AfterFunc(shutdown, c.drain)()
+		defer context.AfterFunc(unary.GetConnectionExpiry(c.ctx), c.announceDrain)()
 		c.serve(preface)
 	}
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
@@ -174,6 +178,16 @@ func (c *conn) close() {
 	}
 	c.output.close()
 	_ = c.socket.SetDeadline(time.Now().Add(closeTimeout))
+}
+
+// announceDrain makes the client use another connection, but still accepts the streams that it has sent meanwhile (RFC 9113, section 6.8).
+func (c *conn) announceDrain() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isDraining {
+		_ = c.output.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+		time.AfterFunc(drainGracePeriod, c.drain)
+	}
 }
 
 // drain makes the client start no further streams, and ends the connection after the last one.

@@ -104,13 +104,14 @@ func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.Ba
 	defer cancel()
 
 	b := &batch{operations: operations, outcomes: make([]batchOutcome, len(operations)), finished: make(chan struct{}), ticket: call.reservation.getTicket()}
-	requests := make([]*wire.Message, 0, len(operations))
+	requests, gateWait := make([]*wire.Message, 0, len(operations)), b.ticket.getAge()
 	for index, operation := range operations {
 		if operation.returnsStoredObject && !call.reservation.tryGrow(keys.MaxObjectBytes) {
 			b.outcomes[index] = batchOutcome{hasEnded: true, reply: batchMemoryRefusal}
 			continue
 		}
 		operation.request.IsBackground, operation.request.TimeoutMilliseconds = request.Msg.IsBackground, uint32(max(1, timeout.Milliseconds()))
+		operation.request.QueueWaitMilliseconds = uint32(gateWait.Milliseconds())
 		requests, b.submittedIndexes = append(requests, operation.request), append(b.submittedIndexes, index)
 	}
 	if b.pendingCount = len(requests); b.pendingCount > 0 {

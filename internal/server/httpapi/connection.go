@@ -14,6 +14,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/h1server"
 	"github.com/zephyrline/zephyr/internal/net/h2server"
+	"github.com/zephyrline/zephyr/internal/net/unary"
 )
 
 const (
@@ -31,14 +32,14 @@ const (
 // A connection moves to clients once it has shown a certificate, or without TLS at once. A request for
 // one of probePaths is never refused.
 func NewServer(server *http.Server, direct *DirectHandler, clients *budget.Budget, probePaths ...string) *h1server.Server {
-	server.Handler = limitRequests(server.Handler, probePaths)
+	server.Handler = closeExpiredConnections(limitRequests(server.Handler, probePaths))
 	h2server.Install(server, direct)
 	calls := newGate(clients)
 	calls.refusals.counter, _ = direct.Backend.(RefusalCounter)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		unwrapped := unwrapConnection(conn)
 		unwrapped.gate = calls
-		return context.WithValue(ctx, connectionKey{}, unwrapped)
+		return unary.WithConnectionExpiry(context.WithValue(ctx, connectionKey{}, unwrapped), unwrapped.expiry)
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		// A client's spare connection may send no request for long, so it is established while it is new.
@@ -50,14 +51,15 @@ func NewServer(server *http.Server, direct *DirectHandler, clients *budget.Budge
 }
 
 // NewListener returns a listener whose connections count against the budget handshakes at first.
-func NewListener(listener *net.TCPListener, handshakes *budget.Budget) net.Listener {
+func NewListener(listener *net.TCPListener, handshakes *budget.Budget, ageLimit AgeLimit) net.Listener {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &limitedListener{listener, handshakes, ctx, cancel}
+	return &limitedListener{listener, handshakes, ageLimit, ctx, cancel}
 }
 
 type limitedListener struct {
 	*net.TCPListener
 	handshakes *budget.Budget
+	ageLimit   AgeLimit
 	// ctx ends when Close is called.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -71,7 +73,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { budget.LimitUnsentOutput(int(fd)) }) // It fails only after Close.
 	}
-	return &connection{TCPConn: tcp, lease: lease, serial: connectionCount.Add(1)}, nil
+	conn := &connection{TCPConn: tcp, lease: lease, serial: connectionCount.Add(1)}
+	conn.limitAge(l.ageLimit)
+	return conn, nil
 }
 
 func (l *limitedListener) Close() error {
@@ -89,10 +93,14 @@ type connection struct {
 	gate   *gate
 	input  pacedInput
 	serial uint64
+	// expiry ends at the AgeLimit.
+	expiry context.Context
 	// totalUnreadBytes is the sum of unreadBytes.
 	totalUnreadBytes atomic.Int64
 
 	mutex sync.Mutex
+	// ageTimer is nil without an AgeLimit.
+	ageTimer *time.Timer
 	// lease is on the budget for clients if isEstablished, and otherwise on that for handshakes.
 	lease                   *budget.Lease
 	isEstablished, isClosed bool
@@ -193,7 +201,9 @@ func (c *connection) Close() error {
 	err := c.TCPConn.Close()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isClosed = true
+	if c.isClosed = true; c.ageTimer != nil {
+		c.ageTimer.Stop()
+	}
 	c.lease.Close()
 	return err
 }

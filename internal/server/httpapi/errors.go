@@ -32,6 +32,9 @@ var connectCodes = map[wire.Code]connect.Code{
 func convertError(failure *wire.Error) *connect.Error {
 	code := cmp.Or(connectCodes[failure.Code], connect.CodeUnavailable)
 	delay := failure.RetryAfterMilliseconds
+	if code == connect.CodeResourceExhausted {
+		delay = cmp.Or(delay, retryAfterMilliseconds)
+	}
 	if delay == 0 {
 		err := connect.NewError(code, errors.New(failure.Message))
 		if reason := method.GetReasonName(failure.Reason); reason != "" {

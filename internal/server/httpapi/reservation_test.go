@@ -37,6 +37,10 @@ func runWithEachHandler(t *testing.T, test func(t *testing.T, startLimitedServer
 }
 
 func startServerWithBackends(t testing.TB, config budget.Config, connectBackend, directBackend Backend) (string, *budget.Budget) {
+	return startServerWithAgeLimit(t, config, AgeLimit{}, connectBackend, directBackend)
+}
+
+func startServerWithAgeLimit(t testing.TB, config budget.Config, ageLimit AgeLimit, connectBackend, directBackend Backend) (string, *budget.Budget) {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
@@ -46,7 +50,7 @@ func startServerWithBackends(t testing.TB, config budget.Config, connectBackend,
 	require.NoError(t, err)
 	clients := budget.New(config)
 	server := NewServer(&http.Server{Handler: mux, Protocols: &protocols}, newDirectHandler(directBackend), clients, "/healthz")
-	limited := NewListener(listener, budget.NewForHandshakes(1<<20, 10))
+	limited := NewListener(listener, budget.NewForHandshakes(1<<20, 10), ageLimit)
 	go func() { _ = server.Serve(limited) }()
 	t.Cleanup(func() {
 		require.NoError(t, server.Close())

@@ -109,6 +109,7 @@ func (c *backendCall) submitAndWait(ctx context.Context, backend Backend, reques
 		c.receiver = newReplyReceiver()
 	}
 	c.requests[0], c.receiver.ticket = request, c.reservation.getTicket()
+	request.QueueWaitMilliseconds = uint32(c.receiver.ticket.getAge().Milliseconds())
 	c.receiver.ticket.pause()
 	backend.SubmitAll(c.requests[:], c.receiver.deliver)
 	c.requests[0] = nil

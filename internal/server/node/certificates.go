@@ -45,3 +45,9 @@ func (n *node) reloadCertificates() {
 	}
 	n.logger.Info("reloaded the certificates")
 }
+
+func (n *node) reloadChangedCertificates() {
+	if n.credentials != nil && n.credentials.HasChangedFiles() {
+		n.reloadCertificates()
+	}
+}

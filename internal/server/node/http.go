@@ -35,6 +35,8 @@ const (
 	readinessTimeout = time.Second
 	maxHeaderBytes   = 16 << 10
 	maxPartitionSize = 1 << 20
+	// meanConnectionAge applies while a load balancer polls /readyz. Without one, a new connection would reach the same node.
+	meanConnectionAge = time.Minute
 )
 
 func (n *node) startHTTPServer() {
@@ -73,7 +75,9 @@ func (n *node) startHTTPServer() {
 		IsHostAllowed: func(host string) bool { return !n.isDraining.Load() && n.isHostAllowed(host) },
 		Headers:       []unary.Field{{Name: strings.ToLower(adminclient.AddressHeader), Value: n.description.Address}},
 	}, n.budgets.clients, adminclient.HealthPath, adminclient.ReadinessPath)
-	listener := httpapi.NewListener(n.httpListener.(*net.TCPListener), n.budgets.httpHandshakes)
+	listener := httpapi.NewListener(n.httpListener.(*net.TCPListener), n.budgets.httpHandshakes, httpapi.AgeLimit{
+		MeanAge: meanConnectionAge, IsEnforced: func() bool { return n.process.getShutdownDelay() > 0 },
+	})
 	if n.credentials != nil {
 		config := n.credentials.AnonymousServerConfig()
 		config.NextProtos = []string{"h2", "http/1.1"}

@@ -126,13 +126,20 @@ func (p *Process) Shutdown(ctx context.Context) error {
 	return nil
 }
 
-// waitForLoadBalancers fails /readyz, and lets all nodes serve until those who poll it have noticed, or ctx ends.
-func (p *Process) waitForLoadBalancers(ctx context.Context) {
-	var delay time.Duration
+// getShutdownDelay returns 0 unless a load balancer polls /readyz of one of the nodes.
+func (p *Process) getShutdownDelay() (delay time.Duration) {
 	for _, n := range p.nodes {
-		n.isDraining.Store(true)
 		delay = max(delay, n.healthChecks.getShutdownDelay(time.Now()))
 	}
+	return delay
+}
+
+// waitForLoadBalancers fails /readyz, and lets all nodes serve until those who poll it have noticed, or ctx ends.
+func (p *Process) waitForLoadBalancers(ctx context.Context) {
+	for _, n := range p.nodes {
+		n.isDraining.Store(true)
+	}
+	delay := p.getShutdownDelay()
 	if delay > 0 {
 		p.nodes[0].logger.Info("serving until the load balancers that poll /readyz have noticed the shutdown", "delay", delay)
 	}
@@ -159,8 +166,6 @@ func (p *Process) ReloadCertificates() {
 // ReloadChangedCertificates is like ReloadCertificates, if the files have changed.
 func (p *Process) ReloadChangedCertificates() {
 	for _, n := range p.nodes {
-		if n.credentials != nil && n.credentials.HasChangedFiles() {
-			n.reloadCertificates()
-		}
+		n.reloadChangedCertificates()
 	}
 }

@@ -42,6 +42,7 @@ func (n *node) discoverCluster() (err error) {
 		}
 		n.logger.Warn("no endpoint leads to the cluster", "error", err)
 		time.Sleep(discoveryRetryInterval)
+		n.reloadChangedCertificates() // Nothing else does before Start has returned.
 	}
 }
 

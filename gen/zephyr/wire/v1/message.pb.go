@@ -97,7 +97,8 @@ type Message struct {
 	// On a reply: the grant, which decides how much credit returns to the caller. See docs/overload.md.
 	// How long the receiver has had the request, rounded up. Version 4 leaves it 0.
 	HeldMilliseconds uint32 `protobuf:"varint,90,opt,name=held_milliseconds,json=heldMilliseconds,proto3" json:"held_milliseconds,omitempty"`
-	// The part of that time that the request has waited in an admission queue.
+	// The part of that time that the request has waited in an admission queue. On a request that a cache's own HTTP
+	// server submits: its wait in that server.
 	QueueWaitMilliseconds uint32 `protobuf:"varint,91,opt,name=queue_wait_milliseconds,json=queueWaitMilliseconds,proto3" json:"queue_wait_milliseconds,omitempty"`
 	// The least time between two packets of the caller. It is 0 unless the receiver's machine has too many packets.
 	SendIntervalMilliseconds uint32 `protobuf:"varint,92,opt,name=send_interval_milliseconds,json=sendIntervalMilliseconds,proto3" json:"send_interval_milliseconds,omitempty"`
