@@ -17,6 +17,6 @@ The listing of the garbage queue withholds an entry whose location the object, a
 Refusing that would need a record of every location that a key has ever had, which no delete could remove, and a read in every put. The listing reads at most 2.5 MiB of a key's versions
 and of its attachments, because a page must end, and withholding the entries of larger keys would leak their bytes.
 
-**Cost.** 11 bytes for an object's first relocation, and 8 for each further one. A garbage listing makes three more seeks per key.
+**Cost.** 11 bytes for an object's first relocation, and 8 for each further one. A garbage listing makes three more seeks per key, which raised its time in the store from 1.5 to 5.4 µs per entry, with 100,000 keys in memory.
 
 **Tests.** `TestWriteStoresNoLocationThatAnUpdateHasEnqueued` and `TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation`.

@@ -115,6 +115,22 @@ func TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation(t *testing
 	}
 }
 
+func TestKnownBugUnconditionalPutRestoresAnAcknowledgedLocation(t *testing.T) {
+	s := newVersionedStore(t)
+	results := s.applyWrites(1, newEnqueuingPut("k", "old"), newEnqueuingPut("k", "new"), newAcknowledgement("k", 1), newEnqueuingPut("k", "old"))
+	require.Zero(t, results[3].Code)
+}
+
+func TestKnownBugGarbageListingMissesALocationBeyondItsReadLimit(t *testing.T) {
+	s, value := newVersionedStore(t), make([]byte, 16<<10)
+	for index := range 1 + maxPageReadBytes/len(value) {
+		s.applyWrites(1, newAttachmentWrite("k", &zephyrv1.AttachmentWrite{Name: fmt.Sprint("part/", index), Action: putAction, Value: value}))
+	}
+	s.applyWrites(1, newAttachmentWrite("k", &zephyrv1.AttachmentWrite{Name: "saved", Action: putAction, Location: []byte("shared")}),
+		newEnqueuingPut("k", "shared"), newEnqueuingPut("k", "new"))
+	require.Len(t, s.listGarbage(), 1)
+}
+
 func TestChangeRetainsTheNullVersionThatItsWriteHasRemoved(t *testing.T) {
 	for _, successor := range []*wire.Write{newVersionedPut("k"), encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{Versioning: enabled})} {
 		s := newVersionedStore(t)
