@@ -80,7 +80,7 @@ func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 		RangeId:      state.Range.RangeId, Generation: state.Range.Generation, Position: state.AppliedPosition, LastVersion: state.LastVersion,
 		SkippedVersionCount: state.LastVersion - GetIncludedVersion(state),
 		MayHaveRevisions:    clusterversion.GetRangeVersion(state.Range) >= clusterversion.V5,
-		MayHaveHistories:    clusterversion.GetRangeVersion(state.Range) >= clusterversion.V6 && len(state.VersionedBounds) > 0,
+		LacksHistories:      clusterversion.GetRangeVersion(state.Range) >= clusterversion.V6 && len(state.VersionedBounds) == 0,
 	}
 }
 

@@ -12,8 +12,7 @@ if it has issued a version. A put without `versioning` could also land above a h
 
 **Cost.** The check of an import reads a second keyspace. A write at the very start of a restore now fails the restore, as one just before it always did.
 
-A backup's counts do not show a key whose only version is current, so a part of version 6 says whether its range may have versions. In a backup of version 5 whose
-keys all have a single version, a put during the restore still replaces that version, as it does any object.
+A backup's counts do not show a key whose only version is current, so a part of version 6 says whether its range may have versions. Every part of version 5 counts as one that may.
 
 **Tests.** `TestImportRefusesABucketWithOnlyDeleteMarkers`, `TestRestoreAcceptsNoWriteThatMissesAHistory`, `TestImportedFilesCoverNeitherHistoryNorGarbageFromVersion6` and
 `TestRestoreMarkerIsRefusedAfterAClientsWriteFromVersion6`.

@@ -413,3 +413,23 @@ func TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes(t *testing.T) {
 	target.runClientCommand("delete", "preview/a").requireSuccess(t)
 	runRestore().requireSuccess(t)
 }
+
+func TestKnownBugCopyOfABucketLeaksTheBytesOfAKeyThatAClientTakes(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	cluster.runClientCommand("put", "original/k", "--location", "blob").requireSuccess(t)
+	cluster.runClientCommand("backup", "--to", "file://"+directory).requireSuccess(t)
+	cluster.runClientCommand("delete", "original/k", "--enqueue-previous").requireSuccess(t)
+	loader := cluster.connectLoader(callBeforeFirstRecords(func() error {
+		assert.Zero(t, cluster.runClientCommand("delete", "clips/k").exitCode)
+		return nil
+	}))
+	config := cluster.newInterceptedConfig(nil)
+	_, err := backupclient.RestoreBucket(newContext(t), repository.Directory(directory), backupclient.BucketOptions{
+		RestoreOptions: backupclient.RestoreOptions{Admin: cluster.admin, Loader: loader, Progress: io.Discard},
+		Bucket:         "original", TargetBucket: backupBucket, AreBytesKept: true, AllowsSharedBytes: true, Import: config.Config, Metadata: config.Metadata,
+	})
+	require.NoError(t, err)
+	cluster.requireKeys()
+	require.Empty(t, cluster.listGarbageLocations())
+}

@@ -566,10 +566,10 @@ type BackupPart struct {
 	HistoryCount uint64 `protobuf:"varint,18,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
 	// The records of the keyspace of attachments: one for each, and one for each key that has any.
 	AttachmentRecordCount uint64 `protobuf:"varint,31,opt,name=attachment_record_count,json=attachmentRecordCount,proto3" json:"attachment_record_count,omitempty"`
-	// The range had version 6 or later, and may have had a key with versions. No count shows a key whose only version is current.
-	MayHaveHistories bool `protobuf:"varint,40,opt,name=may_have_histories,json=mayHaveHistories,proto3" json:"may_have_histories,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The range had version 6 or later, and no key with versions. No count shows a key whose only version is current.
+	LacksHistories bool `protobuf:"varint,40,opt,name=lacks_histories,json=lacksHistories,proto3" json:"lacks_histories,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -749,9 +749,9 @@ func (x *BackupPart) GetAttachmentRecordCount() uint64 {
 	return 0
 }
 
-func (x *BackupPart) GetMayHaveHistories() bool {
+func (x *BackupPart) GetLacksHistories() bool {
 	if x != nil {
-		return x.MayHaveHistories
+		return x.LacksHistories
 	}
 	return false
 }
@@ -956,7 +956,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\v2\x15.zephyr.v1.BackupFileR\x04file\"p\n" +
 	"\x0eBackupProgress\x125\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x19.zephyr.v1.BackupManifestR\bmanifest\x12'\n" +
-	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\x91\a\n" +
+	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\x8c\a\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -984,8 +984,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\rlacks_garbage\x18\x10 \x01(\bR\flacksGarbage\x12,\n" +
 	"\x12may_have_revisions\x18\x11 \x01(\bR\x10mayHaveRevisions\x12#\n" +
 	"\rhistory_count\x18\x12 \x01(\x04R\fhistoryCount\x126\n" +
-	"\x17attachment_record_count\x18\x1f \x01(\x04R\x15attachmentRecordCount\x12,\n" +
-	"\x12may_have_histories\x18( \x01(\bR\x10mayHaveHistories\"z\n" +
+	"\x17attachment_record_count\x18\x1f \x01(\x04R\x15attachmentRecordCount\x12'\n" +
+	"\x0flacks_histories\x18( \x01(\bR\x0elacksHistories\"z\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +

@@ -103,8 +103,7 @@ func summarizeSpan(ctx context.Context, files repository.Repository, manifest *z
 		s.PatchRecordCount += backup.CountPatchRecords(part)
 		s.TotalBytes += countBytes(part, 0)
 		s.WrittenBytes += countBytes(part, manifest.Number)
-		// A part of version 5 lacks the flag, and its counts exclude its patch files.
-		s.mayHaveHistories = s.mayHaveHistories || part.MayHaveHistories || part.HistoryCount+backup.CountPatchRecords(part) > 0
+		s.mayHaveHistories = s.mayHaveHistories || part.MayHaveRevisions && !part.LacksHistories
 		s.lastVersion = max(s.lastVersion, part.LastVersion)
 		bounds := backup.GetBounds(part).Intersect(covered)
 		if part.BackupNumber != manifest.Number {
