@@ -5,7 +5,6 @@ import (
 	"context"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
@@ -26,10 +25,10 @@ var httpClient = awshttp.NewBuildableClient().Freeze()
 type bucket struct {
 	client       *s3.Client
 	name, prefix string
-	timeout      time.Duration
+	timeouts
 }
 
-func newBucket(location *zephyrv1.BackupLocation, name, prefix string, timeout time.Duration) *bucket {
+func newBucket(location *zephyrv1.BackupLocation, name, prefix string, limits timeouts) *bucket {
 	credentials := aws.Credentials{AccessKeyID: location.AccessKeyId, SecretAccessKey: location.SecretAccessKey, SessionToken: location.SessionToken}
 	options := s3.Options{
 		Region: location.Region, HTTPClient: httpClient,
@@ -41,7 +40,7 @@ func newBucket(location *zephyrv1.BackupLocation, name, prefix string, timeout t
 	if location.Endpoint != "" {
 		options.BaseEndpoint, options.UsePathStyle = &location.Endpoint, true
 	}
-	return &bucket{client: s3.New(options), name: name, prefix: prefix, timeout: timeout}
+	return &bucket{client: s3.New(options), name: name, prefix: prefix, timeouts: limits}
 }
 
 func (b *bucket) getKey(name string) *string { return new(path.Join(b.prefix, name)) }

@@ -83,16 +83,20 @@ func NewLocation(rawURL string) (*zephyrv1.BackupLocation, error) {
 // OpenFunc returns the repository at location. It performs no I/O.
 type OpenFunc func(location *zephyrv1.BackupLocation) (Repository, error)
 
-// storeTimeout is short, because the command repeats a store's request, or reads the files itself.
-const storeTimeout = 20 * time.Second
+// minAttemptCount attempts that stall fit in the timeout of a command.
+const minAttemptCount = 4
 
-// Open implements OpenFunc for a store.
+// Open implements OpenFunc for a store. It retries only briefly, because the command repeats its request, or reads the files itself.
 func Open(location *zephyrv1.BackupLocation) (Repository, error) {
-	return OpenWithTimeout(location, storeTimeout)
+	return openRepository(location, timeouts{timeout: 20 * time.Second, idleTimeout: 30 * time.Second})
 }
 
 // OpenWithTimeout returns a repository whose calls outlast the transient failures of an S3 server for timeout, and then fail with [ErrTransient].
 func OpenWithTimeout(location *zephyrv1.BackupLocation, timeout time.Duration) (Repository, error) {
+	return openRepository(location, timeouts{timeout: timeout, idleTimeout: timeout / minAttemptCount})
+}
+
+func openRepository(location *zephyrv1.BackupLocation, limits timeouts) (Repository, error) {
 	parsed, err := parseURL(location.GetUrl())
 	if err != nil {
 		return nil, err
@@ -100,7 +104,7 @@ func OpenWithTimeout(location *zephyrv1.BackupLocation, timeout time.Duration) (
 	if parsed.Scheme == "file" {
 		return Directory(parsed.Path), nil
 	}
-	return newBucket(location, parsed.Host, strings.Trim(path.Clean("/"+parsed.Path), "/"), timeout), nil
+	return newBucket(location, parsed.Host, strings.Trim(path.Clean("/"+parsed.Path), "/"), limits), nil
 }
 
 func parseURL(rawURL string) (*url.URL, error) {

@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// minAttemptCount attempts that stall fit in the timeout of a call.
-	minAttemptCount              = 4
 	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 2 * time.Second
 )
+
+// timeouts limit the retries of a call, and the time for which its first attempt may move no byte.
+type timeouts struct{ timeout, idleTimeout time.Duration }
 
 // ErrTransient marks the failure of a call that may succeed later.
 var ErrTransient = errors.New("every attempt has failed")
@@ -28,7 +29,7 @@ var errStalled = errors.New("the server has neither accepted nor sent a byte")
 // callWithRetries repeats call while it fails in a transient way, for b.timeout. That ends no transfer which is
 // advancing, because the files have any size. call must pass its option to the SDK.
 func (b *bucket) callWithRetries(ctx context.Context, call func(ctx context.Context, option func(*s3.Options)) error) error {
-	deadline, idleTimeout := time.Now().Add(b.timeout), b.timeout/minAttemptCount
+	deadline, idleTimeout := time.Now().Add(b.timeout), b.idleTimeout
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		attempt := &watchedAttempt{idleTimeout: idleTimeout, timer: time.AfterFunc(idleTimeout, func() { cancel(errStalled) })}
@@ -51,7 +52,7 @@ func (b *bucket) callWithRetries(ctx context.Context, call func(ctx context.Cont
 			return errors.Join(err, context.Cause(ctx))
 		case <-time.After(delay):
 		}
-		idleTimeout = min(idleTimeout, max(time.Until(deadline), b.timeout/minAttemptCount))
+		idleTimeout = min(idleTimeout, max(time.Until(deadline), b.idleTimeout))
 	}
 }
 

@@ -410,6 +410,9 @@ func TestStatusNamesTheCellForWhichARecoveryWaits(t *testing.T) {
 	}
 	require.NotNil(t, f.recoverRange(rangeID))
 	require.Contains(t, fmt.Sprint(f.getStatus(1).BlockedRevocations), `"zephyr remove --cell 3"`)
+	for _, store := range f.GetNodes(3, simulation.RoleStore) { // A cell that answers does not stay declared lost.
+		store.Kill()
+	}
 	f.declareCellLost(3)
 	f.waitUntil("the end of the recovery", func() bool { return len(f.getStatus(1).BlockedRevocations) == 0 })
 }
