@@ -183,6 +183,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Another node at its address retired an intact store](bugs/address-retires-intact-store.md)
 - [An adopted snapshot ended an upload without its object](bugs/adoption-ends-unfinished-upload.md)
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bugs/alarm-is-cleared-by-merge.md)
+- [An appended authority was silently ignored](bugs/appended-authority-is-ignored.md)
 - [A store that caught up on attachments exceeded its memory in every boot](bugs/apply-batch-has-no-write-bound.md)
 - [A location that passed from the object to an attachment became garbage](bugs/attached-location-is-enqueued.md)
 - [`--attachment` dropped a null condition and truncated base64](bugs/attachment-flag-is-lenient.md)
@@ -214,6 +215,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`versions import` and a bucket's restore wrote above clients' versions, and again after deletes](bugs/bulk-writes-cover-clients.md)
 - [A restored object had no bytes, and a wrong clock shortened the retention](bugs/bytes-freed-too-early.md)
 - [A cache exited before its load balancer noticed](bugs/cache-exits-before-health-checks-fail.md)
+- [A cache kept an outdated span for good](bugs/cache-keeps-outdated-span.md)
 - [Caches that could not reach the store of the controller went unnoticed](bugs/caches-cut-off-from-controller.md)
 - [One damaged file made the restore of a cell refuse the intact backup](bugs/cell-restore-skips-verification.md)
 - [The restore of a cell succeeded without having loaded anything](bugs/cell-restore-trusts-incomplete-listing.md)
@@ -221,6 +223,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A certificate that became valid later was never loaded](bugs/certificate-not-yet-valid.md)
 - [A suspended write removed a version, and no change had it](bugs/change-lacks-removed-null-version.md)
 - [The backlog in Go clients outlasted a flood](bugs/client-backlog-outlasts-flood.md)
+- [A chosen bucket name shared another account's queue in a client](bugs/client-hashes-accounts-with-public-key.md)
+- [A client failed for good after nine adjacent cells were removed](bugs/client-keeps-span-of-removed-cell.md)
 - [Errors outlasted a flood because two waits in the client added up](bugs/client-waits-add-up.md)
 - [A Go client kept the routing of an isolated cache](bugs/client-watches-isolated-cache.md)
 - [Garbage collectors starved all other requests of a cache with a low limit](bugs/collectors-starve-progress-check.md)
@@ -241,6 +245,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A deposed controller replaced healthy witnesses](bugs/deposed-controller-replaces-witnesses.md)
 - [A deposed controller left Go clients only its own cache](bugs/deposed-controller-unlists-caches.md)
 - [A destroyed voter returned, and its store gave up an intact disk](bugs/destroyed-voter-returns.md)
+- [`Dial` failed while any cache was paused](bugs/dial-fails-beside-paused-cache.md)
 - [`Dial` failed before its deadline](bugs/dial-fails-early.md)
 - [Differing `--witness-lease` values gave stale reads](bugs/differing-leases.md)
 - [Stores used up their own disk reserve](bugs/disk-reserve.md)
@@ -339,11 +344,13 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Listings created boundaries that made backups unrestorable](bugs/invalid-range-boundaries.md)
 - [A read behind a lagging replica was reported as shed](bugs/lagging-read-is-shed.md)
 - [A lagging store verified its rolled-back peers](bugs/lagging-store-verifies-peers.md)
+- [A large acknowledgement broke a proxy's shared connections](bugs/large-acknowledgement-breaks-proxy.md)
 - [One large request made a quiet account wait for the write throttle](bugs/large-request-exceeds-overdraft.md)
 - [The last copy of a lost write was deleted without an alert](bugs/last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bugs/late-commit.md)
 - [A leader that neither a cache nor the controller reached kept its ranges](bugs/leader-cut-off-from-cache-and-controller.md)
 - [Lenient base64 merged different values](bugs/lenient-base64.md)
+- [An HTTP call above its account's limit was refused after a second](bugs/limited-call-is-refused-late.md)
 - [The simulation blamed clocks for a LIST that restarted after every failed page](bugs/list-restarts-fail-clock-check.md)
 - [One ListVersions crashed every replica of a range](bugs/list-versions-starts-below-prefix.md)
 - [A restore or an import succeeded with objects missing](bugs/load-continues-after-recovery.md)
@@ -352,6 +359,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A gRPC call that waited 10 minutes got `Internal`](bugs/long-grpc-call-gets-internal.md)
 - [A store stayed declared as lost after its return](bugs/loss-declared-during-return.md)
 - [A lost cell blocked the finalization that its restore needs](bugs/lost-cell-blocks-finalization.md)
+- [Go clients bypassed a working proxy when one cell was lost](bugs/lost-cell-bypasses-proxy.md)
+- [A lost home cell failed the keys of healthy cells](bugs/lost-home-cell-fails-healthy-keys.md)
 - [A real bad sector was a crash loop](bugs/medium-error-crash-loop.md)
 - [A merge hid the last copy of a lost write](bugs/merge-hides-last-copy.md)
 - [Two merges undid each other for ever](bugs/merges-cut-and-copy-for-ever.md)
@@ -380,6 +389,9 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A manual split lost its pin in a migration](bugs/pin-is-lost-in-migration.md)
 - [Timed polling capped an import at 100 MB/s](bugs/polling-capped-bulk-transfers.md)
 - [A lifecycle rule removed the latest delete marker](bugs/promoted-marker-keeps-revision.md)
+- [A proxy dropped a batch's `is_background`](bugs/proxy-drops-background-flag.md)
+- [A proxy's own refusals named no delay](bugs/proxy-refusal-has-no-delay.md)
+- [A proxy without any cache stayed ready](bugs/proxy-without-caches-stays-ready.md)
 - [A conditional put restored a freed location](bugs/put-restores-freed-location.md)
 - [Quarantined data blocked a rebuild just above the reserve](bugs/quarantine-blocks-rebuild.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bugs/read-overload.md)
@@ -405,6 +417,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`remove` accepted a running store beside one broken link](bugs/remove-accepts-live-store.md)
 - [`remove --cell` trusted its endpoint](bugs/remove-cell-trusts-its-endpoint.md)
 - [`remove` refused the witnesses that `status` named](bugs/remove-refuses-awaited-witness.md)
+- [Each removed cell prolonged a cache's outage](bugs/removed-cells-delay-span-lookup.md)
 - [A repair waited out its timeout for a dead target](bugs/repair-waits-for-dead-target.md)
 - [A repair waited for a maintenance that was over](bugs/repair-waits-for-ended-maintenance.md)
 - [A repeated `remove NAME` informed no store](bugs/repeated-remove-informs-no-store.md)
@@ -423,6 +436,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [After a restart, each snapshot read all deduplication records of its store](bugs/restart-slows-snapshots.md)
 - [A restarted cell waited for its drained witnesses](bugs/restart-waits-for-drained-witnesses.md)
 - [A restarted cache delayed the revocation of witnesses](bugs/restarted-cache-delays-revocation.md)
+- [A restarted cache got no calls from HTTP clients with long-lived connections](bugs/restarted-cache-gets-no-http-calls.md)
 - [A restarted cache served a blocked account](bugs/restarted-cache-ignores-limits.md)
 - [A backup of many parts never restored](bugs/restore-fills-import-history.md)
 - [A restore into an emptied cluster repeated versions](bugs/restore-into-emptied-cluster.md)
@@ -434,6 +448,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A resumed restore of a bucket skipped versions](bugs/resumed-restore-skips-versions.md)
 - [A lost position holder returned and proved an old disk](bugs/returned-holder-proves-old-disk.md)
 - [A store that had missed every move of the controller never found it](bugs/returned-store-finds-no-controller.md)
+- [A returning store knew no running node](bugs/returned-store-knows-no-running-node.md)
 - [A returned store stayed fenced after half of the recovered range had left the cell](bugs/returned-store-stays-fenced.md)
 - [A range waits for a dead store after all of its witnesses were revoked](bugs/revoked-witnesses-beside-dead-store.md)
 - [A voter that was rolled back to a learner lost a write](bugs/rolled-back-learner.md)
@@ -497,6 +512,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A versioned write during a restore lost a version](bugs/versioned-write-during-restore.md)
 - [`versions import` accepted a key's versions in the wrong order](bugs/versions-import-wrong-order.md)
 - [Replicas disagreed about the versions of an earlier build](bugs/versions-without-bounds.md)
+- [A waiting proxy never reloaded its certificates](bugs/waiting-proxy-ignores-certificates.md)
 - [Witnesses never spread over the zones again](bugs/witnesses-stay-in-one-zone.md)
 - [Three faults of a cache's limit on writes](bugs/write-limit-side-effects.md)
 - [A flood of writes left the stores working on abandoned ones](bugs/write-overload.md)
