@@ -23,8 +23,8 @@ func runWithAndWithoutTrigger(t *testing.T, test func(t *testing.T, hasTrigger b
 }
 
 // The link between the stores is the limit that all ranges share. See journal/bugs/flood-gets-share-per-range.md.
-func TestKnownBugFloodOverManyRangesStarvesAQuietAccount(t *testing.T) {
-	const rangeCount, bytesPerSecond = 24, 2 << 20
+func TestKnownBugFloodOverManyRangesStarvesAQuietAccountOnSlowLinks(t *testing.T) {
+	const rangeCount, bytesPerSecond = 24, 1 << 20
 	runWithAndWithoutTrigger(t, func(t *testing.T, floodsAllRanges bool) {
 		s := newOverloadScenario(t)
 		for index := range rangeCount {
@@ -47,7 +47,7 @@ func TestKnownBugFloodOverManyRangesStarvesAQuietAccount(t *testing.T) {
 			}
 			return fmt.Sprintf("%02d", index%rangeCount)
 		})
-		capacity := s.measureCapacity(flood, 12)
+		capacity := s.measureCapacity(flood, 6)
 		flood.rate, quiet.rate = 3*capacity, capacity/6
 		s.runTenants(time.Second, flood, quiet)
 		s.runTenants(2*time.Second, flood, quiet)
@@ -57,15 +57,15 @@ func TestKnownBugFloodOverManyRangesStarvesAQuietAccount(t *testing.T) {
 	})
 }
 
-// floodBesideSlowFollower writes 8 MB to a range, one of whose followers receives 1 MiB per second. That is a flood of
+// floodBesideSlowFollower writes 2 MB to a range, one of whose followers receives 256 KiB per second. That is a flood of
 // three times its speed, or else a load that it can follow.
 func floodBesideSlowFollower(t *testing.T, isFlood bool) (s *scenario, leader, slow *node) {
-	const bytesPerSecond, putCount = 1 << 20, 1000
-	s = newScenario(t, simulation.Options{Store: store.Config{MemoryBytes: 256 << 20, MaxLogMemoryBytes: 1 << 20, DisableLoadSplits: true}})
+	const bytesPerSecond, putCount = 256 << 10, 250
+	s = newScenario(t, simulation.Options{Store: store.Config{MemoryBytes: 256 << 20, MaxLogMemoryBytes: 256 << 10, DisableLoadSplits: true}})
 	leader, slow, other := s.getReplicas(leftKey)
 	s.limitLinks([]*node{leader, other}, []*node{slow}, bytesPerSecond)
 	random := rand.NewChaCha8([32]byte{})
-	writer := &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), rate: 100, newRequest: func(index int) *wire.Message {
+	writer := &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), rate: 25, newRequest: func(index int) *wire.Message {
 		put := &zephyrv1.PutRequest{Bucket: largeBucket, Key: getLargeKey(index), Location: make([]byte, 1000)}
 		value := make([]byte, 3500) // Snapshots would compress repeated bytes.
 		_, _ = random.Read(value)
@@ -74,7 +74,7 @@ func floodBesideSlowFollower(t *testing.T, isFlood bool) (s *scenario, leader, s
 		return &wire.Message{Body: &wire.Message_Put{Put: put}}
 	}}
 	if isFlood {
-		writer.rate = 400
+		writer.rate = 100
 	}
 	s.runTenants(putCount*time.Second/time.Duration(writer.rate), writer)
 	return s, leader, slow

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -46,4 +47,35 @@ func TestKnownBugCallsOfAQuietAccountExpireBehindTheCreditOfAFlood(t *testing.T)
 	}
 	require.Zero(t, countQuietExpirations(finalServiceTime), "control: the receiver has a constant speed")
 	require.Positive(t, countQuietExpirations(finalServiceTime/8))
+}
+
+// The resource belongs to a whole store, like its tokens. See journal/bugs/flood-gets-share-per-range.md.
+func TestKnownBugFloodGetsAShareOfAQueueForEachOfItsRanges(t *testing.T) {
+	const capacityPerMillisecond, floodPerMillisecond, quietRangeID = 6, 18, 1000
+	countQuietSheds := func(floodRangeCount int) int {
+		shedCounts, floodCount := map[uint32]int{}, 0
+		queue := admission.NewQueue(math.MaxInt, admission.MaxStandingWait, func(account uint32, _ time.Duration) { shedCounts[account]++ })
+		for now := time.Millisecond; now <= 3*time.Second; now += time.Millisecond {
+			pushWrite := func(account uint32, rangeID int) {
+				queue.Push(admission.Work{Account: account, Lane: admission.GetRangeLane(uint64(rangeID), 0), Cost: 1, Deadline: now + time.Second}, account, now)
+			}
+			for range floodPerMillisecond {
+				floodCount++
+				pushWrite(heavyAccount, floodCount%floodRangeCount)
+			}
+			pushWrite(quietAccount, quietRangeID)
+			freeCount := capacityPerMillisecond
+			queue.Serve(now, func(uint32, time.Duration) admission.Verdict {
+				if freeCount--; freeCount < 0 {
+					return admission.ResourceFull
+				}
+				return admission.Started
+			})
+		}
+		require.Positive(t, shedCounts[heavyAccount])
+		t.Logf("floodRangeCount=%d: %d of 3000 quiet writes were shed", floodRangeCount, shedCounts[quietAccount])
+		return shedCounts[quietAccount]
+	}
+	require.Zero(t, countQuietSheds(1), "control: the flood has one range")
+	require.Positive(t, countQuietSheds(100))
 }
