@@ -16,7 +16,11 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-const podDomain = ".nodes.zephyr.svc"
+const (
+	podDomain = ".nodes.zephyr.svc"
+	// largeCellMachineCount is the fewest machines with which stores have position holders.
+	largeCellMachineCount = 6
+)
 
 // manifest is the part of a StatefulSet or Job that the test acts on.
 type manifest struct {
@@ -155,6 +159,14 @@ func (k *kubernetes) waitForProbes(expectedReadiness ...int) {
 	}, waitTimeout, pollInterval)
 }
 
+func TestPodsNeedTheMachinesOfALargeCell(t *testing.T) {
+	for _, role := range []string{"store", "witness"} {
+		replicaCount, _ := readManifest(t, role)
+		require.Equal(t, largeCellMachineCount, replicaCount, role)
+	}
+	require.Contains(t, readFile(t, "kubernetes/store.yaml"), fmt.Sprintf("minDomains: %d\n", largeCellMachineCount))
+}
+
 func TestPodsSurviveLateAndChangingDNSRecords(t *testing.T) {
 	k := newKubernetes(t)
 	k.runCommand("certs", "--dir=certs", "--hosts=*"+podDomain)
@@ -166,9 +178,9 @@ func TestPodsSurviveLateAndChangingDNSRecords(t *testing.T) {
 	requireService := func(key string) {
 		k.publishNames()
 		k.waitForProbes(http.StatusOK)
-		for index := range 3 {
+		for index := range largeCellMachineCount {
 			runOnCache(index, "put", fmt.Sprint("clips/", key, index))
-			require.Contains(t, runOnCache((index+1)%3, "list", "clips"), "first0")
+			require.Contains(t, runOnCache((index+1)%largeCellMachineCount, "list", "clips"), "first0")
 		}
 		runOnCache(0, "verify")
 	}
@@ -181,9 +193,13 @@ func TestPodsSurviveLateAndChangingDNSRecords(t *testing.T) {
 	_, job := readManifest(t, "init")
 	k.waitForCommand(append(job.Args, "--certs-dir=certs")...)
 	requireService("first")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		status := runOnCache(0, "status")
+		require.Equal(t, largeCellMachineCount, strings.Count(status, " 5/5"), "stores with all position holders in:\n%s", status)
+	}, waitTimeout, pollInterval)
 
 	// Each hook waits for the pod before it, which returns on another machine.
-	for index, pod := range []*pod{k.pods[0], k.pods[3], k.pods[1]} {
+	for index, pod := range []*pod{k.pods[0], k.pods[largeCellMachineCount], k.pods[1]} {
 		require.Contains(t, k.runPreStopHook(pod), pod.name)
 		k.killPod(pod)
 		k.startPod(pod, getAddress(2*len(k.pods)+index))
@@ -203,7 +219,7 @@ func TestPodsSurviveLateAndChangingDNSRecords(t *testing.T) {
 	// Until the records follow, each name leads to another pod of the same role, whose certificate is valid for it.
 	addresses := make([]string, len(k.pods))
 	for index, pod := range k.pods {
-		addresses[index/3*3+(index+1)%3] = pod.address
+		addresses[index-index%largeCellMachineCount+(index+1)%largeCellMachineCount] = pod.address
 	}
 	k.killPods()
 	for index, pod := range k.pods {

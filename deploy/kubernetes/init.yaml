@@ -1,4 +1,4 @@
-# It founds the cell. Remove it from kustomization.yaml afterwards.
+# It founds the cell on three stores, one per replica of a range, and the others join. Remove it from kustomization.yaml afterwards.
 apiVersion: batch/v1
 kind: Job
 metadata:

@@ -4,7 +4,7 @@ metadata:
   name: store
 spec:
   serviceName: nodes
-  replicas: 3
+  replicas: 6
   # No pod is ready before the cluster is initialized, so none may wait for another.
   podManagementPolicy: Parallel
   # The preStop hook needs a finalized cluster, so the operator restarts the pods.
@@ -24,10 +24,10 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
       topologySpreadConstraints:
-        # Stores share a machine only once every machine has one.
+        # Position holders need six machines. Stores share one only once every machine has a store.
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
-          minDomains: 3
+          minDomains: 6
           nodeTaintsPolicy: Honor
           whenUnsatisfiable: DoNotSchedule
           labelSelector:

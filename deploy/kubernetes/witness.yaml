@@ -4,7 +4,7 @@ metadata:
   name: witness
 spec:
   serviceName: nodes
-  replicas: 3
+  replicas: 6
   # No pod is ready before the cluster is initialized, so none may wait for another.
   podManagementPolicy: Parallel
   minReadySeconds: 30
