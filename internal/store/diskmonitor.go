@@ -23,6 +23,8 @@ const (
 	copyReserveDivisor, snapshotReserveDivisor, exhaustedReserveDivisor = 2, 16, 32
 	// logReserveDivisor bounds the growth of the log between two checkpoints, on a small or full disk.
 	logReserveDivisor = 4
+	// Something else may have taken most of the reserve. The up to three segments of the log then share a part of what is left.
+	logFreeSpaceDivisor, minCheckpointBytes = 16, 128 << 10
 	// A value of just over half a block takes a whole one.
 	maxFlushExpansion = 2
 	// recordExpansion converts dedup.GetRecordSize to the most bytes on disk.
@@ -168,7 +170,8 @@ func (m *diskMonitor) getCheckpointBytes() int {
 	case m.capacityBytes == 0:
 		return m.config.CheckpointBytes
 	case m.isFull:
-		return min(m.config.CheckpointBytes, int(m.getReserveBytes()/logReserveDivisor))
+		freeShareBytes := max(m.availableBytes/logFreeSpaceDivisor, minCheckpointBytes)
+		return min(m.config.CheckpointBytes, int(m.getReserveBytes()/logReserveDivisor), int(freeShareBytes))
 	default:
 		return min(m.config.CheckpointBytes, int(m.getMaxReserveBytes()/logReserveDivisor))
 	}

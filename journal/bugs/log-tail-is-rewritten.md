@@ -11,8 +11,14 @@ A power loss interrupts all stores together, so such damage is not limited to a 
 
 Other frames, such as a holder's copies of positions, are not padded. They do not count towards a checkpoint, so a store without replicas would have grown its log by a block for each.
 
+An independent model-run test of this fix found that a thousand single deletes now filled a disk of which another file had left less than a quarter of the reserve.
+The log's growth between checkpoints was bounded by the reserve, and not by what was left of it. It is now bounded by both.
+
 **Limit.** A boot writes the last frame again, because a failed sync can leave it in the page cache only. A second power loss within that write, on a majority, is not covered.
 
 **Cost.** Half a block of log per sync on average, and a whole one under a light load, so checkpoints come sooner. No sync writes more blocks than before.
 
-**Test.** `TestLossOfTheBlockInFlightSparesPaddedFrames`.
+In three alternating runs of the main job for 30 s, with all other fixes up to `15d99943`, an operation took 15.7 to 16.0 µs of server CPU, against 15.7 to 19.0 at 721eff7e.
+The host took 4 to 32% of the CPU time in three of those six runs, which missed the latency limits. The other three met them.
+
+**Tests.** `TestLossOfTheBlockInFlightSparesPaddedFrames` and `TestSingleDeletesLeaveTheLogWithinTheFreeSpace`.

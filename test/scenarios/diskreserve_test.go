@@ -88,6 +88,25 @@ func TestDeletesWaitForCompactionsBeforeTheyUseUpTheDiskReserve(t *testing.T) {
 	s.requireSuccess(s.startCall(s.writerCache, newDelete(0), callTimeout))
 }
 
+// Each delete has a frame of its own, which fills a block.
+func TestSingleDeletesLeaveTheLogWithinTheFreeSpace(t *testing.T) {
+	const freeBytes = reserveBytes / 24
+	s := newScenario(t, simulation.Options{})
+	leader := s.getLeader(leftKey)
+	s.setFreeSpace(leader, freeBytes)
+	for index := range 600 {
+		s.requireSuccess(s.startCall(s.writerCache, newLargeDelete(index, false), callTimeout))
+		s.RunFor(5 * time.Millisecond)
+	}
+	image, logBytes := leader.SaveDisk(), int64(0)
+	for _, filePath := range s.listFiles(image, s.getDirectory(image, "log"), "") {
+		info, err := image.Stat(filePath)
+		require.NoError(t, err)
+		logBytes += info.Size()
+	}
+	require.Less(t, logBytes, int64(freeBytes/2))
+}
+
 type unflushedEngine struct{ storage.Engine }
 
 func (e unflushedEngine) GetStatus() storage.Status {
