@@ -18,9 +18,10 @@ short outage. A controller now asks each lost cell once per second, and withdraw
 The same model-run test showed that a lost cell which still has the old binary serves its old data if it boots after the finalization, although it reaches the
 others. Version 4 asks no other cell. Version 5 asks, but gives up the handshake when it reads version 6 in the answer, before it has named its own version.
 
-| Rejected | Why |
-| --- | --- |
-| Answer every dialer with the old version, and allow an old one only this query | It helps only version 5, and replaces the one check that keeps old nodes out of a finalized cluster. Not built. |
-| Refuse the finalization at version 5 until the cell is restored | A replaced cell is as exposed after the later finalization, and `import-unproven` needs a restore at version 6. |
+So the finalization now skips a lost cell only at version 4, which has no other way out. At version 5 it asks for the restore first, which keeps the cell's
+query working until the operator has erased its disks. That costs the record of deletes which `import-unproven` needs, because only a restore at version 6 keeps one.
+
+A cell whose disks outlast the finalization is still exposed. Answering every dialer with the old version, and allowing an old one only this query, was not built.
+It would help only version 5, and replace the one check that keeps old nodes out of a finalized cluster.
 
 The operator already confirms that the machines stay off, and the prompt now names this case. `TestKnownBugReplacedCellOfAnOlderReleaseServesAfterTheFinalization` shows it.

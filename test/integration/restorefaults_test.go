@@ -195,15 +195,18 @@ func TestKnownBugReplacedCellOfAnOlderReleaseServesAfterTheFinalization(t *testi
 	}})
 	c.runClientCommand("split", backupBucket+"/m", "--cell", "2").requireSuccess(t)
 	c.putObject("z")
-	c.installBinary(slices.Concat(c.groupIntoMachines()[:3]...), binaryPath)
+	for _, machine := range c.groupIntoMachines()[:3] {
+		c.installBinary(machine, binaryPath)
+	}
 	c.loseCell(2)
+	c.runClientCommand("upgrade", "finalize").requireFailure(t, 4, `first run "zephyr restore --cell 2"`)
+	c.runClientCommand("restore", "--cell", "2", "--empty", "--confirm-stopped").requireSuccess(t)
 	waitUntil(t, "the upgrade is finalized", func() error {
 		if result := c.runClientCommand("upgrade", "finalize"); result.exitCode != 0 {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil
 	})
-	c.runClientCommand("restore", "--cell", "2", "--empty", "--confirm-stopped").requireSuccess(t)
 	c.runClientCommand("get", backupBucket+"/z").requireFailure(t, 3, "does not exist")
 	for _, name := range c.listStoreNames(2) {
 		require.NoError(t, c.Restart(newContext(t), name))

@@ -69,7 +69,8 @@ func (s *service) getUpgradeStatus(ctx context.Context, cells []*zephyrv1.CellSt
 		*zephyrv1.NodeStatus
 	}
 	var nodes []cellNode
-	for _, cell := range omitLostCells(cells) {
+	remainingCells := omitLostCells(cells)
+	for _, cell := range remainingCells {
 		status.OutdatedRangeCount += cell.OutdatedRangeCount
 		if cell.Error != "" {
 			status.Obstacles = append(status.Obstacles, cell.Error)
@@ -79,6 +80,13 @@ func (s *service) getUpgradeStatus(ctx context.Context, cells []*zephyrv1.CellSt
 		for _, node := range slices.Concat(cell.Nodes, dead) {
 			nodes = append(nodes, cellNode{cell.Cell, node})
 			status.ClusterVersion = max(status.ClusterVersion, node.Release.GetClusterVersion())
+		}
+	}
+	// A lost cell may have an old binary, which cannot learn of its replacement from a finalized cluster. Only
+	// version 4 has no restore of a cell, and so no other way out.
+	for _, cell := range cells {
+		if version := clusterversion.Version(status.ClusterVersion); version > clusterversion.V4 && version < clusterversion.Latest && !slices.Contains(remainingCells, cell) {
+			status.Obstacles = append(status.Obstacles, fmt.Sprintf(`cell %d is lost: first run "zephyr restore --cell %[1]d", and erase its disks`, cell.Cell))
 		}
 	}
 	status.Nodes = mapConcurrently(nodes, func(node cellNode) *zephyrv1.NodeUpgradeStatus { return s.inspectNode(ctx, node.cell, node.NodeStatus) })
