@@ -185,6 +185,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bugs/alarm-is-cleared-by-merge.md)
 - [An appended authority was silently ignored](bugs/appended-authority-is-ignored.md)
 - [A store that caught up on attachments exceeded its memory in every boot](bugs/apply-batch-has-no-write-bound.md)
+- [Ascending keys of a hot prefix are limited to one range](bugs/ascending-keys-stay-in-one-range.md)
 - [A location that passed from the object to an attachment became garbage](bugs/attached-location-is-enqueued.md)
 - [`--attachment` dropped a null condition and truncated base64](bugs/attachment-flag-is-lenient.md)
 - [One replica that awaited a snapshot blocked all checkpoints](bugs/awaited-snapshot-blocks-checkpoints.md)
@@ -192,6 +193,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A backup to a full destination exited with 4](bugs/backup-exit-code.md)
 - [A hung backup directory blocks other backups and delays a store's exit](bugs/backup-hung-directory.md)
 - [The garbage records of one key came from several moments of a backup](bugs/backup-keeps-acknowledged-garbage.md)
+- [A backup's listings of ranges grow with the square of the cells](bugs/backup-lists-every-cell.md)
 - [A power loss removed backups whose URL needed two new directories](bugs/backup-new-directories-not-durable.md)
 - [A range of similar objects was never backed up](bugs/backup-of-similar-objects.md)
 - [An incremental backup built on damaged files](bugs/backup-on-damaged-base.md)
@@ -200,6 +202,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [One unreadable sector caused a crash loop or endless retries](bugs/bad-sector.md)
 - [A `zephyr batch` that had timed out applied 35 s later](bugs/batch-command-without-identity.md)
 - [One batch was shed on a slow machine](bugs/batch-shed-on-slow-machine.md)
+- [A batch is refused as a whole for the account of its first operation](bugs/batch-shed-with-first-account.md)
 - [`bench` could count the servers' work from before the measured interval](bugs/bench-counts-warm-up.md)
 - [The generators of `bench` divided an import differently, and left gaps](bugs/bench-preload-has-gaps.md)
 - [A store panicked at boot after the removal of a replica](bugs/boot-panics-after-removal.md)
@@ -269,7 +272,11 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A scenario assumed that a replay takes at most 500 ms](bugs/flaky-frozen-range-scenario.md)
 - [Tests that failed by chance](bugs/flaky-tests.md)
 - [Clients that read no replies stalled the others on a slow cache](bugs/flaky-unread-objects.md)
+- [A flood over many ranges starves a quiet account](bugs/flood-gets-share-per-range.md)
+- [A flood keeps a slower follower behind, and the status does not show it](bugs/flood-keeps-follower-behind.md)
 - [A flood's own queue passed for a slow disk](bugs/flood-raises-base-latency.md)
+- [A flood of large objects fails quiet accounts of the same client or proxy](bugs/flood-takes-connection-memory.md)
+- [Reads that a follower serves do not count as a range's load](bugs/follower-reads-are-no-load.md)
 - [One forgotten election after a skip lost acknowledged writes](bugs/forgotten-vote-after-skip.md)
 - [A forwarded List could shed itself](bugs/forwarded-list-sheds-itself.md)
 - [A founder with a disk from before `init` never rejoined](bugs/founder-never-rejoins.md)
@@ -342,12 +349,15 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A repeated `init` failed once all founders had been replaced](bugs/init-fails-after-replacement.md)
 - [A leader with long pauses or recurring delays kept its ranges](bugs/intermittently-slow-leader.md)
 - [Listings created boundaries that made backups unrestorable](bugs/invalid-range-boundaries.md)
+- [The Kubernetes manifests deployed the small cell](bugs/kubernetes-small-cell.md)
 - [A read behind a lagging replica was reported as shed](bugs/lagging-read-is-shed.md)
 - [A lagging store verified its rolled-back peers](bugs/lagging-store-verifies-peers.md)
 - [A large acknowledgement broke a proxy's shared connections](bugs/large-acknowledgement-breaks-proxy.md)
+- [A small cache always refuses a valid large batch](bugs/large-batch-never-fits.md)
 - [One large request made a quiet account wait for the write throttle](bugs/large-request-exceeds-overdraft.md)
 - [The last copy of a lost write was deleted without an alert](bugs/last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bugs/late-commit.md)
+- [On slow stores, a later request of its account fails a part of a batch](bugs/later-request-sheds-batch.md)
 - [A leader that neither a cache nor the controller reached kept its ranges](bugs/leader-cut-off-from-cache-and-controller.md)
 - [Lenient base64 merged different values](bugs/lenient-base64.md)
 - [An HTTP call above its account's limit was refused after a second](bugs/limited-call-is-refused-late.md)
@@ -386,6 +396,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A partial backup skipped healthy ranges when its endpoint stopped](bugs/partial-backup-skips-ranges-of-failed-endpoint.md)
 - [A partial backup skipped a healthy range that had just split](bugs/partial-backup-skips-splitting-range.md)
 - [Partial partitions and a full disk stopped writes while `status` was healthy](bugs/partial-partitions-count-as-health.md)
+- [A node's failure delays some gets for hundreds of milliseconds](bugs/paused-node-delays-gets.md)
 - [A manual split lost its pin in a migration](bugs/pin-is-lost-in-migration.md)
 - [Timed polling capped an import at 100 MB/s](bugs/polling-capped-bulk-transfers.md)
 - [A lifecycle rule removed the latest delete marker](bugs/promoted-marker-keeps-revision.md)
@@ -394,8 +405,10 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A proxy without any cache stayed ready](bugs/proxy-without-caches-stays-ready.md)
 - [A conditional put restored a freed location](bugs/put-restores-freed-location.md)
 - [Quarantined data blocked a rebuild just above the reserve](bugs/quarantine-blocks-rebuild.md)
+- [A quiet account's calls expire in a Go client that carries a flood](bugs/quiet-account-waits-for-credit.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bugs/read-overload.md)
 - [Caches stayed ready while ranges failed through them](bugs/ready-cache-fails-ranges.md)
+- [The rebuild of a store with thousands of ranges slows down](bugs/rebuild-cost-grows-with-ranges.md)
 - [After a rebuild, keys without a range counted as healthy](bugs/rebuild-hides-keys-without-range.md)
 - [A rebuild trusted an outdated survivor](bugs/rebuild-trusts-outdated-survivor.md)
 - [`recover` ran beside a majority that no fence could reach](bugs/recover-beside-running-majority.md)
@@ -470,6 +483,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage skipped the imports and conditional writes of a range that had returned to its store](bugs/salvage-skips-writes-of-returned-range.md)
 - [Salvage skipped conditional writes and imports if range records were damaged](bugs/salvage-skips-writes-without-range-records.md)
 - [An old damaged disk undid the deletes of an intact one](bugs/salvage-undoes-deletes-of-intact-disk.md)
+- [A salvage or a partial backup verifies every file from one process](bugs/salvage-verifies-in-one-process.md)
 - [Caches without enough CPU served almost nothing](bugs/saturated-caches.md)
 - [A scan counted a promoted version several times](bugs/scan-repeats-promoted-version.md)
 - [A lifecycle rule deleted a version that had just been current](bugs/scan-token-outlives-promotion.md)
@@ -487,13 +501,16 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Slow position holders kept a range without a leader](bugs/slow-holders-keep-range-leaderless.md)
 - [An import with a low rate loaded nothing beside other imports](bugs/slow-import-starves.md)
 - [A busy range never finished a move to a slower or distant store](bugs/slower-learner-never-promoted.md)
+- [A cell of four or five machines waits for one machine after a power loss](bugs/small-cell-waits-after-power-loss.md)
 - [Small observations about the gateway and the clients](bugs/small-observations-at-the-edge.md)
 - [Small requests for large objects exceeded a store's memory](bugs/small-requests-large-values.md)
 - [A replica on a full disk never caught up with a large range](bugs/snapshot-exceeds-free-space.md)
 - [Snapshots to a hung disk stopped a range with two healthy stores](bugs/snapshots-to-hung-disk.md)
 - [A silent controller stalled the consumers of other cells](bugs/span-listing-waits-for-silent-cell.md)
+- [A controller that loads millions of spans lets the leases expire](bugs/span-map-load-expires-leases.md)
 - [Two intact stores deleted the right half of a split](bugs/split-last-copy.md)
 - [A crash during an import stopped a range for good](bugs/staged-files-deleted-during-replay.md)
+- [A short stall of a busy cache leaves a backlog of seconds](bugs/stall-leaves-backlog.md)
 - [All caches failed `/readyz` while the system range could not commit](bugs/stalled-controller-unreadies-caches.md)
 - [`status` and `remove` misreported a wait for a store](bugs/status-and-remove-during-a-wait.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bugs/status-calls-dead-range-healthy.md)
@@ -512,6 +529,9 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A versioned write during a restore lost a version](bugs/versioned-write-during-restore.md)
 - [`versions import` accepted a key's versions in the wrong order](bugs/versions-import-wrong-order.md)
 - [Replicas disagreed about the versions of an earlier build](bugs/versions-without-bounds.md)
+- [Calls for an unavailable cell make a proxy refuse those for healthy cells](bugs/waiting-calls-fill-gate.md)
+- [One operation for an unavailable range makes later batches fail as a whole](bugs/waiting-operation-holds-batch-memory.md)
+- [Listings of an unavailable range fail those of healthy ranges](bugs/waiting-pages-hold-memory.md)
 - [A waiting proxy never reloaded its certificates](bugs/waiting-proxy-ignores-certificates.md)
 - [Witnesses never spread over the zones again](bugs/witnesses-stay-in-one-zone.md)
 - [Three faults of a cache's limit on writes](bugs/write-limit-side-effects.md)

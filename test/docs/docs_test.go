@@ -89,6 +89,18 @@ func TestKnownIssuesNameEveryKnownBugTest(t *testing.T) {
 	}
 }
 
+func TestReadmeListsExactlyTheKnownIssues(t *testing.T) {
+	findTitles := func(pattern, file string) (titles []string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(readFile(t, file), -1) {
+			titles = append(titles, match[1])
+		}
+		return titles
+	}
+	expected := findTitles(`(?m)^### (.*)$`, "docs/known-issues.md")
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, findTitles(`(?m)^- \[(.*)\]\(docs/known-issues\.md#`, "README.md"))
+}
+
 func findFiles(t *testing.T, extensions ...string) []string {
 	var files []string
 	require.NoError(t, fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {

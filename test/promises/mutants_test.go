@@ -132,7 +132,7 @@ var mutants = []mutant{
 		Location: "internal/backup", Original: "previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position", Replacement: "previous != nil",
 	}},
 	{"a restore reuses versions", []promise{promiseVersions}, mutation.Mutation{
-		Location: "internal/client/backupclient", Original: "+= versionGap + uint64(", Replacement: "= 0 * uint64(",
+		Location: "internal/client/backupclient", Original: "max(marker.Version, floor) + versionGap + uint64(", Replacement: "0 * floor * uint64(",
 	}},
 }
 
