@@ -12,13 +12,11 @@ bucket both succeeded.
 `DeleteVersion`. That misses the case without a later version, in which a client can read the object after the enabling and still
 find no marker. It would also have needed cluster version 6.
 
-**What is left.** A store at its disk reserve refuses the intent, and only deletes free its space. In a bucket without versioning, the
-gateway then sends a `Delete` without `versioning` and with `if_revision`. That fails once the key has a later version or a lock, but
-not after the enabling alone. Only a write could announce the delete, and the store takes none. A wait of a minute in each first
-enabling would close the gap by the clocks, and refusing the delete would leave a full store full. Neither was built.
+**What was left.** A store at its disk reserve refuses the intent, and only deletes free its space. [An announcement in the directory](gateway-refused-intent.md)
+now replaces it.
 
 **Cost.** One more write for each deleted current object. In three alternating runs on 4 CPUs of a busy host, DeleteObjects of 1,000 keys fell
 from 18 to 24 requests per second to 9 to 14, and of 10 keys from 165 to 196 to 126 to 142.
 
-**Tests.** `TestDelayedDeleteKeepsTheNullVersionOnceVersioningIsEnabled`, `TestExactlyOneOfDeleteMarkerAndBucketDeletionSucceeds`,
-`TestDeleteAtTheDiskReserveKeepsANullVersionThatHasASuccessor` and `TestKnownBugDeleteAtTheDiskReserveMissesTheEnablingOfVersioning`.
+**Tests.** `TestDelayedDeleteKeepsTheNullVersionOnceVersioningIsEnabled`, `TestExactlyOneOfDeleteMarkerAndBucketDeletionSucceeds`
+and `TestDeleteAtTheDiskReserveKeepsANullVersionThatHasASuccessor`.

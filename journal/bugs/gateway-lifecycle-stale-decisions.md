@@ -11,7 +11,7 @@ across pages, between which it can wait for minutes.
 **Fix.** The store gives a promoted marker a new revision, but only from cluster version 6. So the gateway deletes a noncurrent marker with
 `if_latest_version`, which an earlier cluster refuses, and then keeps the marker. If that condition fails, the range has version 6, and
 the retry needs only the revision. Otherwise the markers of a busy key would never expire. The newest versions are listed for each page.
-No condition covers the other versions of a key, so a version expires if the rule has selected it at that listing.
+No condition covers the other versions of a key, which needed [a later fix](gateway-expiry-count.md).
 
 **Cost.** One more read for each noncurrent marker.
 

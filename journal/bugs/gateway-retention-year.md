@@ -7,6 +7,6 @@
 **Cause.** That time is in the year 10000 in UTC, which RFC 3339 cannot express.
 
 **Fix.** The decoding of a record limits the time to the end of 9999, which also covers the stored ones. PutObjectRetention with such a time
-still fails within versitygw, with 500 and without a change.
+failed within versitygw with 500, so the gateway now refuses it before, with `InvalidArgument`.
 
-**Test.** `TestRetentionBeyondTheYear9999IsReadable`.
+**Tests.** `TestRetentionBeyondTheYear9999IsReadable` and `TestPutObjectRetentionRefusesADateBeyondTheYear9999`.

@@ -49,6 +49,7 @@ type Store struct {
 	lockFile *os.File
 	// checksumComputations lets concurrent readers of a blob without checksums share one pass over it.
 	checksumComputations singleflight.Group
+	partSums             partSumCache
 }
 
 // Create initializes directory for owner, unless it is initialized, and returns the owner that it then has.

@@ -26,7 +26,7 @@ func TestOpenRefusesAnotherOwner(t *testing.T) {
 
 func TestRemoveDeletesFailedWriteAndIgnoresMissingBlob(t *testing.T) {
 	store, id := openStore(t), NewID()
-	_, err := store.Write(id, io.MultiReader(strings.NewReader("start"), iotest.ErrReader(io.ErrUnexpectedEOF)))
+	_, _, err := store.Write(id, io.MultiReader(strings.NewReader("start"), iotest.ErrReader(io.ErrUnexpectedEOF)))
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	_, err = store.Remove(NewID(), id)
 	require.NoError(t, err)
@@ -49,7 +49,7 @@ func concatenate(t *testing.T, store *Store, bodies ...string) ID {
 	id, sourceIDs, parts := NewID(), []ID{}, []Part{}
 	for _, body := range bodies {
 		sourceIDs, parts = append(sourceIDs, NewID()), append(parts, Part{Size: uint64(len(body)), Checksum: body})
-		_, err := store.Write(sourceIDs[len(sourceIDs)-1], strings.NewReader(body))
+		_, _, err := store.Write(sourceIDs[len(sourceIDs)-1], strings.NewReader(body))
 		require.NoError(t, err)
 	}
 	require.NoError(t, store.Concatenate(id, sourceIDs, parts))
@@ -88,7 +88,7 @@ func TestEveryRangeOfConcatenatedPartsIsRead(t *testing.T) {
 
 func TestCloneOfARemovedBlobHasItsBytes(t *testing.T) {
 	store, fileID := openStore(t), NewID()
-	_, err := store.Write(fileID, strings.NewReader("abc"))
+	_, _, err := store.Write(fileID, strings.NewReader("abc"))
 	require.NoError(t, err)
 	for id, expectedOpenCount := range map[ID]int{fileID: 0, concatenate(t, store, "ab", "c"): 1} {
 		source, err := store.OpenBlob(id, 3)

@@ -19,7 +19,8 @@ import (
 
 // Each file has a checksum for each of its blocks, so that a read of any range can be verified. They are in an
 // extended attribute, which hard links share and earlier releases ignore. A block is a run of chunks, and its
-// checksum is 4 little-endian bytes: the sum of the CRC-32C of each chunk, times 1, 3, 5 and so on.
+// checksum is 4 little-endian bytes: the sum of the CRC-32C of each chunk, times 1, 3, 5 and so on. The file's MD5 precedes
+// the checksums and ties them to the caller's record. The CRC-32C of both follows, and shows damage to the attribute.
 const (
 	checksumAttribute = "user.s3gateway.checksums"
 	checksumBytes     = 4
@@ -66,21 +67,31 @@ func (d *chunkDigest) encodeChecksums(fileSize uint64) (encoded []byte) {
 	return encoded
 }
 
-// readChecksums returns nil unless file has an attribute that fits its size.
-func readChecksums(file *os.File, size uint64) []byte {
-	checksums := make([]byte, checksumBytes*divideRoundingUp(size, getBlockBytes(size)))
-	if length, err := unix.Fgetxattr(int(file.Fd()), checksumAttribute, checksums); err != nil || length != len(checksums) {
+// fileChecksums is the content of a file's attribute.
+type fileChecksums struct{ fileMD5, blocks []byte }
+
+func (c *fileChecksums) encode() []byte {
+	encoded := slices.Concat(c.fileMD5, c.blocks)
+	return binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
+}
+
+// readChecksums returns nil unless file has an intact attribute that fits its size.
+func readChecksums(file *os.File, size uint64) *fileChecksums {
+	encoded := make([]byte, md5.Size+checksumBytes*divideRoundingUp(size, getBlockBytes(size))+crc32.Size)
+	length, err := unix.Fgetxattr(int(file.Fd()), checksumAttribute, encoded)
+	checksums := &fileChecksums{encoded[:md5.Size], encoded[md5.Size : len(encoded)-crc32.Size]}
+	if err != nil || !bytes.Equal(encoded[:length], checksums.encode()) {
 		return nil
 	}
 	return checksums
 }
 
-// writeChecksums does nothing on a file system without extended attributes.
-func writeChecksums(file *os.File, checksums []byte) error {
-	if len(checksums) == 0 {
+// writeChecksums does nothing if checksums is nil, or on a file system without extended attributes.
+func writeChecksums(file *os.File, checksums *fileChecksums) error {
+	if checksums == nil {
 		return nil
 	}
-	if err := unix.Fsetxattr(int(file.Fd()), checksumAttribute, checksums, 0); !errors.Is(err, unix.ENOTSUP) {
+	if err := unix.Fsetxattr(int(file.Fd()), checksumAttribute, checksums.encode(), 0); !errors.Is(err, unix.ENOTSUP) {
 		return os.NewSyscallError("fsetxattr "+file.Name(), err)
 	}
 	return nil
@@ -110,38 +121,65 @@ func verifyBlocks(file *os.File, size uint64, checksums []byte, start, end uint6
 	return end, nil
 }
 
-// loadChecksums returns those of file, which is the blob's only file or its part with partIndex. A file of an earlier
-// release has none, and neither has one that was copied without its attributes.
+// loadChecksums returns those of the blocks of file, which is the blob's only file or its part with partIndex. It
+// computes them if the attribute is damaged, belongs to other bytes or is missing, as in a file of an earlier release.
 func (b *Blob) loadChecksums(file *os.File, partIndex int, size uint64) ([]byte, error) {
-	if checksums := readChecksums(file, size); checksums != nil {
-		return checksums, nil
-	}
 	if b.computedChecksums == nil {
+		if checksums := readChecksums(file, size); checksums != nil && b.isExpectedFile(partIndex, checksums.fileMD5) {
+			return checksums.blocks, nil
+		}
 		computed, err, _ := b.store.checksumComputations.Do(b.file.Name(), func() (any, error) { return b.computeChecksums() })
 		if err != nil {
 			return nil, err
 		}
-		b.computedChecksums = computed.([][]byte)
+		b.computedChecksums = computed.([]*fileChecksums)
 	}
-	return b.computedChecksums[partIndex], nil
+	return b.computedChecksums[partIndex].blocks, nil
+}
+
+// isExpectedFile reports whether ExpectedMD5 proves that the file with partIndex must have fileMD5.
+func (b *Blob) isExpectedFile(partIndex int, fileMD5 []byte) bool {
+	if b.ExpectedMD5 == nil || b.Parts == nil {
+		return b.ExpectedMD5 == nil || bytes.Equal(fileMD5, b.ExpectedMD5)
+	}
+	sums := b.store.partSums.get(b.ExpectedMD5)
+	if len(sums) != md5.Size*len(b.Parts) {
+		sums = make([]byte, md5.Size*len(b.Parts))
+		if err := b.visitFiles(func(index int, file *os.File, size uint64) error {
+			if checksums := readChecksums(file, size); checksums != nil {
+				copy(sums[md5.Size*index:], checksums.fileMD5)
+			}
+			return nil
+		}); err != nil || !bytes.Equal(b.combineSums(sums), b.ExpectedMD5) {
+			return false
+		}
+		b.store.partSums.add(b.ExpectedMD5, sums)
+	}
+	return bytes.Equal(fileMD5, sums[md5.Size*partIndex:][:md5.Size])
+}
+
+// combineSums takes the MD5s of all files of the blob, and returns what ExpectedMD5 must equal.
+func (b *Blob) combineSums(sums []byte) []byte {
+	if b.Parts == nil {
+		return sums
+	}
+	return new(md5.Sum(sums))[:]
 }
 
 // computeChecksums reads the whole blob, verifies it with ExpectedMD5, and stores and returns the checksums of each file.
-func (b *Blob) computeChecksums() ([][]byte, error) {
-	checksums, sums := make([][]byte, max(1, len(b.Parts))), make([][]byte, max(1, len(b.Parts)))
+func (b *Blob) computeChecksums() ([]*fileChecksums, error) {
+	checksums := make([]*fileChecksums, max(1, len(b.Parts)))
+	sums := make([]byte, md5.Size*len(checksums))
 	if err := b.visitFiles(func(index int, file *os.File, size uint64) error {
 		fileDigest, blockDigest := md5.New(), &chunkDigest{}
 		err := hashRange(io.MultiWriter(fileDigest, blockDigest), file, 0, size)
-		sums[index], checksums[index] = fileDigest.Sum(nil), blockDigest.encodeChecksums(size)
+		checksums[index] = &fileChecksums{fileDigest.Sum(nil), blockDigest.encodeChecksums(size)}
+		copy(sums[md5.Size*index:], checksums[index].fileMD5)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	actualMD5 := sums[0]
-	if b.Parts != nil {
-		actualMD5 = new(md5.Sum(slices.Concat(sums...)))[:]
-	}
-	if b.ExpectedMD5 != nil && !bytes.Equal(actualMD5, b.ExpectedMD5) {
+	if actualMD5 := b.combineSums(sums); b.ExpectedMD5 != nil && !bytes.Equal(actualMD5, b.ExpectedMD5) {
 		return nil, fmt.Errorf("blob %s is %w: its MD5 is %x, expected %x", b.file.Name(), ErrDamaged, actualMD5, b.ExpectedMD5)
 	}
 	if err := b.visitFiles(func(index int, file *os.File, _ uint64) error { return writeChecksums(file, checksums[index]) }); err != nil {

@@ -32,7 +32,7 @@ func TestReadReturnsNoDamagedByteAndFailsOnlyNearOne(t *testing.T) {
 	for _, size := range []uint64{1, chunkBytes - 1, chunkBytes, chunkBytes + 1, 5*chunkBytes + 7, maxBlockCount*chunkBytes + 1} {
 		id, body := NewID(), make([]byte, size)
 		_, _ = source.Read(body) // It never fails.
-		_, err := store.Write(id, iotest.HalfReader(bytes.NewReader(body)))
+		_, _, err := store.Write(id, iotest.HalfReader(bytes.NewReader(body)))
 		require.NoError(t, err)
 		for _, damagedOffset := range []uint64{0, size - 1, random.Uint64N(size)} {
 			flipBit(t, store.getPath(id), damagedOffset)
@@ -85,7 +85,7 @@ func TestBlobWithoutChecksumsIsVerifiedOnceByItsMD5(t *testing.T) {
 
 func TestCloneThatCopiesDamagedBytesStaysDamaged(t *testing.T) {
 	store, id, cloneID := openStore(t), NewID(), NewID()
-	_, err := store.Write(id, bytes.NewReader([]byte("abc")))
+	_, _, err := store.Write(id, bytes.NewReader([]byte("abc")))
 	require.NoError(t, err)
 	flipBit(t, store.getPath(id), 1)
 	source, err := store.OpenBlob(id, 3)

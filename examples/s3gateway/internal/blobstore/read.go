@@ -20,12 +20,12 @@ var ErrDamaged = errors.New("damaged")
 type Blob struct {
 	// Parts is nil unless Concatenate has created the blob.
 	Parts []Part
-	// ExpectedMD5, unless it is nil, verifies a blob without checksums. It is the MD5 of the bytes, or of the MD5s of all Parts.
+	// ExpectedMD5, unless it is nil, ties the checksums to the caller's record. It is the MD5 of the bytes, or of the MD5s of all Parts.
 	ExpectedMD5 []byte
 
 	store *Store
 	// computedChecksums is the result of computeChecksums, or nil.
-	computedChecksums [][]byte
+	computedChecksums []*fileChecksums
 	// file is the blob's file, or its directory with a shared lock.
 	file *os.File
 	size uint64

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"bytes"
+	"crypto/md5"
 	"errors"
 	"io"
 	"io/fs"
@@ -24,15 +25,19 @@ func copyBytes(destination io.Writer, source io.Reader) (int64, error) {
 	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer[:])
 }
 
-// Write stores content up to its EOF. Like Concatenate and Clone, it returns once the blob is durable, and
-// may leave a part of the blob after an error.
-func (s *Store) Write(id ID, content io.Reader) (size uint64, err error) {
+// Write stores content up to its EOF, and returns its size and MD5. Like Concatenate and Clone, it returns once the
+// blob is durable, and may leave a part of the blob after an error.
+func (s *Store) Write(id ID, content io.Reader) (size uint64, sum []byte, err error) {
 	path := s.getPath(id)
-	var digest chunkDigest
-	if size, err = writeFile(path, io.TeeReader(content, &digest), func() []byte { return digest.encodeChecksums(digest.size) }); err != nil {
-		return 0, err
+	fileDigest, blockDigest := &concurrentDigest{digest: md5.New()}, &chunkDigest{}
+	defer fileDigest.stop() // An error or a panic must not leak the goroutine.
+	if size, err = writeFile(path, io.TeeReader(content, io.MultiWriter(fileDigest, blockDigest)), func() *fileChecksums {
+		sum = fileDigest.finishSum()
+		return &fileChecksums{sum, blockDigest.encodeChecksums(blockDigest.size)}
+	}); err != nil {
+		return 0, nil, err
 	}
-	return size, syncDirectory(filepath.Dir(path))
+	return size, sum, syncDirectory(filepath.Dir(path))
 }
 
 // Concatenate creates a blob from the blobs sourceIDs, which Write has created, without copying their bytes.
@@ -80,7 +85,7 @@ func linkFile(path string, source *os.File, size uint64) error {
 		return nil
 	}
 	// New checksums would certify damaged bytes.
-	copiedSize, err := writeFile(path, io.NewSectionReader(source, 0, int64(size)), func() []byte { return readChecksums(source, size) })
+	copiedSize, err := writeFile(path, io.NewSectionReader(source, 0, int64(size)), func() *fileChecksums { return readChecksums(source, size) })
 	if err != nil {
 		return err
 	}
@@ -88,7 +93,7 @@ func linkFile(path string, source *os.File, size uint64) error {
 }
 
 // writeFile calls getChecksums, unless it is nil, after the end of content.
-func writeFile(path string, content io.Reader, getChecksums func() []byte) (uint64, error) {
+func writeFile(path string, content io.Reader, getChecksums func() *fileChecksums) (uint64, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
 	if err != nil {
 		return 0, err

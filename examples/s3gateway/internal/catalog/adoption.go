@@ -180,6 +180,7 @@ type blobReference struct {
 	key      string
 	location []byte
 	size     uint64
+	etag     string
 	// Either version or partName is set.
 	version      *client.Object
 	partName     string
@@ -221,13 +222,13 @@ func (c *Catalog) visitReferences(ctx context.Context, visit func(blobReference)
 			if record.IsDeleteMarker {
 				return nil
 			}
-			return visit(blobReference{bucket: b, key: record.Key, location: record.Location, size: record.Size, version: &record})
+			return visit(blobReference{bucket: b, key: record.Key, location: record.Location, size: record.Size, etag: string(record.Checksum), version: &record})
 		}), visitItems(b.listAttachments(ctx, client.ListAttachmentsRequest{NamePrefix: partPrefix}), func(record client.Attachment) error {
 			part, err := decodePart(record)
 			if err != nil {
 				return err
 			}
-			return visit(blobReference{bucket: b, key: record.Key, location: record.Location, size: part.Size, partName: record.Name, partRevision: record.Revision})
+			return visit(blobReference{bucket: b, key: record.Key, location: record.Location, size: part.Size, etag: part.ETag, partName: record.Name, partRevision: record.Revision})
 		}))
 	}
 	return err

@@ -75,12 +75,13 @@ func (u *Upload) tryComplete(ctx context.Context, completion Completion) (*Compl
 	}
 	defer pending.release(ctx)
 	write := Write{Key: u.Key, Properties: u.Properties, Condition: completion.Condition, Content: u.newContent(completion, uploaded)}
-	result := &CompletionResult{IsVersioned: pending.bucket.Versioning == client.VersioningEnabled}
-	if result.Summary, err = pending.storeContent(ctx, write.Content); errors.Is(err, ErrIntentExpired) {
+	result := &CompletionResult{}
+	if result.Summary, err = pending.storeObjectContent(ctx, write.Content); errors.Is(err, ErrIntentExpired) {
 		return nil, errConflict
 	} else if err != nil {
 		return nil, u.confirmRefusal(ctx, err)
 	}
+	result.IsVersioned = pending.bucket.Versioning == client.VersioningEnabled
 	encodedResult, err := json.Marshal(result)
 	if err != nil {
 		return nil, err

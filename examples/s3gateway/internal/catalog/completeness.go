@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 
@@ -18,7 +19,7 @@ const originField = "origin"
 // ErrIncompleteDirectory means that the directory has the markers of the current one, but not all of its blobs.
 var ErrIncompleteDirectory = errors.New("the object directory is an incomplete copy")
 
-// verifyCompleteness checks the blob of each record, unless generation was written from this very directory. The
+// verifyCompleteness reads the blob of each record, unless generation was written from this very directory. The
 // markers cannot show that a copy has failed, because symbolic links need no space. Its caller holds writer.mutex, or
 // has not shared c yet.
 func (c *Catalog) verifyCompleteness(ctx context.Context, generation *client.Object) error {
@@ -30,10 +31,10 @@ func (c *Catalog) verifyCompleteness(ctx context.Context, generation *client.Obj
 	if generation.Version == 0 || actual != "" && actual == expected || origin != "" && origin == c.writer.completeOrigin {
 		return nil
 	}
-	slog.Info("the directory may be a copy; checking that it has the file of each record")
+	slog.Info("the directory may be a copy; checking the bytes of each record")
 	ctx = withMaintenanceAccount(ctx)
 	err := c.visitReferences(ctx, func(reference blobReference) error {
-		cause := c.verifyBlob(reference.location, reference.size)
+		cause := c.copyBlob(io.Discard, reference.location, reference.size, reference.etag)
 		if !isBlobLost(cause) {
 			return cmp.Or(cause, ctx.Err())
 		}
@@ -45,7 +46,7 @@ func (c *Catalog) verifyCompleteness(ctx context.Context, generation *client.Obj
 		if _, err := c.verifyDirectory(ctx); err != nil {
 			return err
 		}
-		return fmt.Errorf("%w: %s of key %q in bucket %s has no bytes: %w", ErrIncompleteDirectory, reference.describe(), reference.key, reference.bucket.Name, cause)
+		return fmt.Errorf("%w: %s of key %q in bucket %s has lost its bytes: %w", ErrIncompleteDirectory, reference.describe(), reference.key, reference.bucket.Name, cause)
 	})
 	if err == nil {
 		c.writer.completeOrigin = origin
@@ -53,7 +54,7 @@ func (c *Catalog) verifyCompleteness(ctx context.Context, generation *client.Obj
 	return err
 }
 
-// isBlobLost takes the error of verifyBlob.
+// isBlobLost takes the error of verifyBlob or copyBlob.
 func isBlobLost(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, blobstore.ErrDamaged)
 }

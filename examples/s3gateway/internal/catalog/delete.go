@@ -32,6 +32,12 @@ type DeletionResult struct {
 	Err             error
 }
 
+// isPending reports whether the deletion may still be applied.
+func (r DeletionResult) isPending() bool {
+	_, isCallError := errors.AsType[*client.Error](r.Err)
+	return isCallError && !isRefusal(r.Err)
+}
+
 // deletionAttempt is one try of a Deletion. It has ended if it has no operation.
 type deletionAttempt struct {
 	Deletion
@@ -41,11 +47,35 @@ type deletionAttempt struct {
 	// intent is set for a deletion of the current object. See createDeletionIntents.
 	intent    *intent
 	operation *client.BatchOperation
+	// target is the object that operation deletes without an intent, and so must be announced.
+	target *client.Object
 }
 
-// DeleteObjects executes up to 1,000 deletions. All share one timeout, and Zephyr's retry window counts from its
-// start too, so that none is applied long after its client has given up.
+// DeleteObjects is applyDeletions for a client. A lifecycle rule may have counted a named version among those that it
+// keeps, so the expiries in progress of that key are fenced before the deletion succeeds.
 func (b *Bucket) DeleteObjects(ctx context.Context, deletions []Deletion) []DeletionResult {
+	results := b.applyDeletions(ctx, deletions)
+	var keys []string
+	for _, deletion := range deletions {
+		if deletion.VersionID != "" {
+			keys = append(keys, deletion.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return results
+	}
+	err := b.fenceAnnouncedDeletions(withoutWriteCheck(ctx), keys)
+	for index, deletion := range deletions {
+		if deletion.VersionID != "" {
+			results[index].Err = cmp.Or(results[index].Err, err)
+		}
+	}
+	return results
+}
+
+// applyDeletions executes up to 1,000 deletions. All share one timeout, and Zephyr's retry window counts from its
+// start too, so that none is applied long after its client has given up.
+func (b *Bucket) applyDeletions(ctx context.Context, deletions []Deletion) []DeletionResult {
 	startedAt, results := time.Now(), make([]DeletionResult, len(deletions))
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
@@ -104,6 +134,7 @@ func (b *Bucket) executeDeletions(ctx context.Context, attempts []*deletionAttem
 			attempt.result.Err = attempt.prepareDeleteVersion(ctx, b, startedAt)
 		}
 	})
+	withdraw := b.announceAttempts(ctx, attempts)
 	var writers []*deletionAttempt
 	var operations []client.BatchOperation
 	for _, attempt := range attempts {
@@ -121,21 +152,50 @@ func (b *Bucket) executeDeletions(ctx context.Context, attempts []*deletionAttem
 			attempt.recordResult(results[index])
 		}
 	}
+	if !slices.ContainsFunc(writers, func(attempt *deletionAttempt) bool { return attempt.target != nil && attempt.result.isPending() }) {
+		withdraw()
+	}
 	forEachAttempt(slices.DeleteFunc(slices.Clone(attempts), func(attempt *deletionAttempt) bool { return attempt.intent == nil }),
 		func(attempt *deletionAttempt) { attempt.intent.release(ctx) })
+}
+
+// announceAttempts announces those with a target, and ends them unless the bucket then still has no versioning.
+func (b *Bucket) announceAttempts(ctx context.Context, attempts []*deletionAttempt) (withdraw func()) {
+	var targets []client.Object
+	for _, attempt := range attempts {
+		if attempt.target != nil {
+			targets = append(targets, *attempt.target)
+		}
+	}
+	withdraw, err := b.announceDeletions(targets)
+	if err == nil && len(targets) > 0 {
+		if b, err = b.readCurrent(ctx); err == nil && b.Versioning != 0 {
+			err = client.ErrResourceExhausted
+		}
+	}
+	for _, attempt := range attempts {
+		if err != nil && attempt.target != nil {
+			attempt.operation, attempt.result.Err = nil, err
+		}
+	}
+	return withdraw
 }
 
 // createDeletionIntents resets the result of each attempt, and returns the bucket whose settings they must follow.
 //
 // The effect of deleting a current object depends on the bucket's versioning, and a delete marker must not outlive
 // its bucket. So such a deletion has an intent, like a PUT. A store at its disk reserve refuses that intent, and needs
-// deletions to free its space. In a bucket without versioning, the deletion then goes on without one.
+// deletions to free its space. In a bucket without versioning, an announcement replaces an intent that is refused.
 func (b *Bucket) createDeletionIntents(ctx context.Context, attempts []*deletionAttempt) *Bucket {
+	createIntent := b.createIntent
+	if b.Versioning == 0 {
+		createIntent = b.createOptionalIntent
+	}
 	forEachAttempt(attempts, func(attempt *deletionAttempt) {
 		if *attempt.result = (DeletionResult{}); attempt.VersionID != "" {
 			return
 		}
-		if created, err := b.createIntent(ctx, attempt.Key); err == nil {
+		if created, err := createIntent(ctx, attempt.Key); err == nil {
 			attempt.intent = created
 		} else if b.Versioning != 0 || !errors.Is(err, client.ErrResourceExhausted) || errors.Is(err, errWriteNotSent) {
 			attempt.result.Err = err
@@ -183,7 +243,9 @@ func (a *deletionAttempt) prepareDelete(ctx context.Context, b *Bucket, startedA
 		if isSelected, err := a.evaluateCondition(object, err); !isSelected {
 			return err
 		}
-		request.IfRevision = &object.Record.Revision
+		if request.IfRevision = &object.Record.Revision; a.intent == nil {
+			a.target = &object.Record
+		}
 	} else if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
@@ -163,20 +164,42 @@ func (e ruleExecution) deleteScanned(
 		return page.Objects, page.NextPageToken, nil
 	}) {
 		if err == nil {
-			items, err = selectExpired(items)
+			err = e.deletePage(ctx, request, items, selectExpired)
 		}
 		if err != nil {
 			return err
 		}
-		var deletions []Deletion
-		for _, scanned := range items {
-			deletions = append(deletions, newExpiry(scanned, request.IncludesHistory))
-		}
-		if err := e.executeDeletions(ctx, deletions); err != nil {
-			return err
-		}
 	}
 	return nil
+}
+
+// deletePage announces page before selectExpired if that counts the newer versions, which a client may delete.
+func (e ruleExecution) deletePage(
+	ctx context.Context, request client.ScanRequest, page []client.ScannedObject, selectExpired func(page []client.ScannedObject) ([]client.ScannedObject, error),
+) error {
+	var targets []client.Object
+	if !request.Filter.NoncurrentBefore.IsZero() && e.rule.NoncurrentVersionExpiration.NewerNoncurrentVersions != nil {
+		for _, scanned := range page {
+			targets = append(targets, scanned.Object)
+		}
+	}
+	withdraw, err := e.bucket.announceDeletions(targets)
+	if err == nil {
+		page, err = selectExpired(page)
+	}
+	if err != nil {
+		withdraw()
+		return err
+	}
+	var deletions []Deletion
+	for _, scanned := range page {
+		deletions = append(deletions, newExpiry(scanned, request.IncludesHistory))
+	}
+	results := e.bucket.applyDeletions(ctx, deletions)
+	if !slices.ContainsFunc(results, DeletionResult.isPending) {
+		withdraw()
+	}
+	return findExpiryError(deletions, results)
 }
 
 // scanPage repeats a page that a busy store has shed. Otherwise no pass would reach the end of a large bucket.
@@ -207,8 +230,8 @@ func newExpiry(scanned client.ScannedObject, isPermanent bool) Deletion {
 	return deletion
 }
 
-func (e ruleExecution) executeDeletions(ctx context.Context, deletions []Deletion) error {
-	for index, result := range e.bucket.DeleteObjects(ctx, deletions) {
+func findExpiryError(deletions []Deletion, results []DeletionResult) error {
+	for index, result := range results {
 		switch err := result.Err; {
 		case err == nil, errors.Is(err, ErrMismatch), errors.Is(err, ErrLocked):
 		case deletions[index].keepsLatestMarker && errors.Is(err, client.ErrInvalidArgument): // It expires after the finalization.

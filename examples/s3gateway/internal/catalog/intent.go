@@ -49,6 +49,21 @@ func (b *Bucket) createIntent(ctx context.Context, key string) (*intent, error) 
 	return created, created.writeRecord(ctx, false)
 }
 
+// createOptionalIntent is createIntent for a write that can go on after client.ErrResourceExhausted. The client repeats
+// a refused call until its deadline, so the first call has a short one, and only an unanswered call gets a longer one.
+func (b *Bucket) createOptionalIntent(ctx context.Context, key string) (*intent, error) {
+	const initialTimeout, timeoutFactor = 500 * time.Millisecond, 4
+	created := &intent{bucket: b, key: key, blobID: blobstore.NewID()}
+	for timeout := initialTimeout; ; timeout *= timeoutFactor {
+		callCtx, cancel := context.WithTimeout(ctx, timeout)
+		err := created.sendRecord(callCtx, false)
+		cancel()
+		if timeout >= metadataTimeout || ctx.Err() != nil || !errors.Is(err, client.ErrDeadlineExceeded) && !errors.Is(err, client.ErrUnavailable) {
+			return created, err
+		}
+	}
+}
+
 // createObjectIntent is createIntent with a reading of the bucket that follows the intent.
 func (b *Bucket) createObjectIntent(ctx context.Context, key string) (*intent, error) {
 	created, err := b.createIntent(ctx, key)
@@ -65,8 +80,17 @@ func (b *Bucket) createObjectIntent(ctx context.Context, key string) (*intent, e
 func (i *intent) getName() string { return intentPrefix + i.blobID.String() }
 
 func (i *intent) writeRecord(ctx context.Context, ifExists bool) error {
-	result, err := i.bucket.writeAttachments(ctx, i.key, client.AttachmentWrite{
-		Name: i.getName(), Action: client.AttachmentPut, Location: i.blobID[:], IfExists: ifExists,
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	return i.sendRecord(ctx, ifExists)
+}
+
+// sendRecord is writeRecord under the deadline of ctx.
+func (i *intent) sendRecord(ctx context.Context, ifExists bool) error {
+	b := i.bucket
+	result, err := b.catalog.metadata.WriteAttachments(ctx, client.WriteAttachmentsRequest{
+		Bucket: b.namespace, Key: i.key, Account: getAccount(ctx, b.Name),
+		Attachments: []client.AttachmentWrite{{Name: i.getName(), Action: client.AttachmentPut, Location: i.blobID[:], IfExists: ifExists}},
 	})
 	if errors.Is(err, client.ErrFailedPrecondition) {
 		return ErrIntentExpired
@@ -112,6 +136,16 @@ func (i *intent) storeContent(ctx context.Context, content Content) (summary Sum
 	return summary, nil
 }
 
+// storeObjectContent is storeContent with a reading of the bucket that follows it. The content can take hours, and a
+// change of the bucket that has failed before its fence is visible meanwhile.
+func (i *intent) storeObjectContent(ctx context.Context, content Content) (Summary, error) {
+	summary, err := i.storeContent(ctx, content)
+	if err == nil {
+		err = i.confirmBucket(ctx)
+	}
+	return summary, err
+}
+
 // newConsumption returns the attachment that a write of an object must have.
 func (i *intent) newConsumption() client.AttachmentWrite {
 	return client.AttachmentWrite{Name: i.getName(), Action: client.AttachmentDelete, IfRevision: new(i.revision)}
@@ -119,9 +153,13 @@ func (i *intent) newConsumption() client.AttachmentWrite {
 
 // recordOutcome takes the error of a write that deletes the intent.
 func (i *intent) recordOutcome(err error) {
-	isRefused := errors.Is(err, client.ErrFailedPrecondition) || errors.Is(err, client.ErrInvalidArgument) ||
+	i.isConsumed = i.isConsumed || !isRefusal(err)
+}
+
+// isRefusal reports whether a write with err has not been applied, and never will be.
+func isRefusal(err error) bool {
+	return errors.Is(err, client.ErrFailedPrecondition) || errors.Is(err, client.ErrInvalidArgument) ||
 		errors.Is(err, client.ErrResourceExhausted) || errors.Is(err, errWriteNotSent)
-	i.isConsumed = i.isConsumed || !isRefused
 }
 
 // release removes the blob and then the intent, unless the intent is consumed. A failure only leaves work for the collector.
@@ -156,10 +194,10 @@ func (b *Bucket) fenceIntents(ctx context.Context) error {
 		})
 		return nil
 	})
-	return cmp.Or(writes.Wait(), err)
+	return cmp.Or(writes.Wait(), err, b.fenceAnnouncedDeletions(ctx, nil))
 }
 
-// ExpireAttachments deletes the intents and the results of completions that are older than IntentLifetime at now.
+// ExpireAttachments deletes the intents, the announcements and the results of completions that are older than IntentLifetime at now.
 // The blobs of the intents enter the garbage queue. An attachment that fails stays, and does not delay the others.
 func (c *Catalog) ExpireAttachments(ctx context.Context, now time.Time) (firstErr error) {
 	ctx = withMaintenanceAccount(ctx)
@@ -177,5 +215,5 @@ func (c *Catalog) ExpireAttachments(ctx context.Context, now time.Time) (firstEr
 		})
 		firstErr = cmp.Or(firstErr, err)
 	}
-	return firstErr
+	return cmp.Or(firstErr, c.expireAnnouncements(ctx, now))
 }

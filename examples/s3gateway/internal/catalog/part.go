@@ -109,16 +109,21 @@ func (u *Upload) readParts(ctx context.Context, afterNumber, limit int) (parts [
 
 // CopyPart writes the bytes of a part of u to destination.
 func (u *Upload) CopyPart(destination io.Writer, part Part) error {
-	blob, err := u.bucket.catalog.openBlob(part.location, part.Size, part.ETag)
+	return u.bucket.catalog.copyBlob(destination, part.location, part.Size, part.ETag)
+}
+
+// copyBlob writes all bytes of a blob to destination, and fails unless they belong to etag.
+func (c *Catalog) copyBlob(destination io.Writer, location []byte, size uint64, etag string) error {
+	blob, err := c.openBlob(location, size, etag)
 	if err != nil {
 		return err
 	}
-	defer blob.Close()
-	reader, err := blob.NewReader(0, part.Size)
-	if err == nil {
-		_, err = reader.WriteTo(destination)
+	reader, err := blob.NewReader(0, size)
+	if err != nil {
+		return errors.Join(err, blob.Close())
 	}
-	return err
+	_, err = reader.WriteTo(destination)
+	return errors.Join(err, reader.Close())
 }
 
 // removeParts moves the parts of an upload that has ended to the garbage queue. No part can be added by then.

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -26,10 +25,8 @@ type Summary struct {
 // NewStreamContent returns the bytes of body, whose ETag is their MD5. getChecksum is called after the end of body.
 func NewStreamContent(body io.Reader, getChecksum func() Checksum) Content {
 	return func(blobs *blobstore.Store, id blobstore.ID) (Summary, error) {
-		digest := &concurrentDigest{digest: md5.New()}
-		defer digest.stop() // A panic must not leak the goroutine.
-		size, err := blobs.Write(id, io.TeeReader(body, digest))
-		return Summary{Size: size, ETag: fmt.Sprintf(`"%x"`, digest.finishSum()), Checksum: getChecksum()}, err
+		size, sum, err := blobs.Write(id, body)
+		return Summary{Size: size, ETag: fmt.Sprintf(`"%x"`, sum), Checksum: getChecksum()}, err
 	}
 }
 
@@ -50,9 +47,9 @@ type Write struct {
 
 // PutObject stores write if its condition holds, and returns the bucket whose settings it has followed.
 //
-// It makes four calls: the intent, the reading of the bucket, the writer record and the write. It makes more only if
-// this process has not read the bucket since its creation, if another process has just started, or if the condition
-// needs a read.
+// It makes five calls: the intent, a cached reading of the bucket, the writer record, that reading again and the write.
+// It makes more only if this process has not read the bucket since its creation, if another process has just started,
+// or if the condition needs a read.
 func (c *Catalog) PutObject(ctx context.Context, bucketName string, write Write) (_ *Bucket, _ *Object, err error) {
 	bucket := c.knownBuckets.get(bucketName)
 	if bucket == nil || write.Lock != (Lock{}) && bucket.ObjectLock == nil {
@@ -71,7 +68,7 @@ func (c *Catalog) PutObject(ctx context.Context, bucketName string, write Write)
 		return nil, nil, err
 	}
 	defer pending.release(ctx)
-	summary, err := pending.storeContent(ctx, write.Content)
+	summary, err := pending.storeObjectContent(ctx, write.Content)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -53,6 +53,10 @@ func (c *Catalog) UpdateSettings(ctx context.Context, bucketName string, change 
 				return err
 			}
 		}
+		// A full store refuses this fence. The change then fails before it is visible.
+		if err := bucket.fenceAnnouncedDeletions(ctx, nil); err != nil {
+			return err
+		}
 		if _, err := bucket.updateRecord(ctx, settingsField, encoded); err != nil {
 			return err
 		}

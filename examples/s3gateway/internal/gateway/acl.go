@@ -40,7 +40,7 @@ func (b *s3Backend) getACL(ctx fiber.Ctx, target resourceName) (response control
 // a bucket, as the only hook between the signature check and the operation. The operation reads the bucket itself.
 func (*s3Backend) GetBucketAcl(ctx context.Context, _ *s3.GetBucketAclInput) ([]byte, error) {
 	takeETagConditions(ctx)
-	return nil, cmp.Or(getOperation(ctx).validateElements(getRequest(ctx)), validateChecksumHeaders(getRequest(ctx)))
+	return nil, cmp.Or(getOperation(ctx).validateElements(getRequest(ctx)), validateChecksumHeaders(getRequest(ctx)), validateRetentionDate(ctx))
 }
 
 // versitygw consults the following settings on ordinary requests. No bucket has any of them.

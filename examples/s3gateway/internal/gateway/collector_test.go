@@ -158,7 +158,7 @@ func TestCrashAtEveryCallOfPutLeaksNoBlob(t *testing.T) {
 		f.collectAfterCrash()
 		if f.requireExactBlobs(); !isReached.Load() {
 			require.NoError(t, err)
-			require.EqualValues(t, 4, callIndex)
+			require.EqualValues(t, 5, callIndex)
 			return
 		}
 	}

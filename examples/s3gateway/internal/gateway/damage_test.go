@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
@@ -90,6 +92,49 @@ func TestDamagedBytesOfAnEarlierReleaseAreNeitherServedNorCopied(t *testing.T) {
 	}
 }
 
+func TestExchangedFilesAreNotServed(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("a", "aaaa")
+	f.putObject("b", "bbbb")
+	for _, key := range []string{"c", "d"} {
+		require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(t.Context(), f.uploadParts(key, minimalPart, strings.Repeat(key, 4)))))
+	}
+	f.collectAfterCrash()
+	require.True(t, f.readObject("c") == minimalPart+"cccc") // The MD5s of its parts are now cached.
+	for _, bodies := range [][2]string{{"aaaa", "bbbb"}, {"cccc", "dddd"}} {
+		first, second := f.findFiles(bodies[0])[0], f.findFiles(bodies[1])[0]
+		require.NoError(t, errors.Join(os.Rename(first, first+".old"), os.Rename(second, first), os.Rename(first+".old", second)))
+	}
+	for key, body := range map[string]string{"a": "aaaa", "b": "bbbb", "c": minimalPart + "cccc", "d": minimalPart + "dddd"} {
+		f.requireUnreadableEnd(key, body)
+	}
+}
+
+func TestDamagedChecksumAttributeIsRepaired(t *testing.T) {
+	const name = "user.s3gateway.checksums"
+	f := newFixture(t)
+	f.putObject("plain", "body")
+	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(t.Context(), f.uploadParts("multipart", "part"))))
+	f.collectAfterCrash()
+	for key, body := range map[string]string{"plain": "body", "multipart": "part"} {
+		path := f.findFiles(body)[0]
+		readAttribute := func() []byte {
+			value := make([]byte, 4096)
+			length, err := unix.Getxattr(path, name, value)
+			require.NoError(t, err)
+			return value[:length]
+		}
+		intact := readAttribute()
+		for index := range intact {
+			damaged := bytes.Clone(intact)
+			damaged[index] ^= 1
+			require.NoError(t, unix.Setxattr(path, name, damaged, 0))
+			require.Equal(t, body, f.readObject(key))
+			require.Equal(t, intact, readAttribute())
+		}
+	}
+}
+
 func TestCopyAcceptsAChecksumAlgorithmInAnyCase(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("key", "body")
@@ -111,7 +156,7 @@ func TestPartCopyRefusesAnOpenRange(t *testing.T) {
 	})))
 }
 
-// Each file is missing or empty in turn, as in a copy whose disk has filled up.
+// Each file is missing, empty or zeroed in turn, as in a copy that was interrupted.
 func TestIncompleteCopyIsRefusedAndLeavesTheOriginalCurrent(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.setVersioning(types.BucketVersioningStatusEnabled)
@@ -121,12 +166,12 @@ func TestIncompleteCopyIsRefusedAndLeavesTheOriginalCurrent(t *testing.T) {
 	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(ctx, f.uploadParts("multipart", "completed"))))
 	f.collectAfterCrash()
 	for _, body := range []string{"noncurrent", "current", "uploaded", "completed"} {
-		for _, isTruncated := range []bool{false, true} {
+		for _, replacement := range [][]byte{nil, {}, make([]byte, len(body))} {
 			copied := f.copyDirectory()
 			path := copied.findFiles(body)[0]
 			require.NoError(t, os.Remove(path))
-			if isTruncated {
-				require.NoError(t, os.WriteFile(path, nil, 0o600))
+			if replacement != nil {
+				require.NoError(t, os.WriteFile(path, replacement, 0o600))
 			}
 			_, err := catalog.Open(ctx, f.dialZephyr(), copied.directory)
 			require.ErrorIs(t, err, catalog.ErrIncompleteDirectory, body)

@@ -192,12 +192,6 @@ func TestDeleteAtTheDiskReserveKeepsANullVersionThatHasASuccessor(t *testing.T) 
 	require.Equal(t, "key=new key=old(null)", f.readHistory())
 }
 
-func TestKnownBugDeleteAtTheDiskReserveMissesTheEnablingOfVersioning(t *testing.T) {
-	f := newFixture(t)
-	require.Empty(t, f.deleteAtDiskReserve(func() { f.setVersioning(types.BucketVersioningStatusEnabled) }))
-	require.Empty(t, f.readHistory(), "the bug is fixed if the key has a marker above its null version")
-}
-
 // Before each call of one delete, another one with the same condition succeeds.
 func TestExactlyOneConditionalDeleteSucceeds(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()

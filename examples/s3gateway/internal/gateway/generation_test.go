@@ -249,7 +249,7 @@ func TestWriteFailsIfItsBlobIsNotInTheCopyThatHasReplacedTheDirectory(t *testing
 	content := func(blobs *blobstore.Store, id blobstore.ID) (catalog.Summary, error) {
 		copied := f.copyDirectory()
 		copied.forgeIdentity(f.dialZephyr())
-		size, err := blobs.Write(id, strings.NewReader("new"))
+		size, _, err := blobs.Write(id, strings.NewReader("new"))
 		f.replaceDirectory(copied)
 		return catalog.Summary{Size: size}, err
 	}

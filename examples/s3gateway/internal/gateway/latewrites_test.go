@@ -58,17 +58,23 @@ func TestDeleteObjectsDatesAllWritesAtItsStart(t *testing.T) {
 	}
 	f.putObject("98", "body")
 	f.putObject("99", "body")
+	objects[98].VersionId = new("null")
 	objects[99].ETag = new("*")
 	dates, overwrite := make(chan time.Time, 2*len(objects)), f.newInterleavedPut("99", "later")
 	gateway := f.startGateway(runBefore(func(operations []client.BatchOperation) {
 		overwrite() // This causes a second batch.
 		for _, operation := range operations {
-			dates <- operation.Delete.FirstSentAt
+			if operation.Delete != nil {
+				dates <- operation.Delete.FirstSentAt
+			} else {
+				dates <- operation.DeleteVersion.FirstSentAt
+			}
 		}
 	}))
 	output, err := gateway.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{Objects: objects}})
 	require.NoError(t, err)
 	require.Len(t, output.Deleted, len(objects))
+	f.requireMissingObject("98")
 	f.requireMissingObject("99")
 	close(dates)
 	require.Len(t, dates, len(objects)+1)

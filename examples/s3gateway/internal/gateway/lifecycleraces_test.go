@@ -140,3 +140,41 @@ func TestEachExpiryIsDatedBeforeAReadingOfItsRule(t *testing.T) {
 	}}), 2)
 	require.Equal(t, 3, writeCount, "one batch and two aborts")
 }
+
+// Before each call of a pass, a client deletes the latest version, or the noncurrent one that the rule keeps.
+func TestExpiryKeepsAVersionThatHasBecomeOneOfTheNewest(t *testing.T) {
+	f := newFixture(t)
+	var metadata interruptibleMetadata
+	expirer := f.openCatalog(metadata.getHooks())
+	for deletedIndex, expectedHistory := range []string{"key=latest key=oldest", "key=kept key=oldest"} {
+		for callIndex := int64(0); ; callIndex++ {
+			f.startKeepingOneNoncurrentVersion()
+			f.putObject("key", "oldest")
+			versionIDs := []string{f.putVersion("key", "kept"), f.putVersion("key", "latest")}
+			isReached := metadata.interruptAt(callIndex, false, func() { assert.Empty(t, f.deleteVersion(f.first, "key", versionIDs[deletedIndex])) })
+			if f.applyRules(expirer, 2); !isReached.Load() {
+				require.Equal(t, "key=latest key=kept", f.readHistory())
+				break
+			}
+			require.Equal(t, expectedHistory, f.readHistory(), "call %d", callIndex)
+			require.Empty(t, getErrorCode(f.first.DeleteBucketLifecycle(t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: f.bucket})))
+		}
+		require.Empty(t, getErrorCode(f.first.DeleteBucketLifecycle(t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: f.bucket})))
+	}
+}
+
+func (f *fixture) startKeepingOneNoncurrentVersion() {
+	f.createBucket(true)
+	keepingOne := &types.NoncurrentVersionExpiration{NoncurrentDays: new(int32(1)), NewerNoncurrentVersions: new(int32(1))}
+	require.Empty(f.t, f.putRules(types.LifecycleRule{NoncurrentVersionExpiration: keepingOne}))
+}
+
+func TestKnownBugDeleteMarkerExpiresAlthoughItHasBecomeOneOfTheNewest(t *testing.T) {
+	f := newFixture(t)
+	f.startKeepingOneNoncurrentVersion()
+	f.deleteObject("key")
+	keptID := f.putVersion("key", "kept")
+	f.putObject("key", "latest")
+	f.applyRules(f.openCatalog(runBefore(func([]client.BatchOperation) { assert.Empty(t, f.deleteVersion(f.first, "key", keptID)) })), 2)
+	require.Equal(t, "key=latest", f.readHistory(), "the bug is fixed if the key still has its marker")
+}

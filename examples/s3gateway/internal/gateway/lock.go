@@ -82,6 +82,18 @@ func (b *s3Backend) PutObjectLockConfiguration(ctx context.Context, bucketName s
 	return b.catalog.UpdateSettings(ctx, bucketName, func(settings *catalog.Settings) { settings.ObjectLock = lockSettings })
 }
 
+// validateRetentionDate refuses a date of PutObjectRetention that versitygw cannot encode. It reports all other errors.
+func validateRetentionDate(ctx context.Context) error {
+	const maxYear = 9999
+	if getOperation(ctx).name != "PutObjectRetention" {
+		return nil
+	}
+	if retention, err := auth.ParseObjectLockRetentionInput(getRequest(ctx).Request.Body()); err == nil && retention.RetainUntilDate.Year() > maxYear {
+		return newInvalidArgumentError("RetainUntilDate is after the year 9999 in UTC")
+	}
+	return nil
+}
+
 func (b *s3Backend) PutObjectRetention(ctx context.Context, bucketName, key, versionID string, encoded []byte) (err error) {
 	defer translateError(&err)
 	retention, err := auth.ParseObjectLockRetentionOutput(encoded)

@@ -226,3 +226,13 @@ func TestRetentionBeyondTheYear9999IsReadable(t *testing.T) {
 	require.Equal(t, 9999, output.Retention.RetainUntilDate.Year())
 	require.Equal(t, 9999, f.headObject("key", nil).ObjectLockRetainUntilDate.Year())
 }
+
+func TestPutObjectRetentionRefusesADateBeyondTheYear9999(t *testing.T) {
+	f := newFixture(t)
+	f.createBucket(true)
+	f.putObject("key", "body")
+	for date, expectedCode := range map[string]int{"9999-12-31T23:59:59-05:00": http.StatusBadRequest, "9999-12-31T23:59:59Z": http.StatusOK} {
+		body := "<Retention><Mode>GOVERNANCE</Mode><RetainUntilDate>" + date + "</RetainUntilDate></Retention>"
+		require.Equal(t, expectedCode, f.sendDocument(http.MethodPut, "/key?retention=", body, body), date)
+	}
+}

@@ -49,7 +49,7 @@ func (w earlierWriter) enqueueRecord(namespace, key string) {
 // putBlob stores a blob with its intent, and its record if isCommitted.
 func (w earlierWriter) putBlob(namespace, key, body string, isCommitted bool) blobstore.ID {
 	id := blobstore.NewID()
-	_, err := w.blobs.Write(id, strings.NewReader(body))
+	_, _, err := w.blobs.Write(id, strings.NewReader(body))
 	require.NoError(w.t, err)
 	w.putRecord(earlierIntents, id.String(), id[:], "", map[string]string{"namespace": namespace, "key": key})
 	if isCommitted {

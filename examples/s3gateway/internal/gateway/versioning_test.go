@@ -198,7 +198,7 @@ func TestDeleteObjectsTakesSeveralVersionsAndRepetitionsOfAKey(t *testing.T) {
 	require.Len(t, f.listBlobs(), 1)
 }
 
-func TestPutMakesFourCallsAndUsesNoKeyOfTheWholeCluster(t *testing.T) {
+func TestPutMakesFiveCallsAndUsesNoKeyOfTheWholeCluster(t *testing.T) {
 	f := newFixture(t)
 	f.createBucket(true)
 	calls := make(chan string, 100)
@@ -230,7 +230,8 @@ func TestPutMakesFourCallsAndUsesNoKeyOfTheWholeCluster(t *testing.T) {
 		input.ChecksumAlgorithm = types.ChecksumAlgorithmCrc32
 		modify(input)
 		require.Empty(t, getErrorCode(f.first.PutObject(t.Context(), input)), name)
-		require.Len(t, calls, 4, name)
-		require.Equal(t, []string{"attach " + *input.Key, "get " + *f.bucket, "put " + writerKey, "put " + *input.Key}, []string{<-calls, <-calls, <-calls, <-calls}, name)
+		require.Len(t, calls, 5, name)
+		require.Equal(t, []string{"attach " + *input.Key, "get " + *f.bucket, "put " + writerKey, "get " + *f.bucket, "put " + *input.Key},
+			[]string{<-calls, <-calls, <-calls, <-calls, <-calls}, name)
 	}
 }

@@ -1,0 +1,74 @@
+package blobstore
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// announcementDirectoryName is the subdirectory with one file for each announcement, which is named TOPIC.RANDOM.
+const announcementDirectoryName = "announcements"
+
+// Announcement is a message to all processes that share the directory.
+type Announcement struct {
+	Name, Topic string
+	CreatedAt   time.Time
+}
+
+func (s *Store) getAnnouncementPath(name string) string {
+	return filepath.Join(s.directory, announcementDirectoryName, name)
+}
+
+// CreateAnnouncement returns once content is durable. topic must be valid within a file name.
+func (s *Store) CreateAnnouncement(topic string, content []byte) (name string, err error) {
+	name = topic + "." + rand.Text()
+	if err := createDirectory(s.getAnnouncementPath("")); err != nil {
+		return "", err
+	}
+	if _, err = writeFile(s.getAnnouncementPath(name), bytes.NewReader(content), nil); err == nil {
+		err = syncDirectory(s.getAnnouncementPath(""))
+	}
+	if err != nil {
+		return "", errors.Join(err, s.RemoveAnnouncement(name))
+	}
+	return name, nil
+}
+
+// ListAnnouncements returns those of all topics.
+func (s *Store) ListAnnouncements() (announcements []Announcement, _ error) {
+	entries, err := os.ReadDir(s.getAnnouncementPath(""))
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		announcements = append(announcements, Announcement{entry.Name(), strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name())), info.ModTime()})
+	}
+	return announcements, ignoreMissingFile(err)
+}
+
+// ReadAnnouncement returns nil after its removal, and only a prefix of the content until CreateAnnouncement has returned.
+func (s *Store) ReadAnnouncement(name string) ([]byte, error) {
+	content, err := os.ReadFile(s.getAnnouncementPath(name))
+	return content, ignoreMissingFile(err)
+}
+
+// RemoveAnnouncement is not durable. A missing announcement is a success.
+func (s *Store) RemoveAnnouncement(name string) error {
+	return ignoreMissingFile(os.Remove(s.getAnnouncementPath(name)))
+}
+
+func ignoreMissingFile(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
