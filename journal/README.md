@@ -298,6 +298,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A gateway accepted an empty mount point as its directory](bugs/gateway-empty-directory.md)
 - [The gateway exited when it ran out of file descriptors](bugs/gateway-exits-without-descriptors.md)
 - [`100 Continue` revived an abandoned PUT](bugs/gateway-expect-continue.md)
+- [A lifecycle rule expired a version that had become one of the newest](bugs/gateway-expiry-count.md)
 - [The recovery of a failed complete undid a later write](bugs/gateway-failed-complete.md)
 - [The gateway ignored unknown elements of a completion and of tags](bugs/gateway-ignored-elements.md)
 - [A gateway started on an incomplete copy, and the intact directory was then refused](bugs/gateway-incomplete-copy.md)
@@ -312,13 +313,16 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A PUT without a length emptied its object](bugs/gateway-missing-content-length.md)
 - [A part copy with an open range panicked and leaked memory](bugs/gateway-open-copy-range.md)
 - [A part number above 32 bits replaced another part](bugs/gateway-part-number.md)
+- [A DELETE whose intent was refused was slow, and could destroy the null version](bugs/gateway-refused-intent.md)
 - [A lifecycle rule deleted objects long after its removal](bugs/gateway-removed-rule.md)
 - [A restored cluster freed the blobs of the live one](bugs/gateway-restored-cluster.md)
 - [After a restore, the collector removed the blob of a live object](bugs/gateway-restored-intent-frees-live-blob.md)
 - [A retention beyond the year 9999 could not be read](bugs/gateway-retention-year.md)
+- [A slow PUT destroyed the null version after versioning was read as enabled](bugs/gateway-slow-put.md)
 - [A gateway on an outdated copy of its directory lost acknowledged bytes](bugs/gateway-stale-copy.md)
 - [Stalled uploads blocked a gateway for good](bugs/gateway-stalled-transfers.md)
 - [An interrupted S3 upload replaced the object](bugs/gateway-truncated-upload.md)
+- [The gateway trusted the checksums of a file, and the sizes of a copy](bugs/gateway-unbound-checksums.md)
 - [The gateway stored bytes that it had not verified](bugs/gateway-unverified-payload.md)
 - [A delayed write of a killed gateway upgrade replaced an acknowledged part](bugs/gateway-upgrade-delayed-write.md)
 - [The Go client delayed or refused calls without need](bugs/go-client-delays.md)
