@@ -84,8 +84,10 @@ func TestAttachmentsSurviveBackupsAndRestores(t *testing.T) {
 	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy").requireSuccess(t), "restored 4 attachments\nleft out 3")
 	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--confirm-bytes-kept", "--allow-shared-bytes").requireSuccess(t), "restored 7 attachments\nremoved 3 entries")
 	require.Equal(t, expected, listAttachmentNames(t, restored, all))
-	target.runClientCommand("restore", "--from", url, "--number", "1", "--bucket", "clips", "--resume", "--confirm-bytes-kept", "--allow-shared-bytes").
-		requireFailure(t, 1, "the buckets are not empty")
+	firstRestore := []string{"restore", "--from", url, "--number", "1", "--bucket", "clips", "--resume", "--confirm-bytes-kept", "--allow-shared-bytes"}
+	target.runClientCommand(firstRestore...).requireFailure(t, 1, "the buckets are not empty")
+	require.Equal(t, expected, listAttachmentNames(t, restored, all))
+	require.Contains(t, target.runClientCommand(append(firstRestore, "--recreate-deleted")...).requireSuccess(t), "restored 7 attachments\nleft out 1")
 	require.Equal(t, expected, listAttachmentNames(t, restored, all), "the object of z has the location of an attachment in backup 1")
 	target.waitUntilVerified()
 }
