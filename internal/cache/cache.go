@@ -129,6 +129,10 @@ func (c *Cache) IsReady() bool {
 	return c.membership.isServing() && !c.membership.isIsolated.Load() && !c.membership.isUnlisted.Load()
 }
 
+// AnnounceStop makes the controller count the cache as stopped when it admits a maintenance. The cache serves on.
+// It must be called on the first loop.
+func (c *Cache) AnnounceStop() { c.membership.link.AnnounceStop() }
+
 // Drain stops advertising the cache, gives clients time to move, refuses new requests, and calls
 // done on the first loop once the requests in flight have been answered and the registrations
 // released. It takes at most about 4 s.

@@ -1,8 +1,11 @@
 package cache
 
 import (
+	"unicode/utf8"
+
 	"github.com/zeebo/xxh3"
 
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
@@ -49,8 +52,21 @@ func (c *keyCounter) moveTo(counts *requestCounts) {
 	for index := range c.slots {
 		slot := &c.slots[index]
 		if slot.sampleCount >= minKeySampleCount {
-			counts.add(string(slot.name), slot.reads, slot.writes)
+			counts.add(abbreviateName(slot.name), slot.reads, slot.writes)
 		}
 		*slot = keySlot{name: slot.name}
 	}
+}
+
+// abbreviateName ends a name that truncateName would cut with an ellipsis, after a whole character.
+func abbreviateName(name []byte) string {
+	const ellipsis = "…"
+	if len(name) <= keys.MaxAccountBytes {
+		return string(name)
+	}
+	length := keys.MaxAccountBytes - len(ellipsis)
+	for length > 0 && !utf8.RuneStart(name[length]) {
+		length--
+	}
+	return string(name[:length]) + ellipsis
 }

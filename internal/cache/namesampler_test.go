@@ -65,6 +65,20 @@ func TestSamplerReportsInvalidNamesAsValidText(t *testing.T) {
 	require.Equal(t, "?"+strings.Repeat("a", keys.MaxAccountBytes-1), takeCounts(&sampler).accounts.takeBusiest(time.Second)[0].Name)
 }
 
+func TestLongHotKeyEndsWithAnEllipsisAfterAWholeCharacter(t *testing.T) {
+	for key, expected := range map[string]string{
+		strings.Repeat("a", 253):       strings.Repeat("a", 253),
+		strings.Repeat("a", 254):       strings.Repeat("a", 250) + "…",
+		"a" + strings.Repeat("é", 400): "a" + strings.Repeat("é", 124) + "…",
+	} {
+		var sampler nameSampler
+		for range minKeySampleCount {
+			sampler.addSample(method.KindWrite, method.Target{Bucket: "b", Key: key})
+		}
+		require.Equal(t, "b/"+expected, takeCounts(&sampler).hotKeys.names[0].name)
+	}
+}
+
 func TestForwardedRequestsAreNotReportedTwice(t *testing.T) {
 	h := newHarness(t, Config{})
 	forwarded := newPut(&zephyrv1.PutRequest{Key: "a"})

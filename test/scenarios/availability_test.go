@@ -110,6 +110,17 @@ func TestMaintenanceIsRefusedBesideAStoreThatIsAboutToStop(t *testing.T) {
 	s.requireRefusal(forMachine("m2"), store.Name+" is stopping")
 }
 
+func TestMaintenanceIsRefusedWhileTheOtherCachesAreAboutToStop(t *testing.T) {
+	s := newMaintainedCell(t, 3, 1, 0)
+	caches := s.GetNodes(1, simulation.RoleCache)
+	caches[0].AnnounceStop()
+	caches[1].AnnounceStop()
+	s.RunFor(100 * time.Millisecond)
+	s.requireRefusal(forMachine("m3"), "would have no cache")
+	restartNodes(caches[0])
+	s.startMaintenance(forMachine("m3"))
+}
+
 func TestMaintenanceOfAnEmptyStoreCostsACellNoPositionHolders(t *testing.T) {
 	s := newMaintainedCell(t, 6, 1, 3)
 	cutPower(s.startMaintenance(forMachine("m6")))

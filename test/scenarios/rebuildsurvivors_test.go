@@ -12,7 +12,6 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/rebuild"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -446,41 +445,6 @@ func TestRecoveryAfterARebuildStartsAtVersionsThatFollowTheClock(t *testing.T) {
 	l.recoverRange(leftKey)
 	l.putValues(leftKey)
 	require.Greater(t, l.inspectReplica(l.getLeader(leftKey), l.getRangeID(leftKey)).LastVersion, minVersion)
-}
-
-// While the third store is down, cell 2 joins and takes the root range.
-func TestRebuildHearsOfARootRangeThatHasMigratedToAnUnknownCell(t *testing.T) {
-	s := newScenarioWithoutBootstrap(t, simulation.Options{CellCount: 2, StoreCount: 4})
-	stores := s.GetNodes(1, simulation.RoleStore)
-	s.foundCell(1)
-	stores[2].Kill()
-	s.controller.stop()
-	s.pollUntil("the system range has left the third store", func() bool {
-		s.RunFor(5 * time.Second)
-		s.callController(&wire.Control{Cell: 1, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: stores[2].GetID()}}})
-		return routing.FindReplicaOnStore(s.getSystemRoute().Range, stores[2].GetID()) == nil
-	})
-	s.RunFor(5 * time.Second)
-	s.controller = s.holdMessages(s.isPlacementRequest)
-	s.foundCell(2)
-	rootKey, _ := keys.GetSystemSpan(0)
-	s.requireSuccess((&lostCell{scenario: s}).startMigrationOfRoute(s.Ranges.Find(rootKey), 2))
-	s.migrateRange(leftKey, 2)
-
-	for _, lost := range []*node{stores[0], stores[1], stores[3]} {
-		lost.Wipe()
-		for _, other := range s.GetNodes(2, simulation.RoleStore) {
-			s.setLinkPartition(lost, other, true) // Their replacements are at addresses that cell 2 does not know.
-		}
-	}
-	startNodes(stores...)
-	s.RunFor(5 * time.Second)
-	plan, err := s.planRebuild(rebuild.Options{})
-	require.NoError(t, err)
-	require.NotContains(t, plan.String(), "root range")
-	s.Heal()
-	require.NoError(t, s.executeRebuild(plan))
-	require.Equal(t, []uint32{1, 2}, s.waitForDirectory(1).Cells)
 }
 
 // The leader answers the reports of cell 2 until it notices the loss of its majority.

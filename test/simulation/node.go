@@ -50,7 +50,7 @@ type Node struct {
 	identity *member.IdentityFile
 	isReady  func() bool
 	drain    func(done func())
-	// AnnounceStop is what a store or witness does at SIGTERM, before it waits for its load balancers.
+	// AnnounceStop is what a node does at SIGTERM, before it waits for its load balancers.
 	AnnounceStop func()
 	// release frees what a crashed run holds outside the Go heap.
 	release func()
@@ -287,7 +287,7 @@ func (n *Node) startCache() error {
 		simulatedLoops[i].PaceIntake(cmp.Or(n.cluster.options.CacheIntake, batching.CacheIntake))
 		simulatedLoops[i].Listen(rpc.Serve(handler))
 	}
-	n.isReady, n.drain, n.release, n.cache = c.IsReady, c.Drain, c.Close, c
+	n.isReady, n.drain, n.release, n.cache, n.AnnounceStop = c.IsReady, c.Drain, c.Close, c, c.AnnounceStop
 	return nil
 }
 

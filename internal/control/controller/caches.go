@@ -31,6 +31,8 @@ type cacheNode struct {
 	lastSeenAt time.Duration // controller uptime
 	// hasSentHeartbeat is false for a cache that only the previous controller has heard.
 	hasSentHeartbeat bool
+	// isStopPending is Heartbeat.is_stop_pending.
+	isStopPending bool
 	// exclusion follows the blame for a failing connection to a store.
 	exclusion health.Exclusion
 	health    *wire.HealthReport
@@ -67,7 +69,7 @@ func (s *cacheSet) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	if heartbeat.Cache != nil { // A cache of another cell only registers.
 		cache := s.findOrAdd(heartbeat.Node.Address)
 		cache.node, cache.report, cache.lastSeenAt = heartbeat.Node, heartbeat.Cache, s.cell.uptime
-		cache.health, cache.hasSentHeartbeat = heartbeat.Health, true
+		cache.health, cache.hasSentHeartbeat, cache.isStopPending = heartbeat.Health, true, heartbeat.GetIsStopPending()
 		delete(s.searches, heartbeat.Node.Address)
 		s.cell.feed.subscribe(r.conn)
 		s.publishCell()

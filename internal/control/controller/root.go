@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -33,6 +35,8 @@ type rootController struct {
 	changes []*wire.RoutingUpdate
 	// founders identifies the cell that first reported each cell number.
 	founders map[uint32]uint64
+	// storeAddresses has the committed CellReport.store_addresses of each cell.
+	storeAddresses map[uint32][]string
 
 	startedAt time.Duration
 	summaries map[uint32]cellSummary
@@ -56,7 +60,7 @@ type cellSummary struct {
 
 func newRootController(env *environment, state *persistentState) *rootController {
 	c := &rootController{
-		environment: env, directory: state.directory, changes: state.changes, founders: state.founders,
+		environment: env, directory: state.directory, changes: state.changes, founders: state.founders, storeAddresses: state.storeAddresses,
 		startedAt: env.loop.Now(), summaries: map[uint32]cellSummary{}, stores: rpc.NewPool(env.loop),
 	}
 	if c.directory.header.Version == 0 {
@@ -82,7 +86,11 @@ func (c *rootController) announceToSilentCells() {
 		if c.loop.Now()-max(c.startedAt, c.summaries[cell.Id].receivedAt) >= usageTimeout {
 			announcement := &wire.Control_AnnounceRoot{AnnounceRoot: &wire.AnnounceRoot{Addresses: c.getAddresses()}}
 			c.caller.Call(&wire.Control{Cell: cell.Id, Body: announcement}, reportTimeout, func(*wire.Message) {})
-			for _, address := range c.summaries[cell.Id].storeAddresses {
+			addresses := c.summaries[cell.Id].storeAddresses
+			if len(addresses) == 0 { // The cell has not reported to this leader.
+				addresses = c.storeAddresses[cell.Id]
+			}
+			for _, address := range addresses {
 				request := &wire.Message{Body: &wire.Message_Control{Control: &wire.Control{Cell: cell.Id, Body: announcement}}}
 				c.stores.Get(address).Call(request, reportTimeout, func(*wire.Message) {})
 			}
@@ -158,6 +166,7 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 		usage: report.Usage, limitUsages: report.LimitUsages, receivedAt: c.loop.Now(), lostCells: report.LostCells, storeAddresses: report.StoreAddresses,
 		mayLackRanges: report.MayLackRanges,
 	}
+	c.saveStoreAddresses(cell, report.StoreAddresses)
 	c.assignRemainingKeys()
 	c.pairCells()
 
@@ -182,6 +191,16 @@ func (c *rootController) addCell(cell uint32, founder uint64) {
 	c.logger.Info("adding a cell", "cell", cell)
 	c.founders[cell] = founder
 	c.storage.commit(systemrange.Record{Key: newNumberKey(founderPrefix, uint64(cell)), Value: encodeNumber(founder)})
+}
+
+// saveStoreAddresses lets the next leader announce itself to a cell that has fallen silent before its term.
+func (c *rootController) saveStoreAddresses(cell uint32, addresses []string) {
+	if c.getClusterVersion() < clusterversion.V6 || slices.Equal(addresses, c.storeAddresses[cell]) {
+		return
+	}
+	record := newRecord(newNumberKey(storesPrefix, uint64(cell)), &wire.CellReport{StoreAddresses: addresses})
+	c.storeAddresses[cell] = addresses
+	c.storage.commit(record)
 }
 
 func (c *rootController) updateDirectory(update *wire.RoutingUpdate) {

@@ -56,7 +56,7 @@ func (k *stopCheck) findObstacle() string {
 	}
 	isInScope := func(cache *cacheNode) bool { return isInScope(cache.node, k.scope) }
 	remains := func(cache *cacheNode) bool {
-		return c.caches.isLive(cache) && !isInScope(cache) && !c.maintenance.covers(cache.node)
+		return c.caches.isLive(cache) && !cache.isStopPending && !isInScope(cache) && !c.maintenance.covers(cache.node)
 	}
 	if slices.ContainsFunc(c.caches.caches, isInScope) && !slices.ContainsFunc(c.caches.caches, remains) {
 		return fmt.Sprintf("without %s, cell %d would have no cache", formatScope(k.scope), c.term.Cell)

@@ -32,6 +32,7 @@ const (
 
 	// The root.
 	founderPrefix = "founder/" // + cell: the incarnation of its first store
+	storesPrefix  = "stores/"  // + cell: wire.CellReport with only store_addresses, from cluster version 6 on
 	changePrefix  = "change/"  // + directory version: wire.RoutingUpdate
 )
 
@@ -96,13 +97,15 @@ type persistentState struct {
 	recoveries           []*wire.RecoveryRecord
 	migrations           map[uint64]*wire.Span
 
-	founders map[uint32]uint64
-	changes  []*wire.RoutingUpdate // oldest first
+	founders       map[uint32]uint64
+	storeAddresses map[uint32][]string
+	changes        []*wire.RoutingUpdate // oldest first
 }
 
 func decodeRecords(records []systemrange.Record) (*persistentState, error) {
 	state := &persistentState{
 		directory: newDirectory(), pins: map[string]time.Duration{}, migrations: map[uint64]*wire.Span{}, founders: map[uint32]uint64{},
+		storeAddresses: map[uint32][]string{},
 	}
 	for _, record := range records {
 		if err := state.addRecord(record); err != nil {
@@ -162,6 +165,10 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 		s.migrations[decodeNumber([]byte(suffix))] = span
 	case founderPrefix:
 		s.founders[uint32(decodeNumber([]byte(suffix)))] = decodeNumber(record.Value)
+	case storesPrefix:
+		report := &wire.CellReport{}
+		err = proto.Unmarshal(record.Value, report)
+		s.storeAddresses[uint32(decodeNumber([]byte(suffix)))] = report.StoreAddresses
 	case changePrefix:
 		change := &wire.RoutingUpdate{}
 		err = change.UnmarshalVT(record.Value)

@@ -39,13 +39,13 @@ type service interface {
 	Close(done func())
 }
 
-// stopAnnouncer is a service that ranges need for their quorums.
+// stopAnnouncer is a service on which the admission of a maintenance depends.
 type stopAnnouncer interface {
 	// AnnounceStop tells the controller that Drain follows.
 	AnnounceStop()
 }
 
-var _, _ stopAnnouncer = &storeService{}, witnessService{}
+var _, _, _ stopAnnouncer = &storeService{}, witnessService{}, cacheService{}
 
 // environment is what a node provides to its service.
 type environment struct {

@@ -1660,7 +1660,7 @@ type Heartbeat struct {
 	RecoveryFenceVersion uint64 `protobuf:"varint,40,opt,name=recovery_fence_version,json=recoveryFenceVersion,proto3" json:"recovery_fence_version,omitempty"`
 	// The wall clock at the start of the node. It tells its runs apart.
 	StartedUnixNanoseconds int64 `protobuf:"varint,210,opt,name=started_unix_nanoseconds,json=startedUnixNanoseconds,proto3" json:"started_unix_nanoseconds,omitempty"`
-	// The store or witness has been ordered to stop, and serves only until its load balancers have noticed.
+	// The node has been ordered to stop, and serves only until its load balancers have noticed.
 	IsStopPending bool `protobuf:"varint,220,opt,name=is_stop_pending,json=isStopPending,proto3" json:"is_stop_pending,omitempty"`
 	// Of a cache or witness, from version 5 on. It has no links. A store's is in its report.
 	Health           *HealthReport `protobuf:"bytes,211,opt,name=health,proto3" json:"health,omitempty"`

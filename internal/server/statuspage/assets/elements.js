@@ -9,6 +9,9 @@ export function createElement(tag, className, ...children) {
 
 export const createBadge = (text, severity) => createElement("span", `badge ${severity}`, text);
 
+/** Isolates each part of a path. The browser would otherwise swap adjacent parts in a right-to-left script. */
+export const createPath = (path) => createElement("span", "", ...path.split("/").flatMap((part) => ["/", createElement("bdi", "", part)]).slice(1));
+
 /**
  * Makes the children of parent equal to children, and keeps every node that it can. That preserves
  * the reader's selection and scroll positions. An element with a data-key only matches its like.

@@ -1,5 +1,5 @@
 import { createCellSection, createProblemBadges, listDownNodes, sumField } from "./cells.js";
-import { createBadge, createElement, createSparkline, createTable, updateChildren } from "./elements.js";
+import { createBadge, createElement, createPath, createSparkline, createTable, updateChildren } from "./elements.js";
 import { formatCount, formatPercent, formatRate, formatTime, unknown } from "./format.js";
 import { getTimeAxis, Heatmap } from "./heatmap.js";
 import { createRangeTable } from "./ranges.js";
@@ -80,7 +80,7 @@ function renderHottest(report) {
   const emptyNote = report.columns.at(-1).isPartial ? "No requests in the cells that answer." : "No requests.";
   const renderList = (id, items, createList) => updateElement(id, items.length > 0 ? createList(items) : createNote(emptyNote));
   const createNameTable = (title, loads) => createTable([
-    [title, "code key", (load) => load.name],
+    [title, "code key", (load) => createPath(load.name)],
     ["Reads/s", "number", (load) => formatRate(load.readsPerSecond)],
     ["Writes/s", "number", (load) => formatRate(load.writesPerSecond)],
   ], loads, (load) => load.name);

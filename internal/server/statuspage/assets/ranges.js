@@ -1,4 +1,4 @@
-import { createBadge, createElement, createTable } from "./elements.js";
+import { createBadge, createElement, createPath, createTable } from "./elements.js";
 import { formatBytes, formatRate, unknown } from "./format.js";
 
 const badgesByState = {
@@ -22,8 +22,8 @@ function createVoterList({ voters, downNodes }) {
 const columns = {
   id: createColumn("Range", "code", (range) => range.id),
   cell: createColumn("Cell", "", (range) => range.cell),
-  start: ["From", "code key", (range) => range.start],
-  end: ["To", "code key", (range) => range.end],
+  start: ["From", "code key", (range) => createPath(range.start)],
+  end: ["To", "code key", (range) => createPath(range.end)],
   buckets: ["Busy buckets", "code key", (range) => range.buckets.join(", ")],
   state: ["State", "", (range) => createBadge(...badgesByState[range.state])],
   leader: createColumn("Leader", "", (range) => range.leader || "none"),
