@@ -367,6 +367,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [An HTTP call above its account's limit was refused after a second](bugs/limited-call-is-refused-late.md)
 - [The simulation blamed clocks for a LIST that restarted after every failed page](bugs/list-restarts-fail-clock-check.md)
 - [One ListVersions crashed every replica of a range](bugs/list-versions-starts-below-prefix.md)
+- [A listing calls a range unavailable right after its split](bugs/listing-during-split.md)
 - [A restore or an import succeeded with objects missing](bugs/load-continues-after-recovery.md)
 - [The penalty of a cache's own store never decayed](bugs/local-store-penalty-never-decayed.md)
 - [A power loss could destroy acknowledged frames in the log's last block](bugs/log-tail-is-rewritten.md)
@@ -375,6 +376,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A lost cell blocked the finalization that its restore needs](bugs/lost-cell-blocks-finalization.md)
 - [Go clients bypassed a working proxy when one cell was lost](bugs/lost-cell-bypasses-proxy.md)
 - [A lost home cell failed the keys of healthy cells](bugs/lost-home-cell-fails-healthy-keys.md)
+- [A maintenance counted a stopping cache as the cell's remaining one](bugs/maintenance-counts-stopping-cache.md)
 - [A real bad sector was a crash loop](bugs/medium-error-crash-loop.md)
 - [A merge hid the last copy of a lost write](bugs/merge-hides-last-copy.md)
 - [Two merges undid each other for ever](bugs/merges-cut-and-copy-for-ever.md)
@@ -385,6 +387,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Ranges waited for evidence that they did not need](bugs/needless-evidence.md)
 - [A needless wait, and two wrong lines of `status`](bugs/needless-waits-in-status.md)
 - [A cell that has just joined is not found](bugs/new-cell-is-not-found.md)
+- [A new controller forgets that a witness or cache has crashed](bugs/new-controller-forgets-crash.md)
 - [The previous release's backup and salvage lost the new records](bugs/old-commands-lose-records.md)
 - [A very old range counted as recovered, and its recovery repeated versions](bugs/old-range-counts-as-recovered.md)
 - [One failing link stopped ranges for the clients of a cache](bugs/one-link-cuts-cache-off.md)

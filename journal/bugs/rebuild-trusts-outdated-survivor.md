@@ -24,7 +24,7 @@ The new tests found one more. A survivor that was still replaying its log descri
 **What remains.** In each of these, the answering nodes have the same disks as in a plain loss.
 
 - A surviving store that knows no answering node is found only through `--join`. Before version 6, a store forgets the others at a restart.
-- If the root range has migrated to a cell that no survivor knows, it announces itself to all stores that the silent cell had. If it is cut off or has changed its leader since, and `--join` has no store of its cell, the plan includes the root range. The new root replaces the old one once the cells meet, and takes its directory and settings.
+- If the root range has migrated to a cell that no survivor knows, it announces itself to all stores that the silent cell had. At first only the leader that had the cell's reports knew those addresses, so a change of leader ended the announcements. From version 6 on the root commits them, which costs one write for each change of a cell's stores; a controller of version 5 could not load that record. If the root is cut off, and `--join` has no store of its cell, the plan includes the root range. The new root replaces the old one once the cells meet, and takes its directory and settings.
 - A second rebuild of the only cell, from nothing but a store that the first has given up, takes the same epoch. Its recoveries start at other versions only because each rebuild adds its clock's microseconds, as a restore does.
 
-**Tests.** `TestRebuildAndRecoveryFromAnOutdatedSurvivorLoseNoSurvivingWrite` and the other tests of `rebuildsurvivors_test.go`.
+**Tests.** `TestRebuildAndRecoveryFromAnOutdatedSurvivorLoseNoSurvivingWrite` and the other tests of `rebuildsurvivors_test.go` and `rebuildroot_test.go`.
