@@ -1,6 +1,8 @@
 package scenarios
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/rebuild"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -96,4 +100,20 @@ func TestRebuildOfARootRangeThatRunsBehindAPartitionLosesNoWriteOrSetting(t *tes
 	require.Len(t, s.getRootSettings().GetValues(), 1)
 	s.reader = s.NewPinnedClient(s.GetNodes(1, simulation.RoleCache)[0])
 	require.Equal(t, latest, s.getValue(leftKey))
+}
+
+// A controller of version 5 refuses a record of an unknown kind, so one would prevent a rollback.
+func TestRootSavesStoreAddressesOnlyFromVersion6On(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.V5, clusterversion.V6} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			s := newScenarioWithoutBootstrap(t, simulation.Options{InitialVersion: version})
+			appends := s.observeMessages(func(packet *simloop.Packet) bool {
+				data, err := packet.Message.MarshalVT()
+				require.NoError(t, err)
+				return bytes.Contains(data, []byte("stores/"))
+			})
+			s.foundCell(1)
+			require.Equal(t, version == clusterversion.V6, appends.hasMatched())
+		})
+	}
 }
