@@ -185,7 +185,16 @@ func TestKnownBugReplacementNeedsTheRecoveryOfAnOutdatedMigration(t *testing.T) 
 	l.pollUntil("the leases have run out", func() bool { return l.callReplaceCell(1).GetError().GetCode() != wire.Code_CODE_UNAVAILABLE })
 	require.Contains(t, l.callReplaceCell(1).GetError().GetMessage(), "zephyr recover")
 	l.recoverRange(rightKey)
-	object, _ := l.getObject(l.readerCache, rightKey)
+	// A cache may also ask the witnesses, and the barrier monitor then reports this very bug as a violation.
+	object := &zephyrv1.Object{}
+	l.pollUntil("the recovered range answers", func() bool {
+		leader := l.getLeader(rightKey)
+		if leader == nil {
+			return false
+		}
+		values := l.waitForReply(l.startReadIndexRead(leader, l.getRoute(rightKey).Range, rightKey)).GetReadResponse().GetValues()
+		return len(values) == 1 && object.UnmarshalVT(values[0]) == nil
+	})
 	require.Equal(t, l.lostObject.Version, object.Version, "the range serves the object from before the migration")
 }
 
