@@ -15,6 +15,8 @@
 
 The new tests found one more. A survivor that was still replaying its log described its records from before the replay, so the plan missed a cell. The plan now waits for the replay. A further independent test showed that a second rebuild from a store that the first had given up took the same epoch, IDs and versions, and that the rebuild of a replaced cell deleted its last copy. The plan now takes both facts from the other cells. If it has reached none, the root repeats the replacement under the new epoch.
 
+A test of a root that runs behind a partition during its rebuild found another. After the partition, the controller of the old root's cell passed the new epoch only to its own store. An old root on another store kept answering its reports, so the cluster kept two roots, and the cells never met. The controller now sends that epoch with its reports and its heartbeat responses.
+
 **Wrong guess.** A cell whose reports were answered seemed to prove a living root. On one of four seeds, a surviving leader without a majority still answered them, and the plan left the root out. That evidence now counts only if the plan cannot ask the leader itself.
 
 **Rejected.** A survivor that has run since its last heartbeat looks current, and needing no flag there would have spared most scripts a change. But it cannot tell the loss of the others from a partition during which a cell joined. The list is asked for by `recover` and not by `rebuild`, because only the recovery is unsafe without it, and the rebuild lets the intact ranges serve.

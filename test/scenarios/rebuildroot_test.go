@@ -71,7 +71,21 @@ func TestRebuildHearsOfARootRangeThatHasMigratedToAnUnknownCell(t *testing.T) {
 
 // The answering stores cannot tell this from the loss of the root range.
 func TestRebuildOfARootRangeThatRunsBehindAPartitionLosesNoWriteOrSetting(t *testing.T) {
+	for name, offset := range map[string]int{"one store runs both controllers": 0, "another store runs the root controller": 1} {
+		t.Run(name, func(t *testing.T) { rebuildRootBehindPartition(t, offset) })
+	}
+}
+
+// rebuildRootBehindPartition has the old root led by the store that follows the controller of cell 2 by rootLeaderOffset.
+func rebuildRootBehindPartition(t *testing.T, rootLeaderOffset int) {
 	s := newCellThatMissesItsRoot(t)
+	rootKey, _ := keys.GetSystemSpan(0)
+	cellKey, _ := keys.GetSystemSpan(2)
+	voters := s.GetNodes(2, simulation.RoleStore)[:3]
+	controllerIndex := slices.Index(voters, s.FindNode(s.Ranges.Find(cellKey).LeaderStoreId))
+	if root, leader := s.Ranges.Find(rootKey), voters[(controllerIndex+rootLeaderOffset)%len(voters)]; root.LeaderStoreId != leader.GetID() {
+		s.transferLeadership(root, leader)
+	}
 	rangeID, cache := s.getRangeID(leftKey), s.GetNodes(2, simulation.RoleCache)[0]
 	s.reader, s.writer = s.NewPinnedClient(cache), s.NewPinnedClient(cache)
 	for _, inside := range s.listCellNodes(2) {
@@ -94,7 +108,6 @@ func TestRebuildOfARootRangeThatRunsBehindAPartitionLosesNoWriteOrSetting(t *tes
 	s.Heal()
 	s.pollUntil("the new root has both cells", func() bool { return slices.Equal([]uint32{1, 2}, s.waitForDirectory(0).Cells) })
 	s.RunFor(10 * time.Second)
-	rootKey, _ := keys.GetSystemSpan(0)
 	require.EqualValues(t, 1, routing.GetEpoch(s.Ranges.Find(rootKey).Range))
 	require.NotNil(t, s.attemptRecovery(rangeID, 1, 2))
 	require.Len(t, s.getRootSettings().GetValues(), 1)

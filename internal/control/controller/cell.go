@@ -51,6 +51,8 @@ type cellController struct {
 	foreignProbes map[uint32]*health.Probe
 	restores      *restoreVersionPublisher
 	replacements  *replacementSet
+	// learnedRootEpoch is the highest that another cell has named. The reports pass it on, and so end an old root on another store.
+	learnedRootEpoch uint32
 }
 
 func newCellController(env *environment, state *persistentState) *cellController {

@@ -35,7 +35,8 @@ func (d *directory) getRootEpoch() uint32 { return uint32(d.header.Version >> co
 
 // getEpochs returns nil unless there has been a rebuild.
 func (c *cellController) getEpochs() *wire.SystemEpochs {
-	return routing.MergeEpochs(c.term.Cell, nil, &wire.SystemEpochs{Cell: c.term.Cell, CellEpoch: c.getEpoch(), RootEpoch: c.directory.getRootEpoch()})
+	rootEpoch := max(c.directory.getRootEpoch(), c.learnedRootEpoch)
+	return routing.MergeEpochs(c.term.Cell, nil, &wire.SystemEpochs{Cell: c.term.Cell, CellEpoch: c.getEpoch(), RootEpoch: rootEpoch})
 }
 
 // learnEpochs takes the answer of another controller, or nil. If the cell has been rebuilt, the call ends this term.
@@ -46,6 +47,7 @@ func (c *cellController) learnEpochs(listing *wire.ListCellsResponse) {
 			epochs.CellEpoch = GetCellEpoch(record)
 		}
 	}
+	c.learnedRootEpoch = max(c.learnedRootEpoch, epochs.RootEpoch)
 	c.term.LearnEpochs(epochs)
 }
 
