@@ -20,6 +20,7 @@ func TestAppendedAuthorityIsTrustedOrReported(t *testing.T) {
 	for name, test := range map[string]struct{ content, expectedError string }{
 		"byte order marks":   {content: "\uFEFF" + own + "\uFEFF" + other},
 		"CRLF and a comment": {content: own + "# next\r\n" + strings.ReplaceAll(other, "\n", "\r\n")},
+		"disabled authority": {content: "# " + strings.ReplaceAll(strings.TrimSpace(own), "\n", "\n# ") + "\n" + own + other},
 		"no newline":         {strings.TrimSpace(own) + other, "of the 2 certificates"},
 		"indentation":        {own + " " + other, "only 1 of the 2 certificates"},
 		"truncation":         {own + other[:len(other)/2], "only 1 of the 2 certificates"},

@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -52,7 +53,10 @@ func readFiles(directory, role string) (f files, err error) {
 	return f, nil
 }
 
-// checkCertificates returns an error if f has a certificate that the PEM decoder or a certificate pool would silently skip.
+// commentPattern matches a line that begins with a comment character, which disables a PEM marker on purpose.
+var commentPattern = regexp.MustCompile(`(?m)^[ \t]*(#|;|//).*`)
+
+// checkCertificates returns an error if f has a certificate outside of comments that the PEM decoder or a certificate pool would silently skip.
 func (f file) checkCertificates() error {
 	const header = "-----BEGIN CERTIFICATE-----"
 	if strings.Contains(f.content, strings.Join(strings.Split(header, ""), "\x00")) {
@@ -68,7 +72,7 @@ func (f file) checkCertificates() error {
 			return fmt.Errorf("parse certificate %d of %s: %w", count, f.path, err)
 		}
 	}
-	if headerCount := strings.Count(f.content, header); count != headerCount {
+	if headerCount := strings.Count(commentPattern.ReplaceAllString(f.content, ""), header); count != headerCount {
 		return fmt.Errorf("only %d of the %d certificates in %s are valid PEM; each BEGIN and END marker needs a line of its own", count, headerCount, f.path)
 	}
 	return nil
