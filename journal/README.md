@@ -232,6 +232,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A Go client kept the routing of an isolated cache](bugs/client-watches-isolated-cache.md)
 - [Garbage collectors starved all other requests of a cache with a low limit](bugs/collectors-starve-progress-check.md)
 - [The commands weakened a write's protection](bugs/command-write-flags.md)
+- [A commented-out certificate prevented a node's start](bugs/commented-certificate-prevents-start.md)
 - [One sender could hold all connections](bugs/connection-lockout.md)
 - [A connection to the wrong witness blocked writes for good](bugs/connection-to-another-witness.md)
 - [One busy key or unavailable range stalled a consumer](bugs/consumer-stalls-behind-one-span.md)

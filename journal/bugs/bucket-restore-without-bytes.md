@@ -13,9 +13,13 @@ Entries that are still in the queue show one. Entries that have been acknowledge
 A second model-run test found two gaps in that. A range that was upgraded took its missing record for no collection, so the upgrade now counts as one. In a new cluster,
 a copy and a later restore of the original shared bytes unnoticed, so a copy now leaves its name in the import history of the original's first range.
 
-**Cost.** A range with a collector rewrites its descriptor record once a minute. Scripts that restore a bucket beside collectors need the flag.
+A third test showed that the garbage of a copy was ignored, that a restore dropped the name, and that two concurrent commands missed each other. Both buckets now record each other,
+and every check follows those records. A range that may have lost them causes a refusal. The command checks again once its span is open and its record is written, and counts an open span as a copy.
 
-**What remains.** The command cannot see another cluster that shares the bytes. A full import history drops the name of a copy.
+**Cost.** After a recovery, or the restore of a cell or a cluster, a bucket with locations needs `--allow-shared-bytes`. A range with a collector rewrites its descriptor record once a minute. Scripts that restore a bucket beside collectors need the flag.
 
-**Tests.** `TestBucketRestoresIntoALiveCluster`, `TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes`, `TestBulkWritesNeedVersion6`,
+**What remains.** The command cannot see another cluster that shares the bytes. No backup has the record of a copy, so a copy that is restored from its own backup into another cluster is not known as one there.
+
+**Tests.** `TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies`, `TestConcurrentBucketRestoresShareNoBytes`,
+`TestBucketRestoresIntoALiveCluster`, `TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes`, `TestBulkWritesNeedVersion6`,
 `TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed` and `TestRangeRecordsItsLastCollectionFromVersion6`.

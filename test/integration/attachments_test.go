@@ -81,7 +81,8 @@ func TestAttachmentsSurviveBackupsAndRestores(t *testing.T) {
 	}
 	require.Empty(t, listAttachmentNames(t, restored, all))
 	require.Len(t, listAllGarbage(t, restored, client.ListGarbageRequest{}), 3)
-	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy").requireSuccess(t), "restored 4 attachments\nleft out 3")
+	target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy").requireFailure(t, 1, "a copy whose record was lost")
+	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy", "--allow-shared-bytes").requireSuccess(t), "restored 4 attachments\nleft out 3")
 	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--confirm-bytes-kept", "--allow-shared-bytes").requireSuccess(t), "restored 7 attachments\nremoved 3 entries")
 	require.Equal(t, expected, listAttachmentNames(t, restored, all))
 	firstRestore := []string{"restore", "--from", url, "--number", "1", "--bucket", "clips", "--resume", "--confirm-bytes-kept", "--allow-shared-bytes"}

@@ -374,9 +374,9 @@ func TestChangedInputOfVersionsImportUndoesNoRemoval(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Caches: 1})
 	dialed, addedLine := cluster.dialClient(), `{"bucket":"added","key":"k","modified_at":"2001-01-01T00:00:00Z"}`
 	cluster.runClientCommand("versions", "import", writeInput(t, formatHistory(backupBucket))).requireSuccess(t)
-	for remainingCount := historyLength - 1; remainingCount > 0; remainingCount-- {
+	for remainingCount := historyLength - 1; remainingCount >= 0; remainingCount-- {
 		require.NoError(t, deleteLatestVersion(newContext(t), dialed, backupBucket))
-		cluster.runClientCommand("versions", "import", writeInput(t, formatHistory(backupBucket)+addedLine)).requireFailure(t, 1, "clips/k has a version of this input from another one")
+		cluster.runClientCommand("versions", "import", writeInput(t, formatHistory(backupBucket)+addedLine)).requireFailure(t, 1, "clips/k is in the key span of an earlier import")
 		require.Len(t, listBucketVersions(t, dialed, backupBucket), remainingCount)
 	}
 	cluster.runClientCommand("versions", "import", writeInput(t, addedLine)).requireSuccess(t)

@@ -58,7 +58,7 @@ func TestImportedVersionsSurviveBackupAndRestore(t *testing.T) {
 	}
 	require.Empty(t, listVersionNames(t, c, client.ListVersionsRequest{}))
 	source.runClientCommand("versions", "import", writeInput(t, lines[1]+lines[2])).requireSuccess(t)
-	source.runClientCommand("versions", "import", writeInput(t, versionLines)).requireFailure(t, 1, "lacks a version that a client may have removed")
+	source.runClientCommand("versions", "import", writeInput(t, versionLines)).requireFailure(t, 1, "no range has recorded which versions of this input clients have removed")
 	require.Equal(t, "wrote 4 of 6 versions\n", source.runClientCommand("versions", "import", writeInput(t, versionLines), "--recreate-deleted").requireSuccess(t))
 	source.runClientCommand("put", "clips/z", "--versioning", "enabled", "--source-version", "2").requireFailure(t, 4, "version_exists: ")
 	source.runClientCommand("put", "clips/z", "--versioning", "suspended").requireSuccess(t)

@@ -62,6 +62,8 @@ type bucketRestorer struct {
 	// garbage counts the entries of the target that plan reclaims. Both are set before the first change.
 	garbage garbageCount
 	plan    importer.Plan
+	// otherBuckets are the original and the copies, besides the target, whose garbage may have restored locations.
+	otherBuckets []string
 }
 
 // errStopped ends a visit early.
@@ -166,7 +168,13 @@ func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) er
 		if err := r.recordCopy(ctx); err != nil {
 			return err
 		}
-		if err := r.removeOriginalGarbage(ctx, plan); err != nil {
+	}
+	// The span is open and the copy is recorded, so of two concurrent restores at least one now sees the other.
+	if err := r.checkBytesAreNotShared(ctx); err != nil {
+		return err
+	}
+	for _, bucket := range r.otherBuckets {
+		if err := r.removeSharedGarbage(ctx, bucket, plan); err != nil {
 			return err
 		}
 	}

@@ -52,11 +52,11 @@ func (r *bucketRestorer) countReclaimedGarbage(ctx context.Context) error {
 	return err
 }
 
-// removeOriginalGarbage acknowledges the entries of the original bucket that have the locations of a copy. They are under
-// other keys than the copy's writes, so they go first: a client that takes a key in between leaks its bytes, and frees none.
-func (r *bucketRestorer) removeOriginalGarbage(ctx context.Context, plan importer.Plan) error {
+// removeSharedGarbage acknowledges the entries of bucket, which is not the target, that have restored locations. They are under
+// other keys than the target's writes, so they go first: a client that takes a key in between leaks its bytes, and frees none.
+func (r *bucketRestorer) removeSharedGarbage(ctx context.Context, bucket string, plan importer.Plan) error {
 	var entries []*zephyrv1.ObjectVersion
-	err := r.visitGarbage(ctx, r.Bucket, plan, func(entry *zephyrv1.ObjectVersion, _ time.Time) (err error) {
+	err := r.visitGarbage(ctx, bucket, plan, func(entry *zephyrv1.ObjectVersion, _ time.Time) (err error) {
 		if entries = append(entries, entry); len(entries) == maxPendingEntries {
 			entries, err = nil, r.acknowledgeGarbage(ctx, entries)
 		}

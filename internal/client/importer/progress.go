@@ -33,7 +33,8 @@ type progress struct {
 	run *wire.ImportRun
 	// rangeSpans has, for each range with a key of the input, the span from the first of those to its end.
 	rangeSpans []storage.Span
-	// recoveryCounts are those of rangeSpans.
+	// histories and recoveryCounts are those of rangeSpans.
+	histories      []*wire.ImportHistory
 	recoveryCounts RecoveryCounts
 	// loaded has the keys that run must skip.
 	loaded importhistory.SpanSet
@@ -73,15 +74,14 @@ func readProgress(ctx context.Context, loader *Loader, sorted *sortedRuns) (p pr
 	if err != nil {
 		return p, err
 	}
-	p.run = importhistory.NewRun(sorted.digest[:], histories)
+	p.run, p.histories = importhistory.NewRun(sorted.digest[:], histories), histories
 	p.loaded = importhistory.ListLoaded(p.run, histories...)
 	p.isOpen = len(importhistory.ListSpans(p.run, histories, importhistory.Open)) > 0
 	begun := importhistory.ListSpans(p.run, histories, importhistory.Loaded, importhistory.Open)
 	var remembered []storage.Span
 	for index, history := range histories {
 		// The restore of a cell keeps no history, so it may have dropped the spans of a run that other ranges know.
-		isReplaced := slices.ContainsFunc(history.GetSpans(), func(record *wire.LoadedSpan) bool { return record.Run.RestoringCell != 0 })
-		if !importhistory.MayBeTruncated(history, restoreSequence) && (!isReplaced || len(begun) == 0) {
+		if !importhistory.MayBeTruncated(history, restoreSequence) && (!importhistory.IsCellRestored(history) || len(begun) == 0) {
 			remembered = append(remembered, p.rangeSpans[index])
 		}
 	}

@@ -56,7 +56,7 @@ func RunVersions(ctx context.Context, config VersionsConfig, inputs []Input) (re
 		return result, err
 	}
 	if !job.HasBegun() && !config.RecreatesDeleted {
-		if err := checkNotPartlyImported(ctx, job); err != nil {
+		if err := checkKeysAreNew(ctx, job); err != nil {
 			return result, err
 		}
 	}
@@ -156,6 +156,18 @@ func (w *historyWriter) readLatest(ctx context.Context, bucket, key string) (lat
 		return err
 	})
 	return latest, err
+}
+
+// versionID has the fields by which an import recognizes a version of its input.
+type versionID struct {
+	sourceVersion, location string
+	modifiedUnixNanoseconds int64
+	isDeleteMarker          bool
+}
+
+func getWrittenVersionID(write *wire.Write) versionID {
+	fields := keys.DecodeVersionFields(write.Body)
+	return versionID{string(fields.SourceVersion), string(keys.GetLocation(write.Body)), write.Arguments.GetModifiedUnixNanoseconds(), fields.IsDeleteMarker}
 }
 
 // findLatestIndex returns the index in history of the write that has created latest, or -1. Versions without a

@@ -68,6 +68,16 @@ func MayBeTruncated(history *wire.ImportHistory, restoreSequence uint64) bool {
 	return history.GetIsTruncated() || history.GetMinSequence() > max(restoreSequence, FindRestoreSequence(history))
 }
 
+// IsCellRestored reports whether the restore of a cell has loaded the range of history.
+func IsCellRestored(history *wire.ImportHistory) bool {
+	return slices.ContainsFunc(history.GetSpans(), func(record *wire.LoadedSpan) bool { return record.Run.RestoringCell != 0 })
+}
+
+// IsRestored reports whether the range of history has its data from a backup, which lacks the spans of earlier imports.
+func IsRestored(history *wire.ImportHistory) bool {
+	return history.GetRestore() != nil || IsCellRestored(history)
+}
+
 // NewRun returns the next run for inputID in ranges with histories. It continues the latest round.
 func NewRun(inputID []byte, histories []*wire.ImportHistory) *wire.ImportRun {
 	run := &wire.ImportRun{InputId: inputID, DropsWholeInputs: true}

@@ -1,0 +1,119 @@
+package integration
+
+import (
+	"io"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/client/backupclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
+)
+
+// runCommandLines requires each of commandLines to succeed. No argument may contain a space.
+func (c *testCluster) runCommandLines(commandLines ...string) {
+	for _, commandLine := range commandLines {
+		c.runClientCommand(strings.Fields(commandLine)...).requireSuccess(c.t)
+	}
+}
+
+// callBeforeFirstImport returns an interceptor that calls action before a command's first change.
+func callBeforeFirstImport(action func()) func(*wire.Import) error {
+	callOnce := sync.OnceFunc(action)
+	return func(*wire.Import) error {
+		callOnce()
+		return nil
+	}
+}
+
+const (
+	oneVersionLine   = `{"bucket":"clips","key":"k","source_version":"1","modified_at":"2001-01-01T00:00:00Z"}` + "\n"
+	otherVersionLine = `{"bucket":"clips","key":"z","source_version":"1","modified_at":"2001-01-01T00:00:00Z"}` + "\n"
+)
+
+func TestVersionsImportRefusesKeysWithoutARecordOfRemovals(t *testing.T) {
+	t.Parallel()
+	source, url := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
+	source.runCommandLines("put clips/z --versioning enabled")
+	source.runClientCommand("versions", "import", writeInput(t, oneVersionLine+otherVersionLine)).requireFailure(t, 1, "clips/z already has a version")
+	source.runCommandLines("versions import "+writeInput(t, oneVersionLine), "versions delete clips/k --source-version 1", "backup --to "+url)
+
+	target := startCluster(t, localcluster.Options{Caches: 1})
+	target.runCommandLines("restore --from " + url)
+	target.runClientCommand("versions", "import", writeInput(t, oneVersionLine)).requireFailure(t, 1, "clips/k is in a range that a restore has loaded")
+	target.requireKeys("z")
+	target.runCommandLines("versions import --recreate-deleted " + writeInput(t, oneVersionLine))
+	target.requireKeys("k", "z")
+}
+
+func TestKnownBugVersionsImportRecreatesAVersionWhoseImportItCannotSee(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
+	// An earlier release has imported with ordinary writes.
+	cluster.runCommandLines("put clips/z --versioning enabled --source-version 1", "versions delete clips/z --source-version 1")
+	config := cluster.newInterceptedConfig(nil)
+	config.Loader = cluster.connectLoader(callBeforeFirstImport(func() {
+		assert.Zero(t, cluster.runClientCommand("versions", "import", writeInput(t, oneVersionLine)).exitCode)
+		assert.Zero(t, cluster.runClientCommand("versions", "delete", "clips/k", "--source-version", "1").exitCode)
+	}))
+	_, err := importer.RunVersions(newContext(t), config, []importer.Input{{Reader: strings.NewReader(oneVersionLine + otherVersionLine)}})
+	require.NoError(t, err)
+	cluster.requireKeys("k", "z")
+}
+
+// startClusterBesideBackup returns an empty cluster, and the directory of another cluster's backup of clips/a.
+func startClusterBesideBackup(t *testing.T) (_ *testCluster, directory string) {
+	directory = t.TempDir()
+	startCluster(t, localcluster.Options{Caches: 1}).runCommandLines("put clips/a --location blob", "backup --to file://"+directory)
+	return startCluster(t, localcluster.Options{Caches: 1}), directory
+}
+
+func TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startClusterBesideBackup(t)
+	restore, laterURL := "restore --bucket clips --from file://"+directory, "file://"+t.TempDir()
+	cluster.runCommandLines(restore+" --as preview", "backup --to "+laterURL, "delete preview/a --enqueue-previous")
+	cluster.runClientCommand(strings.Fields(restore)...).requireFailure(t, 1, "the garbage queue of bucket preview has 1 entries")
+	cluster.runCommandLines(restore + " --confirm-bytes-kept")
+	require.Empty(t, cluster.listGarbageLocations())
+	cluster.runClientCommand("restore", "--bucket", "preview", "--from", laterURL, "--recreate-deleted").requireFailure(t, 1, "the same bytes as bucket clips")
+
+	restored := startCluster(t, localcluster.Options{Caches: 1})
+	restored.runCommandLines("restore --from " + laterURL)
+	restored.runClientCommand(strings.Fields(restore+" --confirm-bytes-kept")...).requireFailure(t, 1, "a copy whose record was lost")
+	restored.runCommandLines(restore + " --confirm-bytes-kept --allow-shared-bytes")
+}
+
+func TestConcurrentBucketRestoresShareNoBytes(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startClusterBesideBackup(t)
+	restoreBucket := func(targetBucket string, intercept func(*wire.Import) error) error {
+		_, err := backupclient.RestoreBucket(newContext(t), repository.Directory(directory), backupclient.BucketOptions{
+			RestoreOptions: backupclient.RestoreOptions{Admin: cluster.admin, Loader: cluster.connectLoader(intercept), Progress: io.Discard},
+			Bucket:         backupBucket, TargetBucket: targetBucket, Import: importer.Config{TemporaryDirectory: t.TempDir()},
+		})
+		return err
+	}
+	// The copy starts after the first check of the original's restore, and has loaded nothing by its second.
+	require.ErrorContains(t, restoreBucket(backupBucket, callBeforeFirstImport(func() {
+		assert.ErrorContains(t, restoreBucket("preview", callBeforeFirstRecords(func() error { return errInterrupted })), errInterrupted.Error())
+	})), "the same bytes as bucket preview")
+	cluster.requireKeys()
+}
+
+func TestKnownBugBucketRestoreMissesACopyThatAnotherClusterHasMade(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startClusterBesideBackup(t)
+	restore, laterURL := "restore --bucket clips --from file://"+directory, "file://"+t.TempDir()
+	cluster.runCommandLines(restore+" --as preview", "backup --to "+laterURL)
+	third := startCluster(t, localcluster.Options{Caches: 1})
+	third.runCommandLines(restore, "restore --bucket preview --from "+laterURL, "delete preview/a --enqueue-previous")
+	third.requireKeys("a")
+	require.Equal(t, []string{"blob"}, third.listGarbageLocations())
+}
