@@ -448,6 +448,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The restore of a lost cell reported success while a range stayed unavailable](bugs/replacement-ignores-departing-range.md)
 - [The keys of a replaced cell stayed without a range](bugs/replacement-leaves-keys-without-range.md)
 - [The ranges that replaced a lost cell issued lower versions](bugs/replacement-misses-restore-version.md)
+- [The restore of a cell gave a migrating range an older state than the backup had](bugs/replacement-prefers-outdated-replica.md)
 - [A store discarded its intact disk during a replay](bugs/replay-discards-disk.md)
 - [A store that restarted with less memory exceeded it](bugs/replay-exceeds-memory.md)
 - [Replayed ClientHellos kept nodes from connecting](bugs/replayed-client-hello.md)

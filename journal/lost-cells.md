@@ -52,5 +52,5 @@ The controller of a replaced cell also stops its cleaner. It would otherwise del
 
 - A lost cell that boots without reaching any other cell, or resumes from suspension, serves its old data to the clients that reach it, [until it reaches one](#a-cell-that-returns). So does a surviving cache that has been cut off from its controller since before the replacement.
 - The loss of the only copy of a new range, and a rebuild of the target cell, [left keys without a range](bugs/replacement-leaves-keys-without-range.md). Both are fixed.
-- A range whose outgoing replicas are left in another cell must be recovered from those, although the backup may be newer. The command refuses to choose.
+- A range whose outgoing replicas are left in another cell [had to be recovered from those](bugs/replacement-prefers-outdated-replica.md), although the backup could be newer. That remains only before cluster version 6.
 - The random simulation loses no whole cell. Scenarios and real processes cover the replacement.

@@ -16,8 +16,3 @@ route stand for them there. And a span keeps that generation after its range has
 halves that still served. Only the gaps between the routes get one.
 
 **Tests.** `TestReplacementOutlastsTheOnlyStoreWithTheNewRange`, `TestReplacementOutlastsARebuildBeforeItsRangeExists` and `TestReplacementAfterARebuildKeepsTheRangeThatHasSurvived`.
-
-## What remains
-
-A range whose migration to the lost cell has left a replica behind must be recovered from it, although the backup may be newer. The controller would need the
-backup's generation for those keys to choose. `TestKnownBugReplacementNeedsTheRecoveryOfAnOutdatedMigration` shows it.

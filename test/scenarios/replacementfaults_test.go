@@ -14,7 +14,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/rebuild"
-	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -162,40 +161,6 @@ func TestReplacedCellAsksACellThatItKnowsAsLost(t *testing.T) {
 	l.holdFromLostStores(func(control *wire.Control) bool { return control == nil || control.GetCellReport() != nil })
 	l.StartAll()
 	l.requireNoOldObjectFor(20 * time.Second)
-}
-
-// A store and the controller of cell 1 miss the end of the migration. A backup would have the later write.
-func TestKnownBugReplacementNeedsTheRecoveryOfAnOutdatedMigration(t *testing.T) {
-	l := newLostCell(t, func(l *lostCell) {
-		l.requireSuccess(l.startMigration(rightKey, 1))
-		l.RunFor(5 * time.Second)
-		rangeID := l.getRangeID(rightKey)
-		_, outdated, _ := l.getReplicas(rightKey)
-		lastStep := l.holdLastMigrationStep(2)
-		l.RunFor(time.Second)
-		l.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.packet.To == outdated.Address })
-		l.hideLaterDescriptors(rangeID, outdated)
-		lastStep.stop()
-		l.pollUntil("cell 2 takes a write", func() bool {
-			put := method.Put.Wrap(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: rightKey})
-			return l.waitForReply(l.startCall(l.cache, put, time.Second)).GetError() == nil
-		})
-	})
-	l.declareLoss()
-	l.pollUntil("the leases have run out", func() bool { return l.callReplaceCell(1).GetError().GetCode() != wire.Code_CODE_UNAVAILABLE })
-	require.Contains(t, l.callReplaceCell(1).GetError().GetMessage(), "zephyr recover")
-	l.recoverRange(rightKey)
-	// A cache may also ask the witnesses, and the barrier monitor then reports this very bug as a violation.
-	object := &zephyrv1.Object{}
-	l.pollUntil("the recovered range answers", func() bool {
-		leader := l.getLeader(rightKey)
-		if leader == nil {
-			return false
-		}
-		values := l.waitForReply(l.startReadIndexRead(leader, l.getRoute(rightKey).Range, rightKey)).GetReadResponse().GetValues()
-		return len(values) == 1 && object.UnmarshalVT(values[0]) == nil
-	})
-	require.Equal(t, l.lostObject.Version, object.Version, "the range serves the object from before the migration")
 }
 
 // The store has slept through the migration, and the controller has forgotten it since.

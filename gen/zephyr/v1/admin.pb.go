@@ -1803,10 +1803,13 @@ func (x *RemoveResponse) GetRetirementError() string {
 }
 
 type ReplaceCellRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// A range that was migrating to the cell needs no recovery if these show that the backup is newer than its
+	// remaining replicas. They have no effect before cluster version 6.
+	BackupPositions []*BackupPositions `protobuf:"bytes,2,rep,name=backup_positions,json=backupPositions,proto3" json:"backup_positions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplaceCellRequest) Reset() {
@@ -1846,6 +1849,84 @@ func (x *ReplaceCellRequest) GetCell() uint32 {
 	return 0
 }
 
+func (x *ReplaceCellRequest) GetBackupPositions() []*BackupPositions {
+	if x != nil {
+		return x.BackupPositions
+	}
+	return nil
+}
+
+// BackupPositions has the oldest and the newest state that a backup has of a range's keys, as positions in its log.
+type BackupPositions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of RangeStatus.
+	RangeId    uint64 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Keys that the backup lacks, or has from an earlier range, count as 0. Those from a later range count as 2^64 - 1.
+	MinPosition   uint64 `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	MaxPosition   uint64 `protobuf:"varint,4,opt,name=max_position,json=maxPosition,proto3" json:"max_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPositions) Reset() {
+	*x = BackupPositions{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPositions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPositions) ProtoMessage() {}
+
+func (x *BackupPositions) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPositions.ProtoReflect.Descriptor instead.
+func (*BackupPositions) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BackupPositions) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *BackupPositions) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *BackupPositions) GetMinPosition() uint64 {
+	if x != nil {
+		return x.MinPosition
+	}
+	return 0
+}
+
+func (x *BackupPositions) GetMaxPosition() uint64 {
+	if x != nil {
+		return x.MaxPosition
+	}
+	return 0
+}
+
 type ReplaceCellResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1854,7 +1935,7 @@ type ReplaceCellResponse struct {
 
 func (x *ReplaceCellResponse) Reset() {
 	*x = ReplaceCellResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1947,7 @@ func (x *ReplaceCellResponse) String() string {
 func (*ReplaceCellResponse) ProtoMessage() {}
 
 func (x *ReplaceCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1960,7 @@ func (x *ReplaceCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCellResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceCellResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type VerifyRequest struct {
@@ -1892,7 +1973,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1985,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1998,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerifyRequest) GetCell() uint32 {
@@ -1947,7 +2028,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2040,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2053,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerifyResponse) GetIsConsistent() bool {
@@ -2009,7 +2090,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2102,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2115,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -2083,7 +2164,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2176,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2189,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverRequest) GetCell() uint32 {
@@ -2158,7 +2239,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2251,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[25]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2264,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverResponse) GetDescription() string {
@@ -2219,7 +2300,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[26]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2312,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[26]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2325,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LocateKeyRequest) GetKey() []byte {
@@ -2274,7 +2355,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[27]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2367,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[27]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2380,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LocateKeyResponse) GetClusterId() uint64 {
@@ -2502,9 +2583,17 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0eRemoveResponse\x12'\n" +
 	"\x0finformed_stores\x18\x01 \x03(\tR\x0einformedStores\x12+\n" +
 	"\x11uninformed_stores\x18\x02 \x03(\tR\x10uninformedStores\x12)\n" +
-	"\x10retirement_error\x18\x03 \x01(\tR\x0fretirementError\"(\n" +
+	"\x10retirement_error\x18\x03 \x01(\tR\x0fretirementError\"o\n" +
 	"\x12ReplaceCellRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\"\x15\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12E\n" +
+	"\x10backup_positions\x18\x02 \x03(\v2\x1a.zephyr.v1.BackupPositionsR\x0fbackupPositions\"\x92\x01\n" +
+	"\x0fBackupPositions\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12!\n" +
+	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\x12!\n" +
+	"\fmax_position\x18\x04 \x01(\x04R\vmaxPosition\"\x15\n" +
 	"\x13ReplaceCellResponse\">\n" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
@@ -2572,7 +2661,7 @@ func file_zephyr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_admin_proto_rawDescData
 }
 
-var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: zephyr.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: zephyr.v1.GetStatusResponse
@@ -2594,32 +2683,33 @@ var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*RemoveRequest)(nil),            // 17: zephyr.v1.RemoveRequest
 	(*RemoveResponse)(nil),           // 18: zephyr.v1.RemoveResponse
 	(*ReplaceCellRequest)(nil),       // 19: zephyr.v1.ReplaceCellRequest
-	(*ReplaceCellResponse)(nil),      // 20: zephyr.v1.ReplaceCellResponse
-	(*VerifyRequest)(nil),            // 21: zephyr.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 22: zephyr.v1.VerifyResponse
-	(*ReplicaChecksum)(nil),          // 23: zephyr.v1.ReplicaChecksum
-	(*RecoverRequest)(nil),           // 24: zephyr.v1.RecoverRequest
-	(*RecoverResponse)(nil),          // 25: zephyr.v1.RecoverResponse
-	(*LocateKeyRequest)(nil),         // 26: zephyr.v1.LocateKeyRequest
-	(*LocateKeyResponse)(nil),        // 27: zephyr.v1.LocateKeyResponse
-	(*MaintenanceStatus)(nil),        // 28: zephyr.v1.MaintenanceStatus
-	(*Release)(nil),                  // 29: zephyr.v1.Release
-	(*MaintenanceRequest)(nil),       // 30: zephyr.v1.MaintenanceRequest
-	(*ExportPartRequest)(nil),        // 31: zephyr.v1.ExportPartRequest
-	(*GetUpgradeStatusRequest)(nil),  // 32: zephyr.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),   // 33: zephyr.v1.FinalizeUpgradeRequest
-	(*ListSettingsRequest)(nil),      // 34: zephyr.v1.ListSettingsRequest
-	(*ChangeSettingRequest)(nil),     // 35: zephyr.v1.ChangeSettingRequest
-	(*ListLimitsRequest)(nil),        // 36: zephyr.v1.ListLimitsRequest
-	(*ChangeLimitRequest)(nil),       // 37: zephyr.v1.ChangeLimitRequest
-	(*MaintenanceResponse)(nil),      // 38: zephyr.v1.MaintenanceResponse
-	(*ExportPartResponse)(nil),       // 39: zephyr.v1.ExportPartResponse
-	(*GetUpgradeStatusResponse)(nil), // 40: zephyr.v1.GetUpgradeStatusResponse
-	(*FinalizeUpgradeResponse)(nil),  // 41: zephyr.v1.FinalizeUpgradeResponse
-	(*ListSettingsResponse)(nil),     // 42: zephyr.v1.ListSettingsResponse
-	(*ChangeSettingResponse)(nil),    // 43: zephyr.v1.ChangeSettingResponse
-	(*ListLimitsResponse)(nil),       // 44: zephyr.v1.ListLimitsResponse
-	(*ChangeLimitResponse)(nil),      // 45: zephyr.v1.ChangeLimitResponse
+	(*BackupPositions)(nil),          // 20: zephyr.v1.BackupPositions
+	(*ReplaceCellResponse)(nil),      // 21: zephyr.v1.ReplaceCellResponse
+	(*VerifyRequest)(nil),            // 22: zephyr.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 23: zephyr.v1.VerifyResponse
+	(*ReplicaChecksum)(nil),          // 24: zephyr.v1.ReplicaChecksum
+	(*RecoverRequest)(nil),           // 25: zephyr.v1.RecoverRequest
+	(*RecoverResponse)(nil),          // 26: zephyr.v1.RecoverResponse
+	(*LocateKeyRequest)(nil),         // 27: zephyr.v1.LocateKeyRequest
+	(*LocateKeyResponse)(nil),        // 28: zephyr.v1.LocateKeyResponse
+	(*MaintenanceStatus)(nil),        // 29: zephyr.v1.MaintenanceStatus
+	(*Release)(nil),                  // 30: zephyr.v1.Release
+	(*MaintenanceRequest)(nil),       // 31: zephyr.v1.MaintenanceRequest
+	(*ExportPartRequest)(nil),        // 32: zephyr.v1.ExportPartRequest
+	(*GetUpgradeStatusRequest)(nil),  // 33: zephyr.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),   // 34: zephyr.v1.FinalizeUpgradeRequest
+	(*ListSettingsRequest)(nil),      // 35: zephyr.v1.ListSettingsRequest
+	(*ChangeSettingRequest)(nil),     // 36: zephyr.v1.ChangeSettingRequest
+	(*ListLimitsRequest)(nil),        // 37: zephyr.v1.ListLimitsRequest
+	(*ChangeLimitRequest)(nil),       // 38: zephyr.v1.ChangeLimitRequest
+	(*MaintenanceResponse)(nil),      // 39: zephyr.v1.MaintenanceResponse
+	(*ExportPartResponse)(nil),       // 40: zephyr.v1.ExportPartResponse
+	(*GetUpgradeStatusResponse)(nil), // 41: zephyr.v1.GetUpgradeStatusResponse
+	(*FinalizeUpgradeResponse)(nil),  // 42: zephyr.v1.FinalizeUpgradeResponse
+	(*ListSettingsResponse)(nil),     // 43: zephyr.v1.ListSettingsResponse
+	(*ChangeSettingResponse)(nil),    // 44: zephyr.v1.ChangeSettingResponse
+	(*ListLimitsResponse)(nil),       // 45: zephyr.v1.ListLimitsResponse
+	(*ChangeLimitResponse)(nil),      // 46: zephyr.v1.ChangeLimitResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
@@ -2628,55 +2718,56 @@ var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	5,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
 	6,  // 4: zephyr.v1.CellStatus.departed_nodes:type_name -> zephyr.v1.NodeStatus
 	4,  // 5: zephyr.v1.CellStatus.critical_domains:type_name -> zephyr.v1.CriticalDomain
-	28, // 6: zephyr.v1.CellStatus.maintenances:type_name -> zephyr.v1.MaintenanceStatus
+	29, // 6: zephyr.v1.CellStatus.maintenances:type_name -> zephyr.v1.MaintenanceStatus
 	3,  // 7: zephyr.v1.CellStatus.change_queue:type_name -> zephyr.v1.ChangeQueueStatus
 	7,  // 8: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
 	7,  // 9: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
 	7,  // 10: zephyr.v1.NodeStatus.keys:type_name -> zephyr.v1.NamedLoad
-	29, // 11: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
+	30, // 11: zephyr.v1.NodeStatus.release:type_name -> zephyr.v1.Release
 	12, // 12: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
 	11, // 13: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
 	12, // 14: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
-	23, // 15: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	0,  // 16: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	9,  // 17: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	13, // 18: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	15, // 19: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	17, // 20: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	30, // 21: zephyr.v1.AdminService.Maintenance:input_type -> zephyr.v1.MaintenanceRequest
-	21, // 22: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	31, // 23: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
-	24, // 24: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	19, // 25: zephyr.v1.AdminService.ReplaceCell:input_type -> zephyr.v1.ReplaceCellRequest
-	26, // 26: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
-	32, // 27: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
-	33, // 28: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
-	34, // 29: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
-	35, // 30: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
-	36, // 31: zephyr.v1.AdminService.ListLimits:input_type -> zephyr.v1.ListLimitsRequest
-	37, // 32: zephyr.v1.AdminService.ChangeLimit:input_type -> zephyr.v1.ChangeLimitRequest
-	1,  // 33: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	10, // 34: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	14, // 35: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	16, // 36: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	18, // 37: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	38, // 38: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
-	22, // 39: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	39, // 40: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	25, // 41: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	20, // 42: zephyr.v1.AdminService.ReplaceCell:output_type -> zephyr.v1.ReplaceCellResponse
-	27, // 43: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
-	40, // 44: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
-	41, // 45: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
-	42, // 46: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
-	43, // 47: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
-	44, // 48: zephyr.v1.AdminService.ListLimits:output_type -> zephyr.v1.ListLimitsResponse
-	45, // 49: zephyr.v1.AdminService.ChangeLimit:output_type -> zephyr.v1.ChangeLimitResponse
-	33, // [33:50] is the sub-list for method output_type
-	16, // [16:33] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 15: zephyr.v1.ReplaceCellRequest.backup_positions:type_name -> zephyr.v1.BackupPositions
+	24, // 16: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	0,  // 17: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	9,  // 18: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	13, // 19: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	15, // 20: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	17, // 21: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	31, // 22: zephyr.v1.AdminService.Maintenance:input_type -> zephyr.v1.MaintenanceRequest
+	22, // 23: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	32, // 24: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	25, // 25: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	19, // 26: zephyr.v1.AdminService.ReplaceCell:input_type -> zephyr.v1.ReplaceCellRequest
+	27, // 27: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
+	33, // 28: zephyr.v1.AdminService.GetUpgradeStatus:input_type -> zephyr.v1.GetUpgradeStatusRequest
+	34, // 29: zephyr.v1.AdminService.FinalizeUpgrade:input_type -> zephyr.v1.FinalizeUpgradeRequest
+	35, // 30: zephyr.v1.AdminService.ListSettings:input_type -> zephyr.v1.ListSettingsRequest
+	36, // 31: zephyr.v1.AdminService.ChangeSetting:input_type -> zephyr.v1.ChangeSettingRequest
+	37, // 32: zephyr.v1.AdminService.ListLimits:input_type -> zephyr.v1.ListLimitsRequest
+	38, // 33: zephyr.v1.AdminService.ChangeLimit:input_type -> zephyr.v1.ChangeLimitRequest
+	1,  // 34: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	10, // 35: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	14, // 36: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	16, // 37: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	18, // 38: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	39, // 39: zephyr.v1.AdminService.Maintenance:output_type -> zephyr.v1.MaintenanceResponse
+	23, // 40: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	40, // 41: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	26, // 42: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	21, // 43: zephyr.v1.AdminService.ReplaceCell:output_type -> zephyr.v1.ReplaceCellResponse
+	28, // 44: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	41, // 45: zephyr.v1.AdminService.GetUpgradeStatus:output_type -> zephyr.v1.GetUpgradeStatusResponse
+	42, // 46: zephyr.v1.AdminService.FinalizeUpgrade:output_type -> zephyr.v1.FinalizeUpgradeResponse
+	43, // 47: zephyr.v1.AdminService.ListSettings:output_type -> zephyr.v1.ListSettingsResponse
+	44, // 48: zephyr.v1.AdminService.ChangeSetting:output_type -> zephyr.v1.ChangeSettingResponse
+	45, // 49: zephyr.v1.AdminService.ListLimits:output_type -> zephyr.v1.ListLimitsResponse
+	46, // 50: zephyr.v1.AdminService.ChangeLimit:output_type -> zephyr.v1.ChangeLimitResponse
+	34, // [34:51] is the sub-list for method output_type
+	17, // [17:34] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }
@@ -2696,7 +2787,7 @@ func file_zephyr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_admin_proto_rawDesc), len(file_zephyr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

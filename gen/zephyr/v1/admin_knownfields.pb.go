@@ -334,6 +334,24 @@ func (m *ReplaceCellRequest) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.BackupPositions {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *BackupPositions) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

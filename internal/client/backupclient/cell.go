@@ -55,11 +55,7 @@ func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint
 		}
 	}
 	fmt.Fprintf(options.Progress, "replacing the ranges of cell %d, once its leases have run out\n", lostCell)
-	err = adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
-		_, err := options.Admin.ReplaceCell(ctx, connect.NewRequest(&zephyrv1.ReplaceCellRequest{Cell: lostCell}))
-		return err
-	})
-	if err != nil {
+	if err := loader.replaceCell(ctx); err != nil {
 		return result, err
 	}
 	if loader.cells, err = options.Loader.ListCells(ctx, options.Admin); err != nil { // Only now does it exclude lostCell.
@@ -136,7 +132,11 @@ func (l *cellRestorer) checkBeforeReplacement(ctx context.Context) error {
 	if err := l.verifySpans(ctx, spans, l.AllowsGaps, chooseKey); err != nil {
 		return err
 	}
-	return l.verifySpans(ctx, listing.leaderless, true, chooseKey) // A partial backup lacks those that are only unavailable.
+	var leaderless []storage.Span
+	for _, listed := range listing.leaderless {
+		leaderless = append(leaderless, storage.Span{Start: listed.StartKey, End: listed.EndKey})
+	}
+	return l.verifySpans(ctx, leaderless, true, chooseKey) // A partial backup lacks those that are only unavailable.
 }
 
 // verifySpans returns an error if a file of spans is damaged, or without allowsGaps if the backup lacks any of their keys.

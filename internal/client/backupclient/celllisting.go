@@ -23,7 +23,7 @@ type cellListing struct {
 	unreported       []storage.Span
 	hasOtherLostCell bool
 	// leaderless are the ranges without a leader in other cells. One may have migrated to the lost cell without its source knowing.
-	leaderless []storage.Span
+	leaderless []*zephyrv1.RangeStatus
 	// leaderKeys has a key of a working range for each store that leads any.
 	leaderKeys [][]byte
 }
@@ -48,7 +48,7 @@ func listLostCell(ctx context.Context, lostCell uint32, options RestoreOptions) 
 		if listed.Leader != "" && !listed.IsLoadUnknown && listed.State != "unavailable" {
 			keysByLeader[storeName{listed.Cell, listed.Leader}] = listed.StartKey
 		} else if !listed.IsLoadUnknown {
-			listing.leaderless = append(listing.leaderless, storage.Span{Start: listed.StartKey, End: listed.EndKey})
+			listing.leaderless = append(listing.leaderless, listed)
 		}
 	})
 	if err != nil {

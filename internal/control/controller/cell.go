@@ -190,7 +190,7 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 			c.migrations.handleDeclareCellLost(r, cell)
 		}
 	case *wire.Control_ReplaceCell:
-		c.replacements.handleCheck(r, body.ReplaceCell.GetCell())
+		c.replacements.handleCheck(r, body.ReplaceCell)
 	case *wire.Control_ConfirmMigration:
 		c.migrations.handleConfirm(r, body.ConfirmMigration)
 	case *wire.Control_Verify:

@@ -173,12 +173,21 @@ func (s *replacementSet) checkOwnCell() *wire.Message {
 	return nil
 }
 
-func (s *replacementSet) handleCheck(r request, lostCell uint32) {
-	c := s.cell
+func (s *replacementSet) handleCheck(r request, order *wire.ReplaceCell) {
+	s.continueCheck(r, order, nil)
+}
+
+// continueCheck answers r. outdated has the ranges whose replicas in this cell were found to be older than the backup.
+func (s *replacementSet) continueCheck(r request, order *wire.ReplaceCell, outdated []*wire.Descriptor) {
+	c, lostCell := s.cell, order.GetCell()
 	replacement := c.directory.GetCell(lostCell).GetReplacement()
 	if replacement == nil {
 		if failure := s.findObjection(lostCell); failure != nil {
 			r.send(failure)
+			return
+		}
+		if d := s.findMigratingRange(lostCell, outdated); d != nil {
+			s.compareWithBackup(r, order, d, func() { s.continueCheck(r, order, append(outdated, d)) })
 			return
 		}
 	}
@@ -214,20 +223,7 @@ func (s *replacementSet) findObjection(lostCell uint32) (failure *wire.Message) 
 		return rpc.NewError(wire.Code_CODE_UNAVAILABLE, `cell %d waits for the leases of cell %d to run out, and for the root range; `+
 			`if that range was in cell %[2]d, first run "zephyr rebuild --root --cell %[1]d"`, c.term.Cell, lostCell)
 	}
-	isOutsideLostCell := func(member *wire.Replica) bool { return routing.GetIssuingCell(member.Store.Id) != lostCell }
-	isLostSpan := func(span *wire.Span) bool { return span.Cell == lostCell }
-	c.ranges.routes.Ascend([]byte(keys.UserStart), func(route *wire.Route) bool {
-		// The table keeps a range's earlier descriptor for keys that were split off in another cell. It may also
-		// end with the joint configuration of a finished migration, of which no replica is left to recover.
-		d, record := route.Range, c.ranges.find(route.Range.RangeId)
-		if record != nil && record.route.Range.Generation == d.Generation && c.ranges.isReported(d.RangeId) &&
-			(slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), isLostSpan) || !routing.HasQuorum(d, isOutsideLostCell)) {
-			failure = rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
-				`range %d was migrating to or from cell %d, and has a replica in cell %d; run "zephyr recover %[1]d" first`, d.RangeId, lostCell, c.term.Cell)
-		}
-		return failure == nil
-	})
-	return failure
+	return nil
 }
 
 // listMissingSpans returns the keys of replacement, whose target is this cell, that have neither a route nor an attempt.
@@ -341,7 +337,7 @@ func (s *replacementSet) pickMembers(d *wire.Descriptor) *wire.Recover {
 	return request
 }
 
-// startAttempt does nothing while the cell lacks the stores for a range. d is the same in all attempts for its keys.
+// startAttempt starts none while the cell lacks the stores for a range. d is the same in all attempts for its keys.
 func (s *replacementSet) startAttempt(d *wire.Descriptor, baseGeneration uint64, earlierAttemptCount uint32) {
 	c := s.cell
 	if request := s.pickMembers(d); request.Stores != nil {
@@ -350,5 +346,7 @@ func (s *replacementSet) startAttempt(d *wire.Descriptor, baseGeneration uint64,
 		request.EmptyRange.RangeId += uint64(earlierAttemptCount) + 1
 		description := fmt.Sprintf("an empty range replaces the keys of cell %d from %s", d.RestoringCell, keys.Format(d.StartKey))
 		c.recoveries.start(&wire.RecoveryRecord{Range: d, Request: request, Response: &zephyrv1.RecoverResponse{Description: description}})
+	} else {
+		s.removeLeftoverReplicas(d, baseGeneration)
 	}
 }

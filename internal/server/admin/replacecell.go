@@ -34,8 +34,19 @@ func (s *service) ReplaceCell(
 		err      error
 	}
 	others := slices.DeleteFunc(slices.Clone(directory.Cells), func(cell uint32) bool { return cell == order.Cell })
+	var comparisonErr error
+	if len(request.Msg.BackupPositions) > 0 {
+		comparisonErr = s.requireClusterVersion(clusterversion.V6, "the comparison of a migrating range with the backup")
+	}
 	answers := mapConcurrently(others, func(cell uint32) answer {
-		response, err := s.callController(ctx, &wire.Control{Cell: cell, Body: &wire.Control_ReplaceCell{ReplaceCell: &wire.ReplaceCell{Cell: order.Cell}}}, electionTimeout)
+		check := &wire.ReplaceCell{Cell: order.Cell}
+		if comparisonErr == nil {
+			check.BackupPositions = request.Msg.BackupPositions
+		}
+		response, err := s.callController(ctx, &wire.Control{Cell: cell, Body: &wire.Control_ReplaceCell{ReplaceCell: check}}, electionTimeout)
+		if comparisonErr != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%w; a recovery may lose writes that the backup has: %w", err, comparisonErr))
+		}
 		return answer{cell, response.GetReplaceCell(), err}
 	})
 	var lostCells []uint32

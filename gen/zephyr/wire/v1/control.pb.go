@@ -696,8 +696,10 @@ type ReplaceCell struct {
 	// Only for the root.
 	TargetCell     uint32 `protobuf:"varint,2,opt,name=target_cell,json=targetCell,proto3" json:"target_cell,omitempty"`
 	RestoreVersion uint64 `protobuf:"varint,3,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for a cell's controller. Requires cluster version 6.
+	BackupPositions []*v1.BackupPositions `protobuf:"bytes,4,rep,name=backup_positions,json=backupPositions,proto3" json:"backup_positions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplaceCell) Reset() {
@@ -749,6 +751,13 @@ func (x *ReplaceCell) GetRestoreVersion() uint64 {
 		return x.RestoreVersion
 	}
 	return 0
+}
+
+func (x *ReplaceCell) GetBackupPositions() []*v1.BackupPositions {
+	if x != nil {
+		return x.BackupPositions
+	}
+	return nil
 }
 
 type ReplaceCellResponse struct {
@@ -5160,12 +5169,13 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10list_range_spans\x18x \x01(\v2\x1e.zephyr.wire.v1.ListRangeSpansH\x00R\x0elistRangeSpans\x12C\n" +
 	"\fchange_limit\x18\x8c\x01 \x01(\v2\x1d.zephyr.v1.ChangeLimitRequestH\x00R\vchangeLimit\x12A\n" +
 	"\freplace_cell\x18\xb4\x01 \x01(\v2\x1b.zephyr.wire.v1.ReplaceCellH\x00R\vreplaceCellB\x06\n" +
-	"\x04body\"k\n" +
+	"\x04body\"\xb2\x01\n" +
 	"\vReplaceCell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vtarget_cell\x18\x02 \x01(\rR\n" +
 	"targetCell\x12'\n" +
-	"\x0frestore_version\x18\x03 \x01(\x04R\x0erestoreVersion\"\xca\x01\n" +
+	"\x0frestore_version\x18\x03 \x01(\x04R\x0erestoreVersion\x12E\n" +
+	"\x10backup_positions\x18\x04 \x03(\v2\x1a.zephyr.v1.BackupPositionsR\x0fbackupPositions\"\xca\x01\n" +
 	"\x13ReplaceCellResponse\x12'\n" +
 	"\x0frestore_version\x18\x01 \x01(\x04R\x0erestoreVersion\x12\x1d\n" +
 	"\n" +
@@ -5662,31 +5672,32 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*v1.ChangeSettingRequest)(nil), // 58: zephyr.v1.ChangeSettingRequest
 	(*v1.MaintenanceRequest)(nil),   // 59: zephyr.v1.MaintenanceRequest
 	(*v1.ChangeLimitRequest)(nil),   // 60: zephyr.v1.ChangeLimitRequest
-	(*v1.GetStatusResponse)(nil),    // 61: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),        // 62: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),        // 63: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),       // 64: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),      // 65: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),             // 66: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                   // 67: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),           // 68: zephyr.wire.v1.RoutingUpdate
-	(*Settings)(nil),                // 69: zephyr.wire.v1.Settings
-	(*v1.MaintenanceResponse)(nil),  // 70: zephyr.v1.MaintenanceResponse
-	(*v1.Release)(nil),              // 71: zephyr.v1.Release
-	(*Bootstrap)(nil),               // 72: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil),    // 73: zephyr.wire.v1.StoreDurablePosition
-	(*EpochFence)(nil),              // 74: zephyr.wire.v1.EpochFence
-	(*Descriptor)(nil),              // 75: zephyr.wire.v1.Descriptor
-	(*Roster)(nil),                  // 76: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 77: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 78: zephyr.wire.v1.PositionHolders
-	(*LimitUsage)(nil),              // 79: zephyr.wire.v1.LimitUsage
-	(*v1.KeySpan)(nil),              // 80: zephyr.v1.KeySpan
-	(*v1.NamedLoad)(nil),            // 81: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 82: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 83: zephyr.v1.RangeStatus
-	(CellState)(0),                  // 84: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 85: zephyr.wire.v1.Recover
+	(*v1.BackupPositions)(nil),      // 61: zephyr.v1.BackupPositions
+	(*v1.GetStatusResponse)(nil),    // 62: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 63: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 64: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 65: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 66: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 67: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 68: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 69: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 70: zephyr.wire.v1.Settings
+	(*v1.MaintenanceResponse)(nil),  // 71: zephyr.v1.MaintenanceResponse
+	(*v1.Release)(nil),              // 72: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 73: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 74: zephyr.wire.v1.StoreDurablePosition
+	(*EpochFence)(nil),              // 75: zephyr.wire.v1.EpochFence
+	(*Descriptor)(nil),              // 76: zephyr.wire.v1.Descriptor
+	(*Roster)(nil),                  // 77: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 78: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 79: zephyr.wire.v1.PositionHolders
+	(*LimitUsage)(nil),              // 80: zephyr.wire.v1.LimitUsage
+	(*v1.KeySpan)(nil),              // 81: zephyr.v1.KeySpan
+	(*v1.NamedLoad)(nil),            // 82: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 83: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 84: zephyr.v1.RangeStatus
+	(CellState)(0),                  // 85: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 86: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	50,  // 0: zephyr.wire.v1.Control.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
@@ -5715,107 +5726,108 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	23,  // 23: zephyr.wire.v1.Control.list_range_spans:type_name -> zephyr.wire.v1.ListRangeSpans
 	60,  // 24: zephyr.wire.v1.Control.change_limit:type_name -> zephyr.v1.ChangeLimitRequest
 	4,   // 25: zephyr.wire.v1.Control.replace_cell:type_name -> zephyr.wire.v1.ReplaceCell
-	14,  // 26: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	61,  // 27: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	28,  // 28: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	30,  // 29: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	62,  // 30: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	63,  // 31: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	64,  // 32: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	65,  // 33: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	37,  // 34: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	66,  // 35: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	67,  // 36: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	13,  // 37: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	68,  // 38: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	16,  // 39: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	69,  // 40: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
-	70,  // 41: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
-	24,  // 42: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
-	5,   // 43: zephyr.wire.v1.ControlResponse.replace_cell:type_name -> zephyr.wire.v1.ReplaceCellResponse
-	0,   // 44: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	71,  // 45: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
-	10,  // 46: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	0,   // 47: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	72,  // 48: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	73,  // 49: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	41,  // 50: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	69,  // 51: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
-	50,  // 52: zephyr.wire.v1.Identity.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	74,  // 53: zephyr.wire.v1.Identity.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
-	75,  // 54: zephyr.wire.v1.Identity.root_range:type_name -> zephyr.wire.v1.Descriptor
-	9,   // 55: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	18,  // 56: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	26,  // 57: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	19,  // 58: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
-	75,  // 59: zephyr.wire.v1.HeartbeatResponse.replacing_ranges:type_name -> zephyr.wire.v1.Descriptor
-	76,  // 60: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	38,  // 61: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	17,  // 62: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	9,   // 63: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	41,  // 64: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	77,  // 65: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	78,  // 66: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	50,  // 67: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	75,  // 68: zephyr.wire.v1.HeartbeatResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	69,  // 69: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	79,  // 70: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	56,  // 71: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	67,  // 72: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	21,  // 73: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	19,  // 74: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	20,  // 75: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,   // 76: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,   // 77: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	22,  // 78: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
-	80,  // 79: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
-	25,  // 80: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
-	81,  // 81: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	81,  // 82: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	81,  // 83: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
-	79,  // 84: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	82,  // 85: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	83,  // 86: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	75,  // 87: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	82,  // 88: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	38,  // 89: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	56,  // 90: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	79,  // 91: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	36,  // 92: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
-	68,  // 93: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
-	69,  // 94: zephyr.wire.v1.DirectoryUpload.settings:type_name -> zephyr.wire.v1.Settings
-	68,  // 95: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	38,  // 96: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	38,  // 97: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	75,  // 98: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	38,  // 99: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	69,  // 100: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	79,  // 101: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	21,  // 102: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	38,  // 103: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	38,  // 104: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	48,  // 105: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	47,  // 106: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	46,  // 107: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	84,  // 108: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	41,  // 109: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	48,  // 110: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	56,  // 111: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	75,  // 112: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	85,  // 113: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	65,  // 114: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	75,  // 115: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	44,  // 116: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	59,  // 117: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	45,  // 118: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	77,  // 119: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	10,  // 120: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	9,   // 121: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	122, // [122:122] is the sub-list for method output_type
-	122, // [122:122] is the sub-list for method input_type
-	122, // [122:122] is the sub-list for extension type_name
-	122, // [122:122] is the sub-list for extension extendee
-	0,   // [0:122] is the sub-list for field type_name
+	61,  // 26: zephyr.wire.v1.ReplaceCell.backup_positions:type_name -> zephyr.v1.BackupPositions
+	14,  // 27: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	62,  // 28: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	28,  // 29: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	30,  // 30: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	63,  // 31: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	64,  // 32: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	65,  // 33: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	66,  // 34: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	37,  // 35: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	67,  // 36: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	68,  // 37: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	13,  // 38: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	69,  // 39: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	16,  // 40: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	70,  // 41: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	71,  // 42: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
+	24,  // 43: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
+	5,   // 44: zephyr.wire.v1.ControlResponse.replace_cell:type_name -> zephyr.wire.v1.ReplaceCellResponse
+	0,   // 45: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	72,  // 46: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	10,  // 47: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	0,   // 48: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	73,  // 49: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	74,  // 50: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	41,  // 51: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	70,  // 52: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	50,  // 53: zephyr.wire.v1.Identity.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	75,  // 54: zephyr.wire.v1.Identity.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
+	76,  // 55: zephyr.wire.v1.Identity.root_range:type_name -> zephyr.wire.v1.Descriptor
+	9,   // 56: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	18,  // 57: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	26,  // 58: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	19,  // 59: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
+	76,  // 60: zephyr.wire.v1.HeartbeatResponse.replacing_ranges:type_name -> zephyr.wire.v1.Descriptor
+	77,  // 61: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	38,  // 62: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	17,  // 63: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	9,   // 64: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	41,  // 65: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	78,  // 66: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	79,  // 67: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	50,  // 68: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	76,  // 69: zephyr.wire.v1.HeartbeatResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	70,  // 70: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	80,  // 71: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	56,  // 72: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	68,  // 73: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	21,  // 74: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	19,  // 75: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	20,  // 76: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 77: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 78: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	22,  // 79: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	81,  // 80: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	25,  // 81: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	82,  // 82: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	82,  // 83: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	82,  // 84: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
+	80,  // 85: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	83,  // 86: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	84,  // 87: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	76,  // 88: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	83,  // 89: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	38,  // 90: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	56,  // 91: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	80,  // 92: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	36,  // 93: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
+	69,  // 94: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
+	70,  // 95: zephyr.wire.v1.DirectoryUpload.settings:type_name -> zephyr.wire.v1.Settings
+	69,  // 96: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	38,  // 97: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	38,  // 98: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	76,  // 99: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	38,  // 100: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	70,  // 101: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	80,  // 102: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	21,  // 103: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	38,  // 104: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	38,  // 105: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	48,  // 106: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	47,  // 107: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	46,  // 108: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	85,  // 109: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	41,  // 110: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	48,  // 111: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	56,  // 112: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	76,  // 113: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	86,  // 114: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	66,  // 115: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	76,  // 116: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	44,  // 117: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	59,  // 118: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	45,  // 119: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	78,  // 120: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	10,  // 121: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	9,   // 122: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	123, // [123:123] is the sub-list for method output_type
+	123, // [123:123] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

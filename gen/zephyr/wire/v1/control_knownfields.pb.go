@@ -157,6 +157,11 @@ func (m *ReplaceCell) CheckKnownFields() error {
 			return err
 		}
 	}
+	for _, element := range m.BackupPositions {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
