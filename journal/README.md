@@ -301,6 +301,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`100 Continue` revived an abandoned PUT](bugs/gateway-expect-continue.md)
 - [A lifecycle rule expired a version that had become one of the newest](bugs/gateway-expiry-count.md)
 - [The recovery of a failed complete undid a later write](bugs/gateway-failed-complete.md)
+- [A full object directory blocked the deletions that would free it](bugs/gateway-full-directory.md)
 - [The gateway ignored unknown elements of a completion and of tags](bugs/gateway-ignored-elements.md)
 - [A gateway started on an incomplete copy, and the intact directory was then refused](bugs/gateway-incomplete-copy.md)
 - [The gateway took a delay as proof that a write was lost](bugs/gateway-late-commit.md)
@@ -314,6 +315,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A PUT without a length emptied its object](bugs/gateway-missing-content-length.md)
 - [A part copy with an open range panicked and leaked memory](bugs/gateway-open-copy-range.md)
 - [A part number above 32 bits replaced another part](bugs/gateway-part-number.md)
+- [One damaged object stopped a gateway after a reboot and an upgrade](bugs/gateway-reboot-and-upgrade.md)
+- [A gateway answered SlowDown after it had deleted a version](bugs/gateway-refused-fence.md)
 - [A DELETE whose intent was refused was slow, and could destroy the null version](bugs/gateway-refused-intent.md)
 - [A lifecycle rule deleted objects long after its removal](bugs/gateway-removed-rule.md)
 - [A restored cluster freed the blobs of the live one](bugs/gateway-restored-cluster.md)

@@ -133,7 +133,8 @@ func run(options options) error {
 		return fmt.Errorf("%w; check the path and the mount of %s, or if the current directory is lost, run s3gateway --adopt", err, options.directory)
 	}
 	if errors.Is(err, catalog.ErrIncompleteDirectory) {
-		return fmt.Errorf("%w; use the original directory or copy it to %s again, or if the bytes are lost for good, run s3gateway --adopt --delete-missing",
+		return fmt.Errorf("%w; use the original directory or copy it to %s again; "+
+			"if the original has the same damage, run s3gateway --adopt, and add --delete-missing only if that reports bytes that are lost for good",
 			err, options.directory)
 	}
 	if err != nil {

@@ -8,11 +8,11 @@ a version that the rule now kept.
 **Cause.** The count and the deletion are two calls.
 
 **Fix.** `if_latest_version` would miss the deletion of a noncurrent version, and needs cluster version 6. So the pass [announces](gateway-refused-intent.md)
-each scanned page before it counts. A client's deletion of a version changes the announced revisions of its key before it succeeds.
+the versions that it has selected, and counts again. A client's deletion of a version changes the announced revisions of its key before it succeeds.
 
 **What is left.** `Update` cannot change the revision of a delete marker, so a noncurrent marker can still expire on the outdated count.
 
-**Cost.** Two fsyncs for each page of such a rule, and one listing of a normally empty directory for each request that deletes versions. If a full
-store refuses the fence, that request gets `SlowDown` although its version is gone.
+**Cost.** Two fsyncs for each page of such a rule, and one listing of a normally empty directory for each request that deletes versions. A full
+store can [refuse the fence](gateway-refused-fence.md).
 
 **Tests.** `TestExpiryKeepsAVersionThatHasBecomeOneOfTheNewest` and `TestKnownBugDeleteMarkerExpiresAlthoughItHasBecomeOneOfTheNewest`.

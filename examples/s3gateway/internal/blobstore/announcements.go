@@ -26,11 +26,27 @@ func (s *Store) getAnnouncementPath(name string) string {
 
 // CreateAnnouncement returns once content is durable. topic must be valid within a file name.
 func (s *Store) CreateAnnouncement(topic string, content []byte) (name string, err error) {
-	name = topic + "." + rand.Text()
-	if err := createDirectory(s.getAnnouncementPath("")); err != nil {
-		return "", err
+	return s.createAnnouncement(topic, content, writeNewFile)
+}
+
+func writeNewFile(path string, content []byte) error {
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
 	}
-	if _, err = writeFile(s.getAnnouncementPath(name), bytes.NewReader(content), nil); err == nil {
+	if _, err := writeFile(path, bytes.NewReader(content), nil); err != nil {
+		return errors.Join(err, ignoreMissingFile(os.Remove(path)))
+	}
+	return nil
+}
+
+// createAnnouncement uses a spare file if createFile finds the disk full.
+func (s *Store) createAnnouncement(topic string, content []byte, createFile func(path string, content []byte) error) (name string, err error) {
+	name = topic + "." + rand.Text()
+	err = createFile(s.getAnnouncementPath(name), content)
+	if isDiskFull(err) && s.moveSpareFile(s.getAnnouncementPath(name), content) {
+		err = nil
+	}
+	if err == nil {
 		err = syncDirectory(s.getAnnouncementPath(""))
 	}
 	if err != nil {
@@ -56,6 +72,7 @@ func (s *Store) ListAnnouncements() (announcements []Announcement, _ error) {
 }
 
 // ReadAnnouncement returns nil after its removal, and only a prefix of the content until CreateAnnouncement has returned.
+// Spaces may follow the content. A call that overlaps the removal may return bytes of a later announcement.
 func (s *Store) ReadAnnouncement(name string) ([]byte, error) {
 	content, err := os.ReadFile(s.getAnnouncementPath(name))
 	return content, ignoreMissingFile(err)
@@ -63,7 +80,11 @@ func (s *Store) ReadAnnouncement(name string) ([]byte, error) {
 
 // RemoveAnnouncement is not durable. A missing announcement is a success.
 func (s *Store) RemoveAnnouncement(name string) error {
-	return ignoreMissingFile(os.Remove(s.getAnnouncementPath(name)))
+	path := s.getAnnouncementPath(name)
+	if isSpareFile(path) && os.Rename(path, s.getSparePath(rand.Text())) == nil {
+		return nil
+	}
+	return ignoreMissingFile(os.Remove(path))
 }
 
 func ignoreMissingFile(err error) error {

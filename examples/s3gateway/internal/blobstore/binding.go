@@ -37,7 +37,7 @@ func (s *Store) BindCluster(clusterID string, validate func() error) error {
 	if boundID != clusterID {
 		return fmt.Errorf("directory %s is bound to cluster %s, not %s: %w", s.directory, boundID, clusterID, ErrRestoredCluster)
 	}
-	return syncDirectory(s.directory)
+	return errors.Join(s.AllocateSpareFiles(), syncDirectory(s.directory))
 }
 
 // RebindCluster calls prepare, and binds the directory to clusterID if that succeeds. It fails if another

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -90,4 +91,15 @@ func (s *Store) GetIdentity() string {
 		return ""
 	}
 	return fmt.Sprint(strings.TrimSpace(string(bootID)), " ", status.Dev, " ", status.Ino)
+}
+
+// IsOriginalOf reports whether the directory has the inode of identity, which may be from an earlier boot, and its
+// marker with markerName was created before createdBefore. A copy of a marker has a later creation time than the
+// original. It returns false if the file system has no creation times.
+func (s *Store) IsOriginalOf(identity, markerName string, createdBefore time.Time) bool {
+	var directory syscall.Stat_t
+	var marker unix.Statx_t
+	return syscall.Stat(s.directory, &directory) == nil && strings.HasSuffix(identity, fmt.Sprint(" ", directory.Ino)) &&
+		unix.Statx(unix.AT_FDCWD, filepath.Join(s.directory, markerName), unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &marker) == nil &&
+		marker.Mask&unix.STATX_BTIME != 0 && time.Unix(marker.Btime.Sec, int64(marker.Btime.Nsec)).Before(createdBefore)
 }

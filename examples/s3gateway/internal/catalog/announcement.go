@@ -97,7 +97,7 @@ func (b *Bucket) changeRevision(ctx context.Context, deletion announcedDeletion)
 	return ignoreConflict(err)
 }
 
-// expireAnnouncements fences and removes those that are older than IntentLifetime at now.
+// expireAnnouncements fences and removes those that are older than IntentLifetime at now, and replaces missing spare files.
 func (c *Catalog) expireAnnouncements(ctx context.Context, now time.Time) error {
 	announcements, firstErr := c.blobs.ListAnnouncements()
 	for _, announcement := range announcements {
@@ -109,5 +109,5 @@ func (c *Catalog) expireAnnouncements(ctx context.Context, now time.Time) error 
 			firstErr = cmp.Or(firstErr, err)
 		}
 	}
-	return firstErr
+	return cmp.Or(firstErr, c.blobs.AllocateSpareFiles())
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"time"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
@@ -15,6 +16,10 @@ import (
 
 // originField, in the user metadata of the generation, has the origin of the directory with its marker.
 const originField = "origin"
+
+// maxClockOffset is how far the gateway's clock may have been ahead of the store's for the directory to be recognized
+// after a reboot. With a larger offset, it is verified like a copy.
+const maxClockOffset = time.Second
 
 // ErrIncompleteDirectory means that the directory has the markers of the current one, but not all of its blobs.
 var ErrIncompleteDirectory = errors.New("the object directory is an incomplete copy")
@@ -27,6 +32,9 @@ func (c *Catalog) verifyCompleteness(ctx context.Context, generation *client.Obj
 	expected, actual := generation.UserMetadata[originField], origin
 	if expected == "" { // An earlier release has written the generation.
 		expected, actual = generation.UserMetadata[identityField], c.blobs.GetIdentity()
+		if c.blobs.IsOriginalOf(expected, string(generation.Location), generation.ModifiedAt.Add(maxClockOffset)) {
+			return nil
+		}
 	}
 	if generation.Version == 0 || actual != "" && actual == expected || origin != "" && origin == c.writer.completeOrigin {
 		return nil

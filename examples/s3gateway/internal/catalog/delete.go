@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -52,9 +53,10 @@ type deletionAttempt struct {
 }
 
 // DeleteObjects is applyDeletions for a client. A lifecycle rule may have counted a named version among those that it
-// keeps, so the expiries in progress of that key are fenced before the deletion succeeds.
+// keeps, so the expiries in progress of that key are fenced before the deletion succeeds. They are also fenced before
+// it is sent, so that a full store which refuses the fence leaves the version in place.
 func (b *Bucket) DeleteObjects(ctx context.Context, deletions []Deletion) []DeletionResult {
-	results := b.applyDeletions(ctx, deletions)
+	startedAt := time.Now()
 	var keys []string
 	for _, deletion := range deletions {
 		if deletion.VersionID != "" {
@@ -62,21 +64,35 @@ func (b *Bucket) DeleteObjects(ctx context.Context, deletions []Deletion) []Dele
 		}
 	}
 	if len(keys) == 0 {
+		return b.applyDeletions(ctx, deletions, startedAt)
+	}
+	if err := b.fenceAnnouncedDeletions(withoutWriteCheck(ctx), keys); err != nil {
+		hasVersionID := func(deletion Deletion) bool { return deletion.VersionID != "" }
+		results := b.applyDeletions(ctx, slices.DeleteFunc(slices.Clone(deletions), hasVersionID), startedAt)
+		for index, deletion := range deletions {
+			if hasVersionID(deletion) {
+				results = slices.Insert(results, index, DeletionResult{Err: err})
+			}
+		}
 		return results
 	}
-	err := b.fenceAnnouncedDeletions(withoutWriteCheck(ctx), keys)
-	for index, deletion := range deletions {
-		if deletion.VersionID != "" {
-			results[index].Err = cmp.Or(results[index].Err, err)
+	results := b.applyDeletions(ctx, deletions, startedAt)
+	if err := b.fenceAnnouncedDeletions(withoutWriteCheck(ctx), keys); err != nil {
+		// The cause is not wrapped, because a refusal would tell the client that nothing was deleted.
+		err = fmt.Errorf("fence the expiries after the deletion: %s: %w", err.Error(), client.ErrUnavailable)
+		for index, deletion := range deletions {
+			if deletion.VersionID != "" {
+				results[index].Err = cmp.Or(results[index].Err, err)
+			}
 		}
 	}
 	return results
 }
 
-// applyDeletions executes up to 1,000 deletions. All share one timeout, and Zephyr's retry window counts from its
-// start too, so that none is applied long after its client has given up.
-func (b *Bucket) applyDeletions(ctx context.Context, deletions []Deletion) []DeletionResult {
-	startedAt, results := time.Now(), make([]DeletionResult, len(deletions))
+// applyDeletions executes up to 1,000 deletions. All share one timeout, and Zephyr's retry window counts from
+// startedAt, so that none is applied long after its client has given up.
+func (b *Bucket) applyDeletions(ctx context.Context, deletions []Deletion, startedAt time.Time) []DeletionResult {
+	results := make([]DeletionResult, len(deletions))
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
 	remaining := make([]*deletionAttempt, 0, len(deletions))

@@ -173,10 +173,15 @@ func (e ruleExecution) deleteScanned(
 	return nil
 }
 
-// deletePage announces page before selectExpired if that counts the newer versions, which a client may delete.
+// deletePage announces the selected versions and selects again if selectExpired counts the newer versions, which a
+// client may delete.
 func (e ruleExecution) deletePage(
 	ctx context.Context, request client.ScanRequest, page []client.ScannedObject, selectExpired func(page []client.ScannedObject) ([]client.ScannedObject, error),
 ) error {
+	page, err := selectExpired(page)
+	if err != nil {
+		return err
+	}
 	var targets []client.Object
 	if !request.Filter.NoncurrentBefore.IsZero() && e.rule.NoncurrentVersionExpiration.NewerNoncurrentVersions != nil {
 		for _, scanned := range page {
@@ -184,7 +189,7 @@ func (e ruleExecution) deletePage(
 		}
 	}
 	withdraw, err := e.bucket.announceDeletions(targets)
-	if err == nil {
+	if err == nil && len(targets) > 0 {
 		page, err = selectExpired(page)
 	}
 	if err != nil {
@@ -195,7 +200,7 @@ func (e ruleExecution) deletePage(
 	for _, scanned := range page {
 		deletions = append(deletions, newExpiry(scanned, request.IncludesHistory))
 	}
-	results := e.bucket.applyDeletions(ctx, deletions)
+	results := e.bucket.applyDeletions(ctx, deletions, time.Now())
 	if !slices.ContainsFunc(results, DeletionResult.isPending) {
 		withdraw()
 	}

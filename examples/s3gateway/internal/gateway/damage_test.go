@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -214,4 +215,35 @@ func TestCheckOfACopyIgnoresARecordThatIsReplacedMeanwhile(t *testing.T) {
 		return err
 	}})
 	require.True(t, hasListed)
+}
+
+// simulateReboot gives the generation the identity of an earlier boot, and origin.
+func (f *fixture) simulateReboot(origin string) {
+	info, err := os.Stat(f.directory)
+	require.NoError(f.t, err)
+	identity := fmt.Sprint("previous-boot 1 ", info.Sys().(*syscall.Stat_t).Ino)
+	_, err = f.dialZephyr().Update(f.t.Context(), client.UpdateRequest{
+		Bucket: settingsNamespace, Key: "generation", SetMetadata: map[string]string{"identity": identity, "origin": origin},
+	})
+	require.NoError(f.t, err)
+}
+
+func TestDamagedFileDoesNotKeepAGatewayFromItsOwnDirectoryAfterARebootAndAnUpgrade(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "body")
+	require.NoError(t, os.WriteFile(f.findFiles("body")[0], []byte("bodz"), 0o600))
+	f.simulateReboot("")
+	_, err := catalog.Open(t.Context(), f.dialZephyr(), f.copyDirectory().directory)
+	require.ErrorIs(t, err, catalog.ErrIncompleteDirectory)
+	f.openCatalog(interceptedMetadata{})
+}
+
+// Without creation times, the origin is the identity, which a reboot changes.
+func TestKnownBugDamagedFileStopsAGatewayAfterARebootWithoutCreationTimes(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "body")
+	require.NoError(t, os.WriteFile(f.findFiles("body")[0], []byte("bodz"), 0o600))
+	f.simulateReboot("previous-boot 1 2")
+	_, err := catalog.Open(t.Context(), f.dialZephyr(), f.directory)
+	require.ErrorIs(t, err, catalog.ErrIncompleteDirectory, "the bug is fixed if the gateway starts")
 }

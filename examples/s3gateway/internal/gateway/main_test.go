@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -214,10 +215,11 @@ func (f *fixture) listBlobs() []string {
 	return f.listFiles()
 }
 
+// listFiles omits the preallocated spare files.
 func (f *fixture) listFiles() []string {
 	paths, err := filepath.Glob(filepath.Join(f.directory, "*", "*"))
 	require.NoError(f.t, err)
-	return paths
+	return slices.DeleteFunc(paths, func(path string) bool { return filepath.Base(filepath.Dir(path)) == "spare" })
 }
 
 func readBody(t *testing.T, output *s3.GetObjectOutput) string {
