@@ -17,10 +17,11 @@ import (
 	"github.com/zephyrline/zephyr/test/mutation"
 )
 
-// ignoredWitnesses makes a cache serve the entry that it holds, whatever the witnesses report.
+// ignoredWitnesses makes a cache serve the entry that it holds, whatever the witnesses report. It spares the bucket of the
+// benchmark's markers, because a stale one ends the run before its first check.
 var ignoredWitnesses = mutation.Mutation{
 	Location: "internal/cache", Original: "	r.target.quorumLostAt = 0\n",
-	Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
+	Replacement: `if r.scan == nil && r.candidate.position != 0 && string(r.key[:min(len(r.key), 13)]) != "zephyr-bench\x00" { barrier = 1 }` + "\n",
 }
 
 // runMainOnEveryInterface runs the main workload without faults, and passes each outcome to check.
