@@ -104,7 +104,7 @@ All input is checked before anything is written. Repeating the command with the 
 completes an interrupted run. It skips a key whose latest version is not in the input, or whose
 latest version a client has removed since the first run began, and then exits with 1.
 It refuses a new input whose keys have versions, may have been imported before, or are in a
-restored range, unless --recreate-deleted is set.
+restored range or bucket, unless --recreate-deleted is set.
 
 The writes go directly to the stores, so their native ports must be reachable.`,
 		Args: cobra.MinimumNArgs(1),

@@ -16,10 +16,17 @@ a copy and a later restore of the original shared bytes unnoticed, so a copy now
 A third test showed that the garbage of a copy was ignored, that a restore dropped the name, and that two concurrent commands missed each other. Both buckets now record each other,
 and every check follows those records. A range that may have lost them causes a refusal. The command checks again once its span is open and its record is written, and counts an open span as a copy.
 
-**Cost.** After a recovery, or the restore of a cell or a cluster, a bucket with locations needs `--allow-shared-bytes`. A range with a collector rewrites its descriptor record once a minute. Scripts that restore a bucket beside collectors need the flag.
+A fourth test showed that the garbage of a copy whose record was lost kept the restored locations, although the conditions of both flags held. Where a record may be lost,
+the command now compares the garbage of every bucket with the backup.
+
+**Cost.** That comparison needs every range, and one pass over the bucket's backup per million entries. After a recovery, or the restore of a cell or a cluster, a bucket with locations needs `--allow-shared-bytes`. A range with a collector rewrites its descriptor record once a minute. Scripts that restore a bucket beside collectors need the flag.
 
 **What remains.** The command cannot see another cluster that shares the bytes. No backup has the record of a copy, so a copy that is restored from its own backup into another cluster is not known as one there.
 
-**Tests.** `TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies`, `TestConcurrentBucketRestoresShareNoBytes`,
+An earlier release has recorded no copy, and the fourth test showed that a restore of the original misses one. I considered two client-side rules, and built neither. The age of the backup
+decides nothing, because a backup from after the upgrade has the same locations. The only trace of an upgrade in a range is its time of collection, so a refusal on that would demand
+`--allow-shared-bytes` wherever a collector has ever run, and operators would pass it by habit. A fix needs a range to record its upgrade separately, which changes the state machine.
+
+**Tests.** `TestBucketRestoreRemovesTheGarbageOfACopyWithoutARecord`, `TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies`, `TestConcurrentBucketRestoresShareNoBytes`,
 `TestBucketRestoresIntoALiveCluster`, `TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes`, `TestBulkWritesNeedVersion6`,
 `TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed` and `TestRangeRecordsItsLastCollectionFromVersion6`.

@@ -18,12 +18,13 @@ command has the same gap between its read and its write. The API has no place fo
 A second model-run test showed that one more line made a new input, which created the removed versions again. So did the same input after a restore of the cluster. I had kept
 that open so that later inputs could add versions. My first guard refused a new input of which the cluster had only some versions. A third test defeated it by relocating the remaining
 versions, and by a removal during the check. The guard inferred an earlier import from data that clients change. It now reads the spans that imports have recorded, and refuses
-where a restore has dropped them or a key has any version.
+where a restore has dropped them or a key has any version. A fourth test repeated an input after a bucket's restore, whose span began only at its first key. That restore now also records
+a span for the whole bucket.
 
-**Cost.** Such a later input needs `--recreate-deleted`, and so does a first one in a restored range or between the keys of an earlier import. `versions import` needs the admin certificate, the native ports and cluster version 6. The limits of accounts do not apply to it, so it has `--max-rate`. It shares
+**Cost.** Such a later input needs `--recreate-deleted`, and so does a first one in a restored range or bucket, or between the keys of an earlier import. `versions import` needs the admin certificate, the native ports and cluster version 6. The limits of accounts do not apply to it, so it has `--max-rate`. It shares
 the limits of the import history: about 1,000 deletes ahead of it and 2,000 inputs per range. A bucket's restore copies its versions to `--temp-dir`.
 
 **What remains.** An earlier release has recorded no span, so its import is invisible once every key of the new input is empty. So is a different input that begins between the check and the first change of this one; the range would have to repeat the check when it opens the span. A `DeleteVersion` of a version that has not arrived yet has no effect, and is not recorded.
 
-**Tests.** `TestVersionsImportWritesNothingAfterAClient`, `TestDelayedWriteOfVersionsImportHasNoEffect`, `TestChangedInputOfVersionsImportUndoesNoRemoval`, `TestVersionsImportRefusesKeysWithoutARecordOfRemovals`,
+**Tests.** `TestVersionsImportRefusesEveryKeyOfARestoredBucket`, `TestVersionsImportWritesNothingAfterAClient`, `TestDelayedWriteOfVersionsImportHasNoEffect`, `TestChangedInputOfVersionsImportUndoesNoRemoval`, `TestVersionsImportRefusesKeysWithoutARecordOfRemovals`,
 `TestImportedWriteFollowsNoDeleteThatItCouldUndo`, and the promise check.

@@ -2,6 +2,7 @@ package integration
 
 import (
 	"io"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -11,9 +12,11 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/test/release"
 )
 
 // runCommandLines requires each of commandLines to succeed. No argument may contain a space.
@@ -116,4 +119,43 @@ func TestKnownBugBucketRestoreMissesACopyThatAnotherClusterHasMade(t *testing.T)
 	third.runCommandLines(restore, "restore --bucket preview --from "+laterURL, "delete preview/a --enqueue-previous")
 	third.requireKeys("a")
 	require.Equal(t, []string{"blob"}, third.listGarbageLocations())
+}
+
+func TestVersionsImportRefusesEveryKeyOfARestoredBucket(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startClusterBesideBackup(t)
+	cluster.runCommandLines("restore --bucket clips --from file://" + directory)
+	cluster.runClientCommand("versions", "import", writeInput(t, oneVersionLine)).requireFailure(t, 1, "clips/k is in the key span of an earlier import or restore")
+	cluster.requireKeys("a")
+	cluster.runCommandLines("versions import "+writeInput(t, formatHistory("other")), "versions import --recreate-deleted "+writeInput(t, oneVersionLine))
+	cluster.requireKeys("a", "k")
+}
+
+func TestBucketRestoreRemovesTheGarbageOfACopyWithoutARecord(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startClusterBesideBackup(t)
+	restore, laterURL := "restore --bucket clips --allow-shared-bytes --from file://"+directory, "file://"+t.TempDir()
+	cluster.runCommandLines(restore+" --as preview", "delete preview/a --enqueue-previous",
+		"put other/a --location unrelated", "delete other/a --enqueue-previous", "backup --to "+laterURL)
+
+	restored := startCluster(t, localcluster.Options{Caches: 1})
+	restored.runCommandLines("restore --from "+laterURL, restore+" --confirm-bytes-kept")
+	require.Equal(t, []string{"unrelated"}, restored.listGarbageLocations())
+}
+
+func TestKnownBugBucketRestoreMissesACopyThatAnEarlierReleaseHasMade(t *testing.T) {
+	t.Parallel()
+	previousPath, err := release.Build(t.Context(), clusterversion.V5, t.TempDir())
+	require.NoError(t, err)
+	cluster, url := startCluster(t, localcluster.Options{Binary: previousPath, Caches: 1}), "file://"+t.TempDir()
+	cluster.runCommandLines("put clips/a --location blob", "backup --to "+url, "delete clips/a")
+	output, err := exec.CommandContext(newContext(t), previousPath, "restore", "--from", url, "--bucket", "clips", "--as", "preview",
+		"--endpoint", cluster.Endpoints()[0], "--certs-dir", cluster.CertificateDirectory()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for _, machine := range cluster.groupIntoMachines() {
+		cluster.installBinary(machine, binaryPath)
+	}
+	cluster.runCommandLines("upgrade finalize", "restore --bucket clips --confirm-bytes-kept --from "+url, "delete preview/a --enqueue-previous")
+	cluster.requireKeys("a")
+	require.Equal(t, []string{"blob"}, cluster.listGarbageLocations())
 }

@@ -173,6 +173,9 @@ func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) er
 	if err := r.checkBytesAreNotShared(ctx); err != nil {
 		return err
 	}
+	if err := r.markTargetAsRestored(ctx); err != nil {
+		return err
+	}
 	for _, bucket := range r.otherBuckets {
 		if err := r.removeSharedGarbage(ctx, bucket, plan); err != nil {
 			return err
@@ -182,6 +185,26 @@ func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) er
 		return nil
 	}
 	return r.restoreAttachments(ctx, plan)
+}
+
+// markTargetAsRestored records a span for the whole target, which `versions import` then refuses: the backup
+// lacks the spans of earlier imports, and clients may have emptied those.
+func (r *bucketRestorer) markTargetAsRestored(ctx context.Context) error {
+	return r.markSpan(ctx, "restore of "+r.TargetBucket, getBucketSpan(r.TargetBucket, keys.Objects))
+}
+
+// markSpan records span as loaded for inputID, which no run loads.
+func (r *bucketRestorer) markSpan(ctx context.Context, inputID string, span storage.Span) error {
+	var histories []*wire.ImportHistory
+	err := r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
+		histories = append(histories, target.ImportHistory)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	run := importhistory.NewRun([]byte(inputID), histories)
+	return r.Loader.UpdateRanges(ctx, span.Start, span.End, &wire.Import{Run: run, MarkedSpan: importhistory.NewSpan(nil, importhistory.Loaded, span)})
 }
 
 func getBucketSpan(bucket string, keyspace *keys.Keyspace) storage.Span {

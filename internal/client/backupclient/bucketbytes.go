@@ -59,7 +59,11 @@ func (r *bucketRestorer) checkBytesAreKept(ctx context.Context, plan importer.Pl
 		return err
 	}
 	var reason string
-	r.otherBuckets = copies.buckets
+	if r.otherBuckets = copies.buckets; copies.mayBeIncomplete && r.hasLocations {
+		if r.otherBuckets, err = r.addBucketsWithSharedGarbage(ctx, copies.buckets); err != nil {
+			return err
+		}
+	}
 	for _, bucket := range append([]string{r.TargetBucket}, r.otherBuckets...) {
 		garbage, err := r.countGarbage(ctx, bucket, plan, time.Time{})
 		if err != nil {

@@ -25,20 +25,15 @@ type bucketCopies struct {
 	mayBeIncomplete bool
 }
 
-// visitCopyRecords calls visit with the span that records the copies of bucket, and with its range.
-func (r *bucketRestorer) visitCopyRecords(ctx context.Context, bucket string, visit func(storage.Span, *wire.ImportTarget) error) error {
-	span := storage.Span{Start: keys.Encode(bucket, ""), End: keys.Encode(bucket, "\x00")}
-	return r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error { return visit(span, target) })
+// getCopyRecordSpan returns the span that records the copies of bucket.
+func getCopyRecordSpan(bucket string) storage.Span {
+	return storage.Span{Start: keys.Encode(bucket, ""), End: keys.Encode(bucket, "\x00")}
 }
 
 // recordCopy lets later restores of r.Bucket and of r.TargetBucket find the other one.
 func (r *bucketRestorer) recordCopy(ctx context.Context) error {
 	for _, pair := range [][2]string{{r.Bucket, r.TargetBucket}, {r.TargetBucket, r.Bucket}} {
-		err := r.visitCopyRecords(ctx, pair[0], func(span storage.Span, target *wire.ImportTarget) error {
-			run := importhistory.NewRun([]byte(copyInputPrefix+pair[1]), []*wire.ImportHistory{target.ImportHistory})
-			return r.Loader.UpdateRanges(ctx, span.Start, span.End, &wire.Import{Run: run, MarkedSpan: importhistory.NewSpan(nil, importhistory.Loaded, span)})
-		})
-		if err != nil {
+		if err := r.markSpan(ctx, copyInputPrefix+pair[1], getCopyRecordSpan(pair[0])); err != nil {
 			return err
 		}
 	}
@@ -49,7 +44,8 @@ func (r *bucketRestorer) recordCopy(ctx context.Context) error {
 func (r *bucketRestorer) readCopies(ctx context.Context) (copies bucketCopies, err error) {
 	buckets := []string{r.Bucket}
 	for index := 0; index < len(buckets) && err == nil; index++ {
-		err = r.visitCopyRecords(ctx, buckets[index], func(span storage.Span, target *wire.ImportTarget) error {
+		span := getCopyRecordSpan(buckets[index])
+		err = r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
 			history := target.ImportHistory
 			copies.mayBeIncomplete = copies.mayBeIncomplete || isRecovered(target) || importhistory.IsRestored(history) || history.GetIsTruncated()
 			for _, record := range history.GetSpans() {

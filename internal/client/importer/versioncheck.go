@@ -26,7 +26,7 @@ func checkKeysAreNew(ctx context.Context, job *WriteJob) error {
 	cursors := []*recordCursor{{loader: job.config.Loader, keyspace: keys.Objects}, {loader: job.config.Loader, keyspace: keys.History}}
 	return job.sorted.visitSpan(storage.AllKeys, func(entry *record) error {
 		if imported.Contains(entry.key) {
-			return newUnknownRemovalsError("%s is in the key span of an earlier import", entry.key)
+			return newUnknownRemovalsError("%s is in the key span of an earlier import or restore", entry.key)
 		}
 		// The `versions import` of earlier releases has recorded no span.
 		key, hasRecord := bytes.Clone(entry.key), false
