@@ -27,6 +27,9 @@ An earlier release has recorded no copy, and the fourth test showed that a resto
 decides nothing, because a backup from after the upgrade has the same locations. The only trace of an upgrade in a range is its time of collection, so a refusal on that would demand
 `--allow-shared-bytes` wherever a collector has ever run, and operators would pass it by habit. A fix needs a range to record its upgrade separately, which changes the state machine.
 
+Concurrent restores that refuse each other leave their open spans, which count as copies. The fourth test found that they still printed "nothing was changed", and the error now says what remains.
+I did not withdraw the span: no entry does that, and marking it as loaded would make `--resume` skip every key.
+
 **Tests.** `TestBucketRestoreRemovesTheGarbageOfACopyWithoutARecord`, `TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies`, `TestConcurrentBucketRestoresShareNoBytes`,
 `TestBucketRestoresIntoALiveCluster`, `TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes`, `TestBulkWritesNeedVersion6`,
 `TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed` and `TestRangeRecordsItsLastCollectionFromVersion6`.

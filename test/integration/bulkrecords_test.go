@@ -93,8 +93,8 @@ func TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies(t *testing.T) {
 	restored.runCommandLines(restore + " --confirm-bytes-kept --allow-shared-bytes")
 }
 
-func TestConcurrentBucketRestoresShareNoBytes(t *testing.T) {
-	t.Parallel()
+// startClusterWithUnfinishedRestores returns an empty cluster in which two overlapping restores of clips have failed.
+func startClusterWithUnfinishedRestores(t *testing.T) (_ *testCluster, directory string) {
 	cluster, directory := startClusterBesideBackup(t)
 	restoreBucket := func(targetBucket string, intercept func(*wire.Import) error) error {
 		_, err := backupclient.RestoreBucket(newContext(t), repository.Directory(directory), backupclient.BucketOptions{
@@ -104,10 +104,26 @@ func TestConcurrentBucketRestoresShareNoBytes(t *testing.T) {
 		return err
 	}
 	// The copy starts after the first check of the original's restore, and has loaded nothing by its second.
-	require.ErrorContains(t, restoreBucket(backupBucket, callBeforeFirstImport(func() {
+	err := restoreBucket(backupBucket, callBeforeFirstImport(func() {
 		assert.ErrorContains(t, restoreBucket("preview", callBeforeFirstRecords(func() error { return errInterrupted })), errInterrupted.Error())
-	})), "the same bytes as bucket preview")
+	}))
+	require.ErrorContains(t, err, "the same bytes as bucket preview")
+	require.ErrorContains(t, err, "later restores count bucket clips as an unfinished copy")
+	return cluster, directory
+}
+
+func TestConcurrentBucketRestoresShareNoBytes(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startClusterWithUnfinishedRestores(t)
 	cluster.requireKeys()
+}
+
+func TestKnownBugRefusedBucketRestoreCountsAsACopy(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startClusterWithUnfinishedRestores(t)
+	restore := "restore --bucket clips --as preview --resume --from file://" + directory
+	cluster.runClientCommand(strings.Fields(restore)...).requireFailure(t, 1, "the same bytes as bucket clips")
+	cluster.runCommandLines(restore + " --allow-shared-bytes")
 }
 
 func TestKnownBugBucketRestoreMissesACopyThatAnotherClusterHasMade(t *testing.T) {

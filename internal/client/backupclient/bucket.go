@@ -142,7 +142,7 @@ func (r *bucketRestorer) checkLoad(ctx context.Context, plan importer.Plan) erro
 	if len(plan.Skipped) > 0 && !r.Resumes {
 		return errEmptiedSinceEarlierRun
 	}
-	if err := r.checkBytesAreNotShared(ctx); err != nil {
+	if err := r.checkBytesAreNotShared(ctx, "nothing was changed"); err != nil {
 		return err
 	}
 	if err := r.checkBytesAreKept(ctx, plan); err != nil || r.attachments.WriteCount == 0 {
@@ -170,7 +170,7 @@ func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) er
 		}
 	}
 	// The span is open and the copy is recorded, so of two concurrent restores at least one now sees the other.
-	if err := r.checkBytesAreNotShared(ctx); err != nil {
+	if err := r.checkBytesAreNotShared(ctx, "nothing was loaded, but later restores count bucket "+r.TargetBucket+" as an unfinished copy"); err != nil {
 		return err
 	}
 	if err := r.markTargetAsRestored(ctx); err != nil {

@@ -23,7 +23,8 @@ import (
 const maxClockOffset = 30 * time.Second
 
 // checkBytesAreNotShared refuses the restore if the original or another copy may have its locations in this cluster.
-func (r *bucketRestorer) checkBytesAreNotShared(ctx context.Context) error {
+// outcome tells the operator what the command has changed by then.
+func (r *bucketRestorer) checkBytesAreNotShared(ctx context.Context, outcome string) error {
 	if !r.hasLocations || r.AllowsSharedBytes {
 		return nil
 	}
@@ -48,8 +49,8 @@ func (r *bucketRestorer) checkBytesAreNotShared(ctx context.Context) error {
 	if sharingBucket == "" {
 		reason = "may refer to the same bytes as a copy whose record was lost in a restore, a recovery or a full import history"
 	}
-	return fmt.Errorf("bucket %s %s, so a write with enqueue_previous in one would free the bytes of the others; nothing was changed; "+
-		"--allow-shared-bytes confirms that no such write will be made, which rules out the S3 gateway if a copy exists", r.TargetBucket, reason)
+	return fmt.Errorf("bucket %s %s, so a write with enqueue_previous in one would free the bytes of the others; %s; "+
+		"--allow-shared-bytes confirms that no such write will be made, which rules out the S3 gateway if a copy exists", r.TargetBucket, reason, outcome)
 }
 
 // checkBytesAreKept refuses the restore if a collector may have listed or freed a location that plan restores. It sets r.garbage and r.otherBuckets.
