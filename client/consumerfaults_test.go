@@ -136,7 +136,9 @@ func runConsumer(t *testing.T, q *fakeQueue, options ConsumerOptions, duration, 
 			r.lastRevisions[change.Key], r.isHandling[change.Key] = change.Revision, true
 		}
 		r.mutex.Unlock()
-		_ = sleep(ctx, changeDuration*time.Duration(len(changes))) // The consumer sees the end of ctx itself.
+		if changeDuration > 0 { // See journal/bugs/race-detector-crashes-in-bubble.md.
+			_ = sleep(ctx, changeDuration*time.Duration(len(changes))) // The consumer sees the end of ctx itself.
+		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		for _, change := range changes {

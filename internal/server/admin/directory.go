@@ -22,18 +22,20 @@ func (s *service) listCells(ctx context.Context, query *wire.ListCells, timeout 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result, 2)
-	askAfter := func(delay time.Duration, cell uint32) {
+	askController := func(cell uint32, timeout time.Duration) {
+		response, err := s.callController(ctx, &wire.Control{Cell: cell, Body: &wire.Control_ListCells{ListCells: query}}, timeout)
+		results <- result{response, err}
+	}
+	go askController(s.self.Cell, timeout)
+	go func() {
+		delay := min(probeTimeout, timeout) / 2
 		select {
 		case <-ctx.Done():
 			results <- result{err: connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())}
 		case <-time.After(delay):
-			control := &wire.Control{Cell: cell, Body: &wire.Control_ListCells{ListCells: query}}
-			response, err := s.callController(ctx, control, timeout-delay)
-			results <- result{response, err}
+			askController(0, timeout-delay)
 		}
-	}
-	go askAfter(0, s.self.Cell)
-	go askAfter(min(probeTimeout, timeout)/2, 0)
+	}()
 	first := <-results
 	if first.err != nil {
 		if second := <-results; second.err == nil {
