@@ -548,5 +548,6 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Listings of an unavailable range fail those of healthy ranges](bugs/waiting-pages-hold-memory.md)
 - [A waiting proxy never reloaded its certificates](bugs/waiting-proxy-ignores-certificates.md)
 - [Witnesses never spread over the zones again](bugs/witnesses-stay-in-one-zone.md)
+- [A write was proposed just after the end of its retry window](bugs/write-after-end-of-window.md)
 - [Three faults of a cache's limit on writes](bugs/write-limit-side-effects.md)
 - [A flood of writes left the stores working on abandoned ones](bugs/write-overload.md)

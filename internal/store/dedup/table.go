@@ -108,7 +108,8 @@ func (t *Table) Lookup(write *wire.Write, wallTime time.Time, readBlob BlobReade
 	}
 	firstSent := write.FirstSentUnixMilliseconds
 	result := t.findResult(getRequestHash(write), getPayloadHash(write), firstSent, readBlob)
-	if result == nil && !isInWindow(firstSent, wallTime) {
+	// Both times are rounded down, so the window may have ended earlier in its last millisecond.
+	if result == nil && (!isInWindow(firstSent, wallTime) || firstSent+windowMilliseconds == wallTime.UnixMilli()) {
 		return &wire.WriteResult{Code: wire.Code_CODE_DEADLINE_EXCEEDED}
 	}
 	return result

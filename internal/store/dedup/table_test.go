@@ -111,8 +111,8 @@ func TestLookupOutcomes(t *testing.T) {
 	table.index.insert(getRequestHash(sameFingerprint).getFingerprint(), 0)
 	require.Nil(t, table.Lookup(sameFingerprint, startTime))
 
-	require.Nil(t, table.Lookup(newWrite(9, startTime.Add(-Window)), startTime))
-	for _, offset := range []time.Duration{-Window - time.Millisecond, Window + time.Millisecond} {
+	require.Nil(t, table.Lookup(newWrite(9, startTime.Add(time.Millisecond-Window)), startTime))
+	for _, offset := range []time.Duration{-Window, -Window - time.Millisecond, Window + time.Millisecond} {
 		require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, table.Lookup(newWrite(9, startTime.Add(offset)), startTime).Code)
 	}
 }
@@ -325,4 +325,15 @@ func TestSelectUnknownReadsEachKnownBlobOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, selected)
 	require.Equal(t, len(table.blobs), readCount)
+}
+
+// A caller may read the outcome as soon as the window has ended, which is rarely at a whole millisecond.
+func TestNoWriteIsProposedAfterTheEndOfItsWindow(t *testing.T) {
+	var table testTable
+	for offset := time.Duration(0); offset < time.Millisecond; offset += 100 * time.Microsecond {
+		firstSent := startTime.Add(offset)
+		result := table.Lookup(newWrite(1, firstSent), firstSent.Add(Window+time.Nanosecond))
+		require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, result.GetCode(), "offset %v", offset)
+		require.Nil(t, table.Lookup(newWrite(1, firstSent), firstSent.Add(Window-time.Millisecond)))
+	}
 }
