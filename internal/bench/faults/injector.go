@@ -31,7 +31,7 @@ type Cluster interface {
 	Restart(ctx context.Context, name string) error
 	Pause(name string) error
 	Resume(name string) error
-	SlowDown(ctx context.Context, name string, duration time.Duration) error
+	SlowDown(ctx context.Context, name string, stoppedShare float64, duration time.Duration) error
 	SetSyncDelay(ctx context.Context, name string, delay time.Duration) error
 	Isolate(name string) error
 	Heal(name string) error
@@ -122,7 +122,7 @@ func (i *Injector) runFault(ctx context.Context, event *report.FaultEvent, origi
 	for _, name := range event.Nodes {
 		group.Go(func() error {
 			if event.Action == workload.ActionSlow {
-				return i.Cluster.SlowDown(ctx, name, time.Until(origin.Add(end.ToDuration())))
+				return i.Cluster.SlowDown(ctx, name, event.GetStoppedShare(), time.Until(origin.Add(end.ToDuration())))
 			}
 			if err := i.beginAction(ctx, event.Action, name); err != nil {
 				return err

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"testing"
@@ -54,8 +55,8 @@ func (c *recordingCluster) SetSyncDelay(_ context.Context, name string, delay ti
 	return c.record("delay syncs by "+delay.String(), name)
 }
 
-func (c *recordingCluster) SlowDown(_ context.Context, name string, duration time.Duration) error {
-	return c.record("slow for "+duration.String(), name)
+func (c *recordingCluster) SlowDown(_ context.Context, name string, stoppedShare float64, duration time.Duration) error {
+	return c.record(fmt.Sprintf("slow by %v for %v", stoppedShare, duration), name)
 }
 
 func listRanges(context.Context) ([]*zephyrv1.RangeStatus, error) {
@@ -92,7 +93,7 @@ func newFault(at workload.Seconds, action, target string, duration workload.Seco
 func TestTargetsFollowTheBusiestRangeOfTheClass(t *testing.T) {
 	require.Equal(t, []string{
 		"1s wipe s2", "2s restart s2", "3s pause s3", "4s resume s3",
-		"5s isolate w2", "6s heal w2", "7s kill c2", "8s restart c2", "9s slow for 2s c2",
+		"5s isolate w2", "6s heal w2", "7s kill c2", "8s restart c2", "9s slow by 0.9 for 2s c2",
 	}, runSchedule(t,
 		newFault(1, "wipe", "leader:web", 1), newFault(3, "pause", "follower:web", 1),
 		newFault(5, "isolate", "witness:web", 1), newFault(7, "kill", "cache:web", 1),

@@ -80,15 +80,17 @@ func (c *Cluster) setPaused(name string, isPaused bool, signal syscall.Signal) e
 	})
 }
 
-// SlowDown lets the named node run for a tenth of the time, and returns after duration or when ctx ends.
-func (c *Cluster) SlowDown(ctx context.Context, name string, duration time.Duration) (err error) {
-	const runTime, stopTime = time.Millisecond, 9 * time.Millisecond
+// SlowDown stops the named node for stoppedShare of every 10 ms, and returns after duration or when ctx ends.
+func (c *Cluster) SlowDown(ctx context.Context, name string, stoppedShare float64, duration time.Duration) (err error) {
+	const period = 10 * time.Millisecond
+	stopTime := time.Duration(stoppedShare * float64(period))
+	runTime := period - stopTime
 	signalAndSleep := func(signal syscall.Signal, delay time.Duration) error {
 		m, err := c.copyMember(name)
 		if err == nil && !m.isPaused {
 			m.process.sendSignal(signal)
 		}
-		// time.Sleep could take twice as long as runTime.
+		// time.Sleep can take 1 ms longer than delay.
 		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(delay))), nil)
 		return err
 	}

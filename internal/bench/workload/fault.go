@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -35,7 +36,14 @@ type Fault struct {
 	Target string `json:"target"`
 	// For is nil if the fault lasts for the rest of the run.
 	For *Seconds `json:"for_s,omitempty"`
+	// StoppedShare is the share of the time for which ActionSlow stops the node. 0 means defaultStoppedShare.
+	StoppedShare float64 `json:"stopped_share,omitempty"`
 }
+
+const defaultStoppedShare = 0.9
+
+// GetStoppedShare returns StoppedShare or its default.
+func (f *Fault) GetStoppedShare() float64 { return cmp.Or(f.StoppedShare, defaultStoppedShare) }
 
 // ParseTarget returns the target's selector, and its class or role.
 func (f *Fault) ParseTarget() (selector, argument string) {

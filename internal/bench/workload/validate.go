@@ -148,6 +148,8 @@ func (w *Workload) validateFault(v validator, f *Fault) {
 		requireRange(v, "for_s", *f.For, 0, maxSeconds)
 	}
 	requireOneOf(v, "action", f.Action, ActionKill, ActionPause, ActionIsolate, ActionSlow, ActionSlowDisk, ActionWipe, ActionRollback)
+	requireRange(v, "stopped_share", f.StoppedShare, 0, 1)
+	v.require(f.StoppedShare == 0 || f.Action == ActionSlow, "stopped_share", "needs the action %q, not %q", ActionSlow, f.Action)
 	switch selector, argument := f.ParseTarget(); selector {
 	case SelectorAny, SelectorAll:
 		requireOneOf(v, "target", argument, "store", "cache", "witness")
