@@ -131,6 +131,9 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 		return nil, err
 	}
 	if b.Local != nil && len(b.Local.ServerCPUs) > 0 && target.IsAsynchronous(b.cluster.target) {
+		if err := reserveTrialHeap(b.Workload); err != nil {
+			return nil, err
+		}
 		if err := b.driver.PinWorkers(); err != nil {
 			return nil, fmt.Errorf("pin the generator's loops: %w", err)
 		}

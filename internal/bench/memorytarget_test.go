@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/google/btree"
+	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -272,24 +273,34 @@ func serve[Reply any](c *memoryClient, mayFail bool, apply func() (*Reply, *wire
 	})
 }
 
+// copyMessage is proto.CloneOf that also copies the strings, which the generator reuses.
+func copyMessage[M proto.Message](message M) M {
+	copied := message.ProtoReflect().New().Interface()
+	encoded, _ := proto.Marshal(message)
+	if err := proto.Unmarshal(encoded, copied); err != nil {
+		panic(err)
+	}
+	return copied.(M)
+}
+
 func (c *memoryClient) Get(request *zephyrv1.GetRequest, _ time.Duration, done func(*wire.GetReply, *wire.Error)) {
-	request = request.CloneVT()
+	request = copyMessage(request)
 	serve(c, request.Bucket != markerBucket, func() (*wire.GetReply, *wire.Error) { return c.target.get(request) }, done)
 }
 
 func (c *memoryClient) Put(request *zephyrv1.PutRequest, _ time.Duration, done func(*wire.WriteReply, *wire.Error)) {
-	request = request.CloneVT()
+	request = copyMessage(request)
 	// This store does not deduplicate, so the preload must not time out.
 	serve(c, request.Bucket != markerBucket && request.RequestId == "", func() (*wire.WriteReply, *wire.Error) { return c.target.put(request) }, done)
 }
 
 func (c *memoryClient) Delete(request *zephyrv1.DeleteRequest, _ time.Duration, done func(*wire.WriteReply, *wire.Error)) {
-	request = request.CloneVT()
+	request = copyMessage(request)
 	serve(c, request.Bucket != markerBucket, func() (*wire.WriteReply, *wire.Error) { return c.target.delete(request) }, done)
 }
 
 func (c *memoryClient) List(request *zephyrv1.ListRequest, _ time.Duration, done func(*wire.ListReply, *wire.Error)) {
-	request = request.CloneVT()
+	request = copyMessage(request)
 	serve(c, request.Bucket != markerBucket, func() (*wire.ListReply, *wire.Error) { return c.target.list(request) }, done)
 }
 

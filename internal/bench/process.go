@@ -1,14 +1,13 @@
 package bench
 
 import (
-	"os"
-	"runtime"
 	"sync"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/zephyrline/zephyr/internal/base/cgroup"
 	"github.com/zephyrline/zephyr/internal/base/goheap"
+	"github.com/zephyrline/zephyr/internal/bench/workload"
 )
 
 // readMachineCPUSeconds returns the time for which this machine's CPUs had work, and the part of it that
@@ -24,7 +23,7 @@ func readMachineCPUSeconds() (busy, steal float64) {
 }
 
 const (
-	// headroomBytesPerOperation spaces collections about 40 seconds apart. A mark phase takes tens of
+	// headroomBytesPerOperation spaces collections about a minute apart. A mark phase takes tens of
 	// milliseconds at high rates, and must stay well under 1% of the time to stay out of the p99.
 	headroomBytesPerOperation = 8 << 10
 	// The other interfaces decode each object, and so allocate at least this many times as much.
@@ -34,6 +33,11 @@ const (
 	headroomMemoryDivisor = 24
 	// The heap, with the checker's table, is expected to stay within heapHeadroomFactor times the headroom.
 	heapHeadroomFactor = 4
+
+	// garbageBytesPerOperation exceeds what the native interface and the checker allocate for the main workload.
+	garbageBytesPerOperation = 160
+	// A trial's garbage takes at most the usable memory divided by trialMemoryDivisor. A local cluster takes half.
+	trialMemoryDivisor = 4
 )
 
 var heapTuning sync.Once
@@ -51,27 +55,22 @@ func TuneHeap(operationsPerSecond float64, isNative bool) error {
 	heapTuning.Do(func() {
 		goheap.UseHugePages(int(heapHeadroomFactor * headroomBytes))
 		goheap.KeepHeadroom(uint64(headroomBytes))
-		touchHeap(headroomBytes)
+		goheap.TouchHeap(headroomBytes)
 	})
 	return nil
 }
 
-// touchHeap faults in the next byteCount bytes of the heap. In a virtual machine that is slower than a
-// generator allocates, which would start its run with a backlog.
-func touchHeap(byteCount int64) {
-	const chunkBytes = 4 << 20
-	var group sync.WaitGroup
-	threadCount := int64(runtime.GOMAXPROCS(0))
-	for range threadCount {
-		group.Go(func() {
-			for range byteCount / chunkBytes / threadCount {
-				garbage := make([]byte, chunkBytes)
-				for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
-					garbage[offset] = 1
-				}
-				runtime.KeepAlive(garbage)
-			}
-		})
+// reserveTrialHeap provides resident memory for all garbage of a trial of load, as far as the machine has it. A collection
+// stops the generator's loops for several milliseconds, which would count as latency of the servers.
+func reserveTrialHeap(load *workload.Workload) error {
+	usableBytes, err := cgroup.GetUsableMemory()
+	if err != nil {
+		return err
 	}
-	group.Wait()
+	garbageBytes := int64(load.GetTotalRate() * float64(load.Warmup+load.Duration) * garbageBytesPerOperation)
+	garbageBytes = min(garbageBytes+minHeadroomBytes, usableBytes/trialMemoryDivisor)
+	goheap.PostponeCollection(uint64(2 * garbageBytes))
+	goheap.TouchHeap(garbageBytes)
+	goheap.PostponeCollection(uint64(garbageBytes))
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 )
 
 const (
@@ -28,10 +29,52 @@ func KeepHeadroom(headroomBytes uint64) {
 	}
 }
 
-func adjustGCPercent(headroomBytes uint64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+// pacing orders the changes of the collector's settings.
+var pacing struct {
+	sync.Mutex
+	hasHeadroom bool
+	// PostponeCollection has replaced GOGC and memoryLimit until the runtime has completed resumeCycle, unless that is 0.
+	resumeCycle uint64
+	memoryLimit int64
+}
+
+// PostponeCollection collects now, and next after about garbageBytes of allocations. That also suspends the
+// collection that the runtime forces every two minutes. It does nothing unless KeepHeadroom is in effect, and
+// the process must not change its memory limit meanwhile.
+func PostponeCollection(garbageBytes uint64) {
+	pacing.Lock()
+	defer pacing.Unlock()
+	if !pacing.hasHeadroom {
+		return
+	}
+	debug.SetGCPercent(-1)
+	runtime.GC()
+	if pacing.resumeCycle == 0 {
+		pacing.memoryLimit = debug.SetMemoryLimit(-1)
+	}
+	pacing.resumeCycle = readMetric("/gc/cycles/total:gc-cycles") + 1
+	usedBytes := readMetric("/memory/classes/total:bytes") -
+		readMetric("/memory/classes/heap/free:bytes") - readMetric("/memory/classes/heap/released:bytes")
+	debug.SetMemoryLimit(min(pacing.memoryLimit, int64(usedBytes+garbageBytes)))
+}
+
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
-	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64(), headroomBytes))
+	return samples[0].Value.Uint64()
+}
+
+func adjustGCPercent(headroomBytes uint64) {
+	pacing.Lock()
+	defer pacing.Unlock()
+	pacing.hasHeadroom = true
+	if readMetric("/gc/cycles/total:gc-cycles") >= pacing.resumeCycle {
+		debug.SetGCPercent(computeGCPercent(readMetric("/gc/heap/live:bytes"), headroomBytes))
+		if pacing.resumeCycle != 0 {
+			pacing.resumeCycle = 0
+			debug.SetMemoryLimit(pacing.memoryLimit)
+		}
+	}
 	// The next cycle finds this object unreachable. It holds a pointer, so that the allocator
 	// does not combine it with a live one.
 	runtime.AddCleanup(new(*byte), adjustGCPercent, headroomBytes)

@@ -22,6 +22,7 @@ func (g *generator) startSampledWrite(o operation, name workload.Operation, key 
 	}
 	sentAt := g.readClock()
 	g.readThroughOtherCaches(key, func(isAnswered bool) {
+		o := o                                  // A closure that changes the parameter would make every write allocate it.
 		o.scheduledAt += g.readClock() - sentAt // The wait for the reads is not latency of the write.
 		o.hasCrossCacheCheck = isAnswered
 		g.startWrite(o, name, key)

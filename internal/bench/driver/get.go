@@ -1,8 +1,6 @@
 package driver
 
 import (
-	"strconv"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/bench/checker"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
@@ -18,6 +16,9 @@ type pendingGet struct {
 	operation
 	read checker.Read
 	then func(read checker.Read, version uint64)
+	text keyspace.TextBuffer
+	// missingKey is empty unless the get is for a key that no workload writes. read.Key is then its neighbor.
+	missingKey string
 	// done is bound once.
 	done func(*wire.GetReply, *wire.Error)
 }
@@ -29,7 +30,11 @@ func (g *generator) allocateGet() (get *pendingGet) {
 	}
 	get = &pendingGet{}
 	get.done = func(reply *wire.GetReply, failure *wire.Error) {
-		if g.endRequest(get.operation, report.KindGet, failure, reply.GetIsCacheHit()) {
+		switch {
+		case !g.endRequest(get.operation, report.KindGet, failure, reply.GetIsCacheHit()):
+		case get.missingKey != "":
+			g.checker.CheckNeverWritten(get.read.Key.GetBucket(), get.missingKey, reply.GetValue())
+		default:
 			g.recorder.recordUncontendedGet(get.operation, func() bool { return !g.checker.HasConcurrentWrite(get.read) })
 			if version := g.checker.EndRead(get.read, reply.GetValue()); get.then != nil {
 				get.then(get.read, version)
@@ -43,8 +48,8 @@ func (g *generator) allocateGet() (get *pendingGet) {
 // sendGet reads key. then, unless nil, receives the version that was read, or 0 for no object.
 func (g *generator) sendGet(o operation, key keyspace.Key, then func(read checker.Read, version uint64)) {
 	get := g.allocateGet()
-	get.operation, get.read, get.then = o, g.checker.BeginRead(key), then
-	g.getRequest.Bucket, g.getRequest.Key = key.GetBucket(), key.GetText()
+	get.operation, get.read, get.then, get.missingKey = o, g.checker.BeginRead(key), then, ""
+	g.getRequest.Bucket, g.getRequest.Key = key.GetBucket(), get.text.FormatKey(key)
 	g.clients[o.clientIndex].Get(&g.getRequest, g.beginRequest(o), get.done)
 }
 
@@ -56,13 +61,8 @@ func (g *generator) sendMissingGet(o operation) {
 		g.sendGet(o, account.GetNextKey(), nil)
 		return
 	}
-	var scratch [128]byte
-	text := account.GetKey(g.random.Uint32N(account.GetKeyCount())).AppendText(scratch[:0])
-	bucket, key := account.GetBucket(), string(strconv.AppendUint(append(text, '~'), uint64(g.random.Uint32()), 36))
-	g.getRequest.Bucket, g.getRequest.Key = bucket, key
-	g.clients[o.clientIndex].Get(&g.getRequest, g.beginRequest(o), func(reply *wire.GetReply, failure *wire.Error) {
-		if g.endRequest(o, report.KindGet, failure, reply.GetIsCacheHit()) {
-			g.checker.CheckNeverWritten(bucket, key, reply.GetValue())
-		}
-	})
+	get, neighbor := g.allocateGet(), account.GetKey(g.random.Uint32N(account.GetKeyCount()))
+	get.operation, get.read, get.missingKey = o, checker.Read{Key: neighbor}, get.text.FormatMissingKey(neighbor, g.random.Uint32())
+	g.getRequest.Bucket, g.getRequest.Key = account.GetBucket(), get.missingKey
+	g.clients[o.clientIndex].Get(&g.getRequest, g.beginRequest(o), get.done)
 }

@@ -73,6 +73,7 @@ func (g *generator) startWrite(o operation, name workload.Operation, key keyspac
 		g.sendRace(o, key, checker.NewCreationRace(read, o.class.ContenderCount))
 	case workload.OperationPutIfVersion:
 		g.sendGet(o, key, func(read checker.Read, version uint64) {
+			o := o // See startSampledWrite.
 			o.scheduledAt = g.readClock()
 			g.sendRace(o, key, checker.NewUpdateRace(read, version, o.class.ContenderCount))
 		})

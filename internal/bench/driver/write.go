@@ -16,6 +16,7 @@ type pendingWrite struct {
 	put      checker.Put
 	deletion checker.Delete
 	builder  keyspace.RequestBuilder
+	text     keyspace.TextBuffer
 	// done is bound once.
 	done func(*wire.WriteReply, *wire.Error)
 }
@@ -49,7 +50,7 @@ func (g *generator) sendPut(o operation, key keyspace.Key, race *checker.Race) {
 func (g *generator) sendDelete(o operation, key keyspace.Key) {
 	write := g.allocateWrite(o, key, true)
 	write.deletion = g.checker.BeginDelete(key)
-	g.deleteRequest = zephyrv1.DeleteRequest{Bucket: key.GetBucket(), Key: key.GetText(), EnqueuePrevious: o.class.EnqueuePrevious}
+	g.deleteRequest = zephyrv1.DeleteRequest{Bucket: key.GetBucket(), Key: write.text.FormatKey(key), EnqueuePrevious: o.class.EnqueuePrevious}
 	g.clients[o.clientIndex].Delete(&g.deleteRequest, g.beginRequest(o), write.done)
 }
 

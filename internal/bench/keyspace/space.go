@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 )
@@ -149,6 +150,23 @@ func (k Key) GetText() string {
 	var scratch [128]byte
 	return string(k.AppendText(scratch[:0]))
 }
+
+// TextBuffer builds the texts of keys without allocating. Each text is valid until the next call.
+type TextBuffer struct{ text []byte }
+
+// FormatKey returns key.GetText().
+func (b *TextBuffer) FormatKey(key Key) string {
+	b.text = key.AppendText(b.text[:0])
+	return aliasString(b.text)
+}
+
+// FormatMissingKey returns a text that sorts next to that of key, and that no key has.
+func (b *TextBuffer) FormatMissingKey(key Key, suffix uint32) string {
+	b.text = strconv.AppendUint(append(key.AppendText(b.text[:0]), '~'), uint64(suffix), 36)
+	return aliasString(b.text)
+}
+
+func aliasString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
 // String returns BUCKET/KEY.
 func (k Key) String() string { return k.GetBucket() + "/" + k.GetText() }

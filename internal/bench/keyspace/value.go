@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"unsafe"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -77,9 +76,10 @@ func (w Write) appendFields(buffer []byte) Fields {
 // NewRequest returns an unconditional request for the write.
 func (w Write) NewRequest() *zephyrv1.PutRequest { return new(RequestBuilder).Build(w) }
 
-// RequestBuilder builds the requests of writes, and reuses their slices and maps.
+// RequestBuilder builds the requests of writes, and reuses their strings, slices and maps.
 type RequestBuilder struct {
 	request  zephyrv1.PutRequest
+	key      TextBuffer
 	fields   []byte
 	metadata map[string]string
 }
@@ -89,14 +89,14 @@ func (b *RequestBuilder) Build(w Write) *zephyrv1.PutRequest {
 	b.fields = slices.Grow(b.fields, checksumBytes+locationBytes+(w.UserMetadataBytes+7)&^7)
 	fields := w.appendFields(b.fields)
 	b.request = zephyrv1.PutRequest{
-		Bucket: w.Key.GetBucket(), Key: w.Key.GetText(),
+		Bucket: w.Key.GetBucket(), Key: b.key.FormatKey(w.Key),
 		Size: fields.Size, Checksum: fields.Checksum, Location: fields.Location,
 	}
 	if w.UserMetadataBytes > 0 {
 		if b.metadata == nil {
 			b.metadata = map[string]string{}
 		}
-		b.metadata[MetadataName], b.request.UserMetadata = string(fields.UserMetadata), b.metadata
+		b.metadata[MetadataName], b.request.UserMetadata = aliasString(fields.UserMetadata), b.metadata
 	}
 	return &b.request
 }
@@ -115,7 +115,7 @@ func (e *BodyEncoder) Encode(w Write) []byte {
 	fields, request := w.appendFields(e.fields), &e.request
 	request.Size, request.Checksum, request.Location = fields.Size, fields.Checksum, fields.Location
 	if w.UserMetadataBytes > 0 {
-		request.UserMetadata[MetadataName] = unsafe.String(&fields.UserMetadata[0], w.UserMetadataBytes)
+		request.UserMetadata[MetadataName] = aliasString(fields.UserMetadata)
 	} else {
 		clear(request.UserMetadata)
 	}

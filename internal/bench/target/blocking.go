@@ -3,6 +3,7 @@ package target
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -38,6 +39,7 @@ func (dial Blocking) NewClient(ctx context.Context, loop *transport.Loop) (Clien
 	return blockingAdapter{loop: loop, client: client}, nil
 }
 
+// blockingAdapter copies the strings that a caller may reuse, because a client may read them after its call has timed out.
 type blockingAdapter struct {
 	loop   *transport.Loop
 	client BlockingClient
@@ -61,15 +63,24 @@ func startCall[Request, Reply any](
 }
 
 func (a blockingAdapter) Get(request *zephyrv1.GetRequest, timeout time.Duration, done func(*wire.GetReply, *wire.Error)) {
-	startCall(a.loop, a.client.Get, request.CloneVT(), timeout, done)
+	request = request.CloneVT()
+	request.Key = strings.Clone(request.Key)
+	startCall(a.loop, a.client.Get, request, timeout, done)
 }
 
 func (a blockingAdapter) Put(request *zephyrv1.PutRequest, timeout time.Duration, done func(*wire.WriteReply, *wire.Error)) {
-	startCall(a.loop, a.client.Put, request.CloneVT(), timeout, done)
+	request = request.CloneVT()
+	request.Key = strings.Clone(request.Key)
+	for name, value := range request.UserMetadata {
+		request.UserMetadata[name] = strings.Clone(value)
+	}
+	startCall(a.loop, a.client.Put, request, timeout, done)
 }
 
 func (a blockingAdapter) Delete(request *zephyrv1.DeleteRequest, timeout time.Duration, done func(*wire.WriteReply, *wire.Error)) {
-	startCall(a.loop, a.client.Delete, request.CloneVT(), timeout, done)
+	request = request.CloneVT()
+	request.Key = strings.Clone(request.Key)
+	startCall(a.loop, a.client.Delete, request, timeout, done)
 }
 
 func (a blockingAdapter) List(request *zephyrv1.ListRequest, timeout time.Duration, done func(*wire.ListReply, *wire.Error)) {

@@ -41,9 +41,9 @@ type ByteCounter interface {
 // blocking API uses Blocking.
 //
 // A callback runs exactly once, after its method has returned, with a reply or an error. The
-// caller may reuse a request at once, but not what its fields refer to. The reply to a Get is valid
-// only during its callback. For a write, the codes RESOURCE_EXHAUSTED and FAILED_PRECONDITION
-// promise that nothing changed.
+// caller may reuse a request at once, and from the callback on also the memory of its key, its bytes and its
+// metadata. The reply to a Get is valid only during its callback. For a write, the codes RESOURCE_EXHAUSTED
+// and FAILED_PRECONDITION promise that nothing changed.
 type Client interface {
 	Get(request *zephyrv1.GetRequest, timeout time.Duration, done func(*wire.GetReply, *wire.Error))
 	Put(request *zephyrv1.PutRequest, timeout time.Duration, done func(*wire.WriteReply, *wire.Error))
