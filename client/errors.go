@@ -45,7 +45,7 @@ const (
 	ReasonMismatch Reason = "mismatch"
 	// ReasonLatestMismatch means that the key's latest version differs from IfLatestVersion.
 	ReasonLatestMismatch Reason = "latest_mismatch"
-	// ReasonLocationEnqueued means that the write stores a Location that an Update of the object has put into the garbage queue.
+	// ReasonLocationEnqueued means that the write stores a Location that an earlier write of the key has put into the garbage queue.
 	ReasonLocationEnqueued Reason = "location_enqueued"
 	// ReasonVersionExists means that the key already has a version with the write's SourceVersion.
 	ReasonVersionExists Reason = "version_exists"

@@ -93,9 +93,7 @@ func decodeRevision(value []byte) (revision uint64, isStored bool) {
 // value, the object always has its revision, and never EnqueuedLocations.
 func AppendObject[Key string | []byte](buffer []byte, number protowire.Number, key Key, value []byte) []byte {
 	revision, isStored := decodeRevision(value)
-	if isStored {
-		value = omitEnqueuedLocations(value)
-	}
+	value = OmitEnqueuedLocations(value)
 	size := protowire.SizeTag(KeyField) + protowire.SizeBytes(len(key)) + len(value)
 	if !isStored {
 		size += 1 + protowire.SizeVarint(revision)

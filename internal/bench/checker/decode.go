@@ -29,7 +29,7 @@ func decodeObject(account keyspace.Account, encoded []byte) (key []byte, seen ob
 			name, value, isValid := keys.DecodeMapEntry(reader.Data)
 			hasUnexpectedField = hasUnexpectedField || !isValid || string(name) != keyspace.MetadataName
 			fields.UserMetadata = value
-		case keys.ModifiedAtField:
+		case keys.ModifiedAtField, keys.EnqueuedLocationsField:
 		default:
 			hasUnexpectedField = true
 		}

@@ -72,7 +72,7 @@ func (s *filteredScanner) addObject(c *versionCursor) {
 	if s.scan.SummaryOnly {
 		s.value = listing.AppendSummary(s.value[:0], c.value)
 	} else {
-		s.value = append(s.value[:0], c.value...)
+		s.value = append(s.value[:0], keys.OmitEnqueuedLocations(c.value)...)
 	}
 	bucket, key := keys.Decode(c.key)
 	if s.value = appendBytesField(s.value, keys.BucketField, bucket); !c.isLatest {

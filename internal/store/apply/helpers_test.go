@@ -70,7 +70,7 @@ func newStore(t *testing.T) *testStore {
 func (s *testStore) drawPageLimits(random *rand.Rand) {
 	s.pageLimits = pageLimits{
 		maxSteps: pickElement(random, 2, 3, 5, maxPageSteps), maxBytes: pickElement(random, 1, 200, maxPageBytes, maxPageBytes),
-		maxReadBytes: pickElement(random, 1, 200, maxPageReadBytes, maxPageReadBytes),
+		maxReadBytes: pickElement(random, 1, 200, maxPageReadBytes, maxPageReadBytes), maxOwnerBytes: maxPageOwnerBytes,
 	}
 }
 

@@ -77,7 +77,8 @@ func TestListedObjectLacksItsEnqueuedLocations(t *testing.T) {
 func TestRangeOfVersion5KeepsTheEffectsOfItsRelease(t *testing.T) {
 	s := newRelocatedStore(t, clusterversion.V5, 1)
 	require.Empty(t, keys.GetEnqueuedLocations(s.getValue(keys.Encode("bucket", "k"))))
-	nullVersion := s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{IfVersion: new(uint64(1)), Location: formatLocation(0)}))[0].Version
+	nullVersion := s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{IfVersion: new(uint64(1)), Location: formatLocation(0), EnqueuePrevious: true}))[0].Version
+	require.Empty(t, keys.GetEnqueuedLocations(s.getValue(keys.Encode("bucket", "k"))))
 	s.applyWrites(1, encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{Versioning: enabled}), newVersionedPut("k"), newVersionDeletion("k", nullVersion+2))
 	require.Contains(t, s.getVersion("k", &wire.VersionSelector{}), fmt.Sprintf("%d/%d", nullVersion+1, nullVersion+1))
 	s.applyWrites(1, encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Versioning: suspended, ChangeLabel: "label"}))
@@ -111,24 +112,108 @@ func TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation(t *testing
 			})
 			s.drawPageLimits(random)
 			require.Equal(t, expected, s.listGarbage(), "seed %d", seed)
+			s.pageLimits.maxOwnerBytes = random.IntN(300)
+			require.Subset(t, expected, s.listGarbage(), "seed %d", seed)
 		}
 	}
 }
 
-func TestKnownBugUnconditionalPutRestoresAnAcknowledgedLocation(t *testing.T) {
-	s := newVersionedStore(t)
-	results := s.applyWrites(1, newEnqueuingPut("k", "old"), newEnqueuingPut("k", "new"), newAcknowledgement("k", 1), newEnqueuingPut("k", "old"))
-	require.Zero(t, results[3].Code)
+// The model has the locations that the key has enqueued. Each write stores one of a few, so most are writes back.
+func TestWriteStoresNoneOfTheLastLocationsThatItsKeyHasEnqueued(t *testing.T) {
+	for seed := range uint64(20) {
+		s, random := newVersionedStore(t), rand.New(rand.NewPCG(seed, 0))
+		var current string
+		var enqueued []string
+		s.applyWrites(1, newEnqueuingPut("k", current))
+		for range 100 {
+			location, enqueuesPrevious := string(formatLocation(random.IntN(8))), random.IntN(4) > 0
+			write := encodeWrite("k", writeop.EncodePut, &zephyrv1.PutRequest{Location: []byte(location), EnqueuePrevious: enqueuesPrevious, IfExists: !enqueuesPrevious})
+			isUpdate := random.IntN(4) == 0
+			if isUpdate {
+				write = encodeWrite("k", writeop.EncodeUpdate, &zephyrv1.UpdateRequest{Location: []byte(location), EnqueuePrevious: enqueuesPrevious})
+			}
+			result := s.applyWrites(1, write)[0]
+			if slices.Contains(enqueued, location) {
+				require.Equal(t, wire.Reason_REASON_LOCATION_ENQUEUED, result.Reason, "seed %d", seed)
+				continue
+			}
+			require.Zero(t, result.Code, "seed %d", seed)
+			if enqueuesPrevious && current != "" && current != location {
+				enqueued = append(enqueued, current)
+				s.applyWrites(1, newAcknowledgement("k", s.states[1].LastVersion-1))
+			}
+			if current = location; !isUpdate {
+				enqueued = enqueued[max(0, len(enqueued)-keys.MaxInheritedLocations):]
+			}
+			object := s.scanAllPages(&zephyrv1.ScanRequest{MaxKeys: 1}, nil).Objects[0]
+			require.Equal(t, []string{current, ""}, []string{string(object.Location), string(object.ProtoReflect().GetUnknown())})
+		}
+	}
 }
 
-func TestKnownBugGarbageListingMissesALocationBeyondItsReadLimit(t *testing.T) {
+func TestKnownBugUnconditionalPutRestoresALocationThatItsKeyHasForgotten(t *testing.T) {
+	var overwrites []*wire.Write
+	for number := range keys.MaxInheritedLocations + 1 {
+		overwrites = append(overwrites, newEnqueuingPut("k", string(formatLocation(number))))
+	}
+	for _, writes := range [][]*wire.Write{overwrites, {encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{EnqueuePrevious: true})}} {
+		s := newVersionedStore(t)
+		s.applyWrites(1, newEnqueuingPut("k", "old"))
+		s.applyWrites(1, writes...)
+		require.Zero(t, s.applyWrites(1, newAcknowledgement("k", 1), newEnqueuingPut("k", "old"))[1].Code)
+	}
+}
+
+func TestDeleteMarkerAcceptsOnlyAnUpdateOfItsRevisionFromVersion6(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.V5, clusterversion.V6} {
+		s, marker := newStore(t), new(uint64(1))
+		s.states[1].Range.StateMachineVersion = uint32(version)
+		s.applyWrites(1, encodeWrite("k", writeop.EncodeDelete, &zephyrv1.DeleteRequest{Versioning: enabled}))
+		updateMarker := func(request *zephyrv1.UpdateRequest) wire.Code {
+			request.Version, request.RemoveMetadata = marker, []string{"name"}
+			return s.applyWrites(1, encodeWrite("k", writeop.EncodeUpdate, request))[0].Code
+		}
+		for _, request := range []*zephyrv1.UpdateRequest{
+			{}, {IfRevision: marker, Location: []byte{}}, {IfRevision: marker, Attributes: []byte{}}, {IfRevision: marker, ChangeLabel: "label"},
+			{IfRevision: marker, SetMetadata: map[string]string{"other": ""}},
+		} {
+			require.Equal(t, wire.Code_CODE_NOT_FOUND, updateMarker(request), request)
+		}
+		code := updateMarker(&zephyrv1.UpdateRequest{IfRevision: marker})
+		deletion := s.applyWrites(1, encodeWrite("k", writeop.EncodeDeleteVersion, &zephyrv1.DeleteVersionRequest{Version: marker, IfRevision: marker}))[0]
+		if version == clusterversion.V5 {
+			require.Equal(t, []wire.Code{wire.Code_CODE_NOT_FOUND, 0}, []wire.Code{code, deletion.Code})
+			continue
+		}
+		require.Equal(t, []wire.Code{0, wire.Code_CODE_FAILED_PRECONDITION}, []wire.Code{code, deletion.Code})
+		require.Contains(t, s.getVersion("k", &wire.VersionSelector{}), "1/2 at , versioned true, marker true, latest true")
+	}
+}
+
+// newStoreWithLargeKey has "k" with the attachment "saved" behind more than maxPageReadBytes of others. The garbage of "k" has
+// the location of that attachment and "freed". The garbage of "later" has "old".
+func newStoreWithLargeKey(t *testing.T) *testStore {
 	s, value := newVersionedStore(t), make([]byte, 16<<10)
 	for index := range 1 + maxPageReadBytes/len(value) {
 		s.applyWrites(1, newAttachmentWrite("k", &zephyrv1.AttachmentWrite{Name: fmt.Sprint("part/", index), Action: putAction, Value: value}))
 	}
 	s.applyWrites(1, newAttachmentWrite("k", &zephyrv1.AttachmentWrite{Name: "saved", Action: putAction, Location: []byte("shared")}),
-		newEnqueuingPut("k", "shared"), newEnqueuingPut("k", "new"))
-	require.Len(t, s.listGarbage(), 1)
+		newEnqueuingPut("k", "shared"), newEnqueuingPut("k", "freed"), newEnqueuingPut("k", "new"), newEnqueuingPut("later", "old"), newEnqueuingPut("later", "new"))
+	return s
+}
+
+func TestGarbageListingWithholdsALocationOfALargeKey(t *testing.T) {
+	require.Regexp(t, `^k@\d+=freed later@\d+=old$`, strings.Join(newStoreWithLargeKey(t).listGarbage(), " "))
+}
+
+func TestKnownBugGarbageOfAKeyBeyondTheReadLimitWaitsUntilItShrinks(t *testing.T) {
+	s := newStoreWithLargeKey(t)
+	s.pageLimits.maxOwnerBytes = maxPageReadBytes
+	require.Regexp(t, `^later@\d+=old$`, strings.Join(s.listGarbage(), " "))
+	for _, name := range []string{"part/0", "part/1"} {
+		s.applyWrites(1, newAttachmentWrite("k", &zephyrv1.AttachmentWrite{Name: name, Action: zephyrv1.AttachmentAction_ATTACHMENT_ACTION_DELETE}))
+	}
+	require.Regexp(t, `^k@\d+=freed later@\d+=old$`, strings.Join(s.listGarbage(), " "))
 }
 
 func TestChangeRetainsTheNullVersionThatItsWriteHasRemoved(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -25,7 +26,9 @@ func (m *StateMachine) describeQueueScan(selection *wire.GarbageScan) *recordSca
 	if keys.FindKeyspace(selection.StartKey) == keys.Changes {
 		scan.appendItem = new(changeEncoder).appendChange
 	} else {
-		scan.appendItem = (&garbageEncoder{engine: m.engine, scan: scan, maxReplacedUnixNanoseconds: selection.MaxReplacedUnixNanoseconds}).appendEntry
+		scan.appendItem = (&garbageEncoder{
+			engine: m.engine, scan: scan, maxReplacedUnixNanoseconds: selection.MaxReplacedUnixNanoseconds, maxOwnerBytes: m.pageLimits.maxOwnerBytes,
+		}).appendEntry
 	}
 	return scan
 }
@@ -54,12 +57,14 @@ type garbageEncoder struct {
 	engine                     storage.Engine
 	scan                       *recordScan
 	maxReplacedUnixNanoseconds int64
+	maxOwnerBytes              int
 	// retainedRevision is the result of findRetainedRevision for owner, the last key with an entry.
 	owner            []byte
 	retainedRevision uint64
-	// liveLocations is the result of findLiveLocations for owner, or nil before an entry has needed it.
-	liveLocations map[string]bool
-	entry, object []byte
+	// liveLocations is the result of findLiveLocations for owner, if hasLiveLocations is set.
+	liveLocations    []uint64
+	hasLiveLocations bool
+	entry, object    []byte
 }
 
 func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ []byte, ackBytes int) {
@@ -68,7 +73,7 @@ func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ 
 		return items, 0
 	}
 	if owner := keys.GetOwnerKey(garbageKey); !bytes.Equal(owner, e.owner) {
-		e.owner, e.retainedRevision, e.liveLocations = owner, e.findRetainedRevision(owner), nil
+		e.owner, e.retainedRevision, e.hasLiveLocations = owner, e.findRetainedRevision(owner), false
 		e.scan.extraReadEnd = keys.Garbage.GetBound(slices.Concat(owner, []byte{0}))
 	}
 	version, revision := keys.GetVersion(value), keys.GetRevision(value)
@@ -77,10 +82,14 @@ func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ 
 		return items, 0
 	}
 	if location := keys.GetLocation(value); len(location) > 0 {
-		if e.liveLocations == nil {
-			e.liveLocations = e.findLiveLocations(e.owner)
+		if !e.hasLiveLocations {
+			e.liveLocations, e.hasLiveLocations = e.findLiveLocations(e.liveLocations[:0], e.owner)
 		}
-		if e.liveLocations[string(location)] {
+		if !e.hasLiveLocations { // An unread record may have the location of any entry of the key.
+			e.scan.skipUntil = e.scan.extraReadEnd
+			return items, 0
+		}
+		if _, isLive := slices.BinarySearch(e.liveLocations, xxh3.Hash(location)); isLive {
 			return items, 0
 		}
 	}
@@ -123,10 +132,11 @@ func (e *garbageEncoder) findRetainedRevision(owner []byte) uint64 {
 	return revision
 }
 
-// findLiveLocations returns the locations of the object, the versions and the attachments of owner. They are of one view,
-// because a write can pass a location between them. It reads up to maxPageReadBytes of each kind.
-func (e *garbageEncoder) findLiveLocations(owner []byte) map[string]bool {
-	end, locations := slices.Concat(owner, []byte{0}), map[string]bool{}
+// findLiveLocations fills the empty slice hashes with the sorted hashes of the locations of the object, the versions and the
+// attachments of owner. They are of one view, because a write can pass a location between them. isComplete is false if
+// those records exceed e.maxOwnerBytes.
+func (e *garbageEncoder) findLiveLocations(hashes []uint64, owner []byte) (_ []uint64, isComplete bool) {
+	end := slices.Concat(owner, []byte{0})
 	spans := []storage.Span{
 		{Start: owner, End: end},
 		{Start: keys.History.GetBound(owner), End: append(keys.History.AppendKeyPrefix(nil, owner), keys.HistorySourceKind)},
@@ -135,17 +145,22 @@ func (e *garbageEncoder) findLiveLocations(owner []byte) map[string]bool {
 	view, err := e.engine.NewView(spans...)
 	if err != nil {
 		e.scan.err = err
-		return locations
+		return hashes, false
 	}
 	defer view.Close()
+	readBytes := 0
 	for _, span := range spans {
-		records, readBytes := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: 1}), 0
-		for key, value := records.Seek(span.Start); value != nil && readBytes < maxPageReadBytes; key, value = records.Next() {
-			locations[string(keys.GetLocation(value))], readBytes = true, readBytes+len(key)+len(value)
+		records := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: 1})
+		for key, value := records.Seek(span.Start); value != nil && readBytes <= e.maxOwnerBytes; key, value = records.Next() {
+			hashes, readBytes = append(hashes, xxh3.Hash(keys.GetLocation(value))), readBytes+len(key)+len(value)
 		}
-		e.scan.extraReadBytes, e.scan.err = e.scan.extraReadBytes+readBytes, errors.Join(e.scan.err, records.Close())
+		e.scan.err = errors.Join(e.scan.err, records.Close())
 	}
-	return locations
+	if e.scan.extraReadBytes += readBytes; readBytes > e.maxOwnerBytes {
+		return hashes, false
+	}
+	slices.Sort(hashes)
+	return hashes, true
 }
 
 func appendBytesField(buffer []byte, number protowire.Number, data []byte) []byte {

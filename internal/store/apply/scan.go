@@ -22,6 +22,9 @@ const (
 	// maxPageReadBytes bounds the records that one page reads, of which it may return little or nothing. It
 	// leaves a full page of summaries to objects with S3's largest metadata.
 	maxPageReadBytes = 5 << 19
+	// maxPageOwnerBytes bounds the records of one key that a page of garbage compares with its entries. A longer
+	// read could time out in every attempt, and so end each pass at that key.
+	maxPageOwnerBytes = 32 << 20
 	// maxPagePrefixes bounds the seeks of one page. Each visits every memtable and sorted run.
 	maxPagePrefixes = 256
 	// Copying maxLoopCopyBytes from memory costs an event loop as much as waking a worker.
@@ -31,10 +34,10 @@ const (
 // pageLimits bound the work of one page of any listing. Only tests use others than the default, to reach them with little data.
 type pageLimits struct {
 	// maxSteps is at least 2.
-	maxSteps, maxBytes, maxReadBytes int
+	maxSteps, maxBytes, maxReadBytes, maxOwnerBytes int
 }
 
-var defaultPageLimits = pageLimits{maxSteps: maxPageSteps, maxBytes: maxPageBytes, maxReadBytes: maxPageReadBytes}
+var defaultPageLimits = pageLimits{maxSteps: maxPageSteps, maxBytes: maxPageBytes, maxReadBytes: maxPageReadBytes, maxOwnerBytes: maxPageOwnerBytes}
 
 // The work of a scan is measured in point lookups.
 const (

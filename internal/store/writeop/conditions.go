@@ -90,7 +90,7 @@ func describeFailedCondition(write *wire.Write, result *wire.WriteResult) string
 	case reason == wire.Reason_REASON_LATEST_MISMATCH:
 		text = "if_latest_version does not match the key's latest version, which may be a delete marker"
 	case reason == wire.Reason_REASON_LOCATION_ENQUEUED:
-		text = "an Update of the object may have put the write's location into the garbage queue; read the object again, and set if_revision"
+		text = "an earlier write of the key may have put the write's location into the garbage queue; read the object again, and set if_revision"
 	case write.IfAbsent:
 		text = "if_absent is set and the key exists"
 	case reason == wire.Reason_REASON_ABSENT:

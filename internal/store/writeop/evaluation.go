@@ -33,6 +33,8 @@ type Evaluation struct {
 	arena     []byte
 	// removedNullVersion is the stored value of the noncurrent null version that the operation has removed, or empty.
 	removedNullVersion []byte
+	// enqueuedLocation is that of the operation's last garbage entry, or empty.
+	enqueuedLocation []byte
 }
 
 // RecordReader reads dependent records by their whole keys. Its results stay valid, and are empty if there is no
@@ -46,7 +48,7 @@ type RecordReader interface {
 // Reset prepares e for the next operation, and invalidates the mutations of the last one.
 func (e *Evaluation) Reset() {
 	clear(e.mutations)
-	e.mutations, e.arena, e.removedNullVersion = e.mutations[:0], e.arena[:0], nil
+	e.mutations, e.arena, e.removedNullVersion, e.enqueuedLocation = e.mutations[:0], e.arena[:0], nil, nil
 }
 
 // TakeMemory returns an empty Evaluation with the buffers of e.
@@ -93,6 +95,7 @@ func (e *Evaluation) enqueueGarbage(removed, nextBody []byte) {
 	if len(removed) == 0 || keepsLocation || len(location) == 0 && keys.DecodeVersionFields(removed).IsDeleteMarker {
 		return
 	}
+	e.enqueuedLocation = location
 	suffix := e.retainAppended(keys.AppendGarbageSuffix(e.arena, keys.GetRevision(removed)))
 	e.addMutation(Mutation{Keyspace: keys.Garbage, Suffix: suffix, Body: e.retainAppended(keys.AppendGarbageValue(e.arena, removed, e.UnixNanoseconds))})
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
-// An Update keeps the version, the size and the checksum of an object. So the conditions of a write can hold although
-// the location that its caller has read has entered the garbage queue since, and its bytes may have been freed.
+// The location that a caller has read may have entered the garbage queue since, and its bytes may have been freed. A write
+// may have no condition, and an Update keeps the version, the size and the checksum, so a condition on those can still hold.
 
 // checkLocations reports whether write, which replaces the stored value target with nextBody, stores no location that
-// an Update of target has enqueued. If it does, checkLocations sets result.
+// target remembers as enqueued. If it does, checkLocations sets result.
 func (e *Evaluation) checkLocations(write *wire.Write, target, nextBody []byte, result *wire.WriteResult) bool {
-	if e.RangeVersion < clusterversion.V6 || keys.GetRevision(target) == keys.GetVersion(target) || keys.IsSystem(write.Key) {
+	if e.RangeVersion < clusterversion.V6 || keys.IsSystem(write.Key) {
 		return true
 	}
 	enqueued := keys.GetEnqueuedLocations(target)
@@ -51,4 +51,20 @@ func (e *Evaluation) appendEnqueuedLocations(nextBody, target []byte, enqueuesPr
 		enqueued = enqueued.AddLocation(location)
 	}
 	return enqueued.AppendField(nextBody)
+}
+
+// inheritEnqueuedLocations returns the body to store for write, a put that has replaced e.Previous. It follows evaluateReplacement.
+func (e *Evaluation) inheritEnqueuedLocations(write *wire.Write) []byte {
+	// A write that needs no read has e.Previous only in a bucket with versions, which must not change its effect.
+	if len(e.Previous) == 0 && len(e.enqueuedLocation) == 0 || e.RangeVersion < clusterversion.V6 || !getObjectCost(write).ReadsPrevious {
+		return write.Body
+	}
+	enqueued := keys.GetEnqueuedLocations(e.Previous)
+	if len(e.enqueuedLocation) > 0 {
+		enqueued = enqueued.AddLocation(e.enqueuedLocation)
+	}
+	if inherited := enqueued.GetNewest(keys.MaxInheritedLocations); len(inherited) > 0 {
+		return e.retainAppended(inherited.AppendField(append(e.arena, write.Body...)))
+	}
+	return write.Body
 }

@@ -56,6 +56,7 @@ func (p *put) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 		return e.addMutation(Mutation{Keyspace: keys.Objects, Body: p.Body})
 	}
 	object := createVersion((*wire.Write)(p), e, result)
+	object.Body = e.inheritEnqueuedLocations((*wire.Write)(p))
 	e.addMutation(object)
 	e.changeAttachments((*wire.Write)(p), object.Version)
 	return e.recordChange((*wire.Write)(p), zephyrv1.ChangeKind_CHANGE_KIND_PUT, &object, e.Previous)

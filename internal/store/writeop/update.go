@@ -8,6 +8,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
@@ -67,6 +68,9 @@ func (u *update) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 		return nil
 	}
 	current := decodeBody(u.Key, target)
+	if current.IsDeleteMarker && e.RangeVersion >= clusterversion.V6 && u.changesOnlyRevision() {
+		return e.addMutation(reportUpdate(moveToHistory(e, e.reviseValue(target)), result))
+	}
 	if len(target) == 0 || current.IsDeleteMarker {
 		result.Code = wire.Code_CODE_NOT_FOUND
 		return nil
@@ -90,9 +94,21 @@ func (u *update) Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation {
 	if current.Version != keys.GetVersion(e.Previous) {
 		next = moveToHistory(e, next)
 	}
-	result.Previous = keys.AppendRevisedValue(nil, next.Version, next.Revision, next.ModifiedUnixNanoseconds, next.Body)
-	e.addMutation(next)
+	e.addMutation(reportUpdate(next, result))
 	return e.recordChange((*wire.Write)(u), zephyrv1.ChangeKind_CHANGE_KIND_UPDATE, &next, target)
+}
+
+// reportUpdate adds the value of next to result, and returns next.
+func reportUpdate(next Mutation, result *wire.WriteResult) Mutation {
+	result.Previous = keys.AppendRevisedValue(nil, next.Version, next.Revision, next.ModifiedUnixNanoseconds, next.Body)
+	return next
+}
+
+// changesOnlyRevision reports whether u has if_revision, and stores no field and no change. It then serves to fail
+// the other writes that expect that revision, which is the only Update that a delete marker accepts.
+func (u *update) changesOnlyRevision() bool {
+	change := u.Arguments.Update
+	return u.Arguments.IfRevision != 0 && len(u.Body) == 0 && change.Location == nil && change.Attributes == nil && !HasChangeLabel((*wire.Write)(u))
 }
 
 // mergeFields returns the fields of the updated body.
