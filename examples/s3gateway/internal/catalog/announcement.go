@@ -81,11 +81,11 @@ func (b *Bucket) fenceAnnouncement(ctx context.Context, announcement blobstore.A
 	return fences.Wait()
 }
 
-// changeRevision cannot change that of a delete marker.
+// changeRevision changes that of a delete marker only from cluster version 6 on. No marker expires by a count before.
 func (b *Bucket) changeRevision(ctx context.Context, deletion announcedDeletion) error {
 	// A full store would refuse the update even if it is not needed.
 	object, err := callWithTimeout(ctx, b.requestVersion, client.GetVersionRequest{Key: deletion.Key, Version: &deletion.Version})
-	if err == nil && object.Record.Revision == deletion.Revision && !object.Record.IsDeleteMarker {
+	if err == nil && object.Record.Revision == deletion.Revision {
 		_, err = callWithTimeout(ctx, b.catalog.metadata.Update, client.UpdateRequest{
 			Bucket: b.namespace, Key: deletion.Key, Account: getAccount(ctx, b.Name),
 			Version: &deletion.Version, IfRevision: &deletion.Revision, RemoveMetadata: []string{fenceField},

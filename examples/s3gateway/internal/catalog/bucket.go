@@ -16,6 +16,7 @@ import (
 const (
 	createdAtField  = "created-at"
 	isDeletingField = "is-deleting"
+	isUnfencedField = "is-unfenced"
 	settingsField   = "settings"
 )
 
@@ -132,7 +133,7 @@ func (b *Bucket) tryDelete(ctx context.Context) (err error) {
 	}
 	// An existing mark serves as well, and a new one would fail the deletion that has set it.
 	if !b.isDeleting() {
-		if b, err = b.updateRecord(ctx, isDeletingField, "true"); err != nil {
+		if b, err = b.updateRecord(ctx, map[string]string{isDeletingField: "true"}); err != nil {
 			return err
 		}
 	}
@@ -176,7 +177,7 @@ var errBucketReplaced = fmt.Errorf("%w, and a new one has its name", ErrNoSuchBu
 func (b *Bucket) confirm(ctx context.Context) (current *Bucket, err error) {
 	err = retryConflicts(func() (err error) {
 		if current, err = b.readCurrent(ctx); err == nil && current.isDeleting() {
-			current, err = current.updateRecord(ctx, isDeletingField, "")
+			current, err = current.updateRecord(ctx, map[string]string{isDeletingField: ""})
 		}
 		return err
 	})
@@ -184,9 +185,9 @@ func (b *Bucket) confirm(ctx context.Context) (current *Bucket, err error) {
 }
 
 // updateRecord returns client.ErrFailedPrecondition if the record has changed since b was read.
-func (b *Bucket) updateRecord(ctx context.Context, field, value string) (*Bucket, error) {
+func (b *Bucket) updateRecord(ctx context.Context, fields map[string]string) (*Bucket, error) {
 	record, err := callWithTimeout(ctx, b.catalog.metadata.Update, client.UpdateRequest{
-		Bucket: bucketsNamespace, Key: b.Name, Account: getAccount(ctx, b.Name), IfRevision: &b.record.Revision, SetMetadata: map[string]string{field: value},
+		Bucket: bucketsNamespace, Key: b.Name, Account: getAccount(ctx, b.Name), IfRevision: &b.record.Revision, SetMetadata: fields,
 	})
 	if err != nil {
 		return nil, err

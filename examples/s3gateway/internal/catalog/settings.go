@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/zephyrline/zephyr/client"
@@ -57,11 +58,36 @@ func (c *Catalog) UpdateSettings(ctx context.Context, bucketName string, change 
 		if err := bucket.fenceAnnouncedDeletions(ctx, nil); err != nil {
 			return err
 		}
-		if _, err := bucket.updateRecord(ctx, settingsField, encoded); err != nil {
+		if bucket, err = bucket.updateRecord(ctx, map[string]string{settingsField: encoded, isUnfencedField: "true"}); err != nil {
 			return err
 		}
-		return bucket.fenceIntents(withoutWriteCheck(ctx))
+		return bucket.finishFence(withoutWriteCheck(ctx))
 	})
+}
+
+// GetSettings returns the settings of a bucket for a client, with the guarantee of the UpdateSettings call that has
+// stored them. That call may have failed before its fence, or may still be running.
+func (c *Catalog) GetSettings(ctx context.Context, bucketName string) (Settings, error) {
+	bucket, err := c.GetBucket(ctx, bucketName)
+	if err != nil {
+		return Settings{}, err
+	}
+	return bucket.Settings, bucket.finishFence(ctx)
+}
+
+// finishFence returns nil once no write can commit that follows earlier settings than those of b.
+func (b *Bucket) finishFence(ctx context.Context) error {
+	if b.record.UserMetadata[isUnfencedField] == "" {
+		return nil
+	}
+	if err := b.fenceIntents(ctx); err != nil {
+		return err
+	}
+	// After a failure, the next GetSettings call repeats the fence.
+	if _, err := b.updateRecord(ctx, map[string]string{isUnfencedField: ""}); ignoreConflict(err) != nil {
+		slog.Warn("could not record the fence of a bucket's settings", "bucket", b.Name, "error", err)
+	}
+	return nil
 }
 
 // encode returns JSON, compressed with DEFLATE, in base64.

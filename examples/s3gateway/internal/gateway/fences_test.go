@@ -58,12 +58,61 @@ func TestUploadFollowsVersioningThatWasEnabledWithoutAFenceDuringItsContent(t *t
 	}
 }
 
-func TestKnownBugDelayedCommitMissesVersioningThatWasEnabledWithoutAFence(t *testing.T) {
+// Before each call of a write, versioning is enabled without a fence, and a client reads the setting.
+func TestWriteFollowsVersioningThatAClientHasRead(t *testing.T) {
 	f := newFixture(t)
-	f.putObject("key", "old")
-	gateway := f.startGateway(runBefore(func(client.PutRequest) { f.enableVersioningWithoutFence() }))
-	require.Empty(t, getErrorCode(gateway.PutObject(t.Context(), f.newPutInput("key", "new"))))
-	require.Equal(t, "key=new(null)", f.readHistory(), "the bug is fixed if the key still has its old null version")
+	gateway := f.startInterruptibleGateway()
+	for name, write := range map[string]func() string{
+		"put": func() string { return getErrorCode(gateway.PutObject(t.Context(), f.newPutInput("key", "new"))) },
+		"delete": func() string {
+			return getErrorCode(gateway.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("key")}))
+		},
+	} {
+		for callIndex := int64(0); ; callIndex++ {
+			f.createBucket(false)
+			f.putObject("key", "old")
+			var hadOldVersion atomic.Bool
+			isReached := gateway.interruptAt(callIndex, false, func() {
+				f.enableVersioningWithoutFence()
+				output, err := f.second.GetBucketVersioning(t.Context(), &s3.GetBucketVersioningInput{Bucket: f.bucket})
+				if assert.NoError(t, err) {
+					assert.Equal(t, types.BucketVersioningStatusEnabled, output.Status)
+				}
+				hadOldVersion.Store(f.readHistory() == "key=old(null)")
+			})
+			if require.Empty(t, write()); !isReached.Load() {
+				break
+			}
+			require.True(t, hadOldVersion.Load(), "%s, call %d", name, callIndex)
+			require.Equal(t, "old", f.readVersion("key", "null"), "%s, call %d", name, callIndex)
+		}
+	}
+}
+
+func TestOnlyTheFirstReadOfUnfencedSettingsFences(t *testing.T) {
+	f := newFixture(t)
+	var listingCount atomic.Int64
+	gateway := f.startGateway(runBefore(func(client.ListAttachmentsRequest) { listingCount.Add(1) }))
+	for _, read := range []func(){
+		func() {
+			_, _ = gateway.GetBucketVersioning(t.Context(), &s3.GetBucketVersioningInput{Bucket: f.bucket})
+		},
+		func() {
+			_, _ = gateway.GetObjectLockConfiguration(t.Context(), &s3.GetObjectLockConfigurationInput{Bucket: f.bucket})
+		},
+		func() {
+			_, _ = gateway.GetBucketLifecycleConfiguration(t.Context(), &s3.GetBucketLifecycleConfigurationInput{Bucket: f.bucket})
+		},
+	} {
+		require.NoError(t, f.enableVersioningThrough(f.collector))
+		read()
+		require.Zero(t, listingCount.Load())
+		f.enableVersioningWithoutFence()
+		read()
+		require.Positive(t, listingCount.Swap(0))
+		read()
+		require.Zero(t, listingCount.Load())
+	}
 }
 
 // Each intent is refused, and versioning is enabled before each call of the delete.

@@ -16,16 +16,16 @@ import (
 )
 
 func (b *s3Backend) getLifecycle(ctx fiber.Ctx, target resourceName) (response controllers.Response, err error) {
-	bucket, err := b.catalog.GetBucket(ctx.RequestCtx(), target.bucket)
+	settings, err := b.catalog.GetSettings(ctx.RequestCtx(), target.bucket)
 	if err != nil {
 		return response, err
 	}
-	if bucket.Lifecycle == nil {
+	if settings.Lifecycle == nil {
 		return response, s3err.APIError{
 			Code: "NoSuchLifecycleConfiguration", Description: "The lifecycle configuration does not exist.", HTTPStatusCode: http.StatusNotFound,
 		}
 	}
-	return controllers.Response{Data: bucket.Lifecycle}, nil
+	return controllers.Response{Data: settings.Lifecycle}, nil
 }
 
 func (b *s3Backend) putLifecycle(ctx fiber.Ctx, target resourceName) (response controllers.Response, err error) {

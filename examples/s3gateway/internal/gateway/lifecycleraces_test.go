@@ -169,12 +169,23 @@ func (f *fixture) startKeepingOneNoncurrentVersion() {
 	require.Empty(f.t, f.putRules(types.LifecycleRule{NoncurrentVersionExpiration: keepingOne}))
 }
 
-func TestKnownBugDeleteMarkerExpiresAlthoughItHasBecomeOneOfTheNewest(t *testing.T) {
+// Before each call of a pass, a client deletes the noncurrent version that the rule keeps.
+func TestExpiryKeepsADeleteMarkerThatHasBecomeOneOfTheNewest(t *testing.T) {
 	f := newFixture(t)
-	f.startKeepingOneNoncurrentVersion()
-	f.deleteObject("key")
-	keptID := f.putVersion("key", "kept")
-	f.putObject("key", "latest")
-	f.applyRules(f.openCatalog(runBefore(func([]client.BatchOperation) { assert.Empty(t, f.deleteVersion(f.first, "key", keptID)) })), 2)
-	require.Equal(t, "key=latest", f.readHistory(), "the bug is fixed if the key still has its marker")
+	var metadata interruptibleMetadata
+	expirer := f.openCatalog(metadata.getHooks())
+	for callIndex, isDone := int64(0), false; !isDone; callIndex++ {
+		f.startKeepingOneNoncurrentVersion()
+		f.deleteObject("key")
+		keptID := f.putVersion("key", "kept")
+		f.putObject("key", "latest")
+		isReached := metadata.interruptAt(callIndex, false, func() { assert.Empty(t, f.deleteVersion(f.first, "key", keptID)) })
+		f.applyRules(expirer, 2)
+		if isDone = !isReached.Load(); isDone {
+			require.Equal(t, "key=latest key=kept", f.readHistory())
+		} else {
+			require.Len(t, f.listVersions(1000), 2, "call %d", callIndex)
+		}
+		require.Empty(t, getErrorCode(f.first.DeleteBucketLifecycle(t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: f.bucket})))
+	}
 }

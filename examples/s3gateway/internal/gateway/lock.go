@@ -25,11 +25,11 @@ func (b *s3Backend) GetObjectLockConfiguration(ctx context.Context, bucketName s
 	if getOperation(ctx).name != "GetObjectLockConfiguration" {
 		return json.Marshal(config)
 	}
-	bucket, err := b.catalog.GetBucket(ctx, bucketName)
+	bucketSettings, err := b.catalog.GetSettings(ctx, bucketName)
 	if err != nil {
 		return nil, err
 	}
-	settings := bucket.ObjectLock
+	settings := bucketSettings.ObjectLock
 	if settings == nil {
 		return nil, s3err.GetAPIError(s3err.ErrObjectLockConfigurationNotFound)
 	}

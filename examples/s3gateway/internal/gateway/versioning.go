@@ -20,12 +20,12 @@ func (b *s3Backend) GetBucketVersioning(ctx context.Context, bucketName string) 
 	if getOperation(ctx).name != "GetBucketVersioning" {
 		return output, nil // Only versitygw's checks of object lock ask, which the catalog replaces.
 	}
-	bucket, err := b.catalog.GetBucket(ctx, bucketName)
+	settings, err := b.catalog.GetSettings(ctx, bucketName)
 	switch {
 	case err != nil:
-	case bucket.Versioning == client.VersioningEnabled:
+	case settings.Versioning == client.VersioningEnabled:
 		output.Status = new(types.BucketVersioningStatusEnabled)
-	case bucket.Versioning == client.VersioningSuspended:
+	case settings.Versioning == client.VersioningSuspended:
 		output.Status = new(types.BucketVersioningStatusSuspended)
 	}
 	return output, err
