@@ -64,6 +64,7 @@ func RunVersions(ctx context.Context, config VersionsConfig, inputs []Input) (re
 	if err := job.CheckDeletesAreKnown(job.progress.unopenedKey == nil); err != nil {
 		return result, err
 	}
+	job.config.BeforeLoad = func(Plan) error { return checkNoImportHasOvertaken(ctx, job) }
 	return WriteHistories(ctx, config, job)
 }
 
