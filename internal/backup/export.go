@@ -15,6 +15,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 // MaxExportsPerStore lets a store read one part while it writes another.
@@ -74,7 +75,7 @@ func (e *Export) isPreviousIntact() bool {
 func (e *Export) reserveBuffer() { e.Buffer = slices.Grow(e.Buffer[:0], e.PartBytes+e.PartBytes/8) }
 
 func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
-	return &zephyrv1.BackupPart{
+	part := &zephyrv1.BackupPart{
 		StartBound: e.Request.StartBound, EndBound: storage.GetMinKey(e.Request.EndBound, EncodeBound(state.Range.EndKey)),
 		BackupNumber: e.Request.BackupNumber,
 		RangeId:      state.Range.RangeId, Generation: state.Range.Generation, Position: state.AppliedPosition, LastVersion: state.LastVersion,
@@ -82,6 +83,11 @@ func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 		MayHaveRevisions:    clusterversion.GetRangeVersion(state.Range) >= clusterversion.V5,
 		LacksHistories:      clusterversion.GetRangeVersion(state.Range) >= clusterversion.V6 && len(state.VersionedBounds) == 0,
 	}
+	if clusterversion.GetRangeVersion(state.Range) >= clusterversion.V6 {
+		part.Copies = importhistory.ListCopies(state.ImportHistory, GetEngineSpan(part, keys.Objects))
+		part.MayLackCopies = importhistory.MayLackCopies(state.ImportHistory, state.Range.Generation)
+	}
+	return part
 }
 
 // GetIncludedVersion returns a version below that of every object that the range creates after state.

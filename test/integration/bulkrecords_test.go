@@ -55,18 +55,29 @@ func TestVersionsImportRefusesKeysWithoutARecordOfRemovals(t *testing.T) {
 	target.requireKeys("k", "z")
 }
 
-func TestKnownBugVersionsImportRecreatesAVersionWhoseImportItCannotSee(t *testing.T) {
+func TestKnownBugVersionsImportRecreatesAVersionThatAnEarlierReleaseHasImported(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Caches: 1})
 	// An earlier release has imported with ordinary writes.
-	cluster.runCommandLines("put clips/z --versioning enabled --source-version 1", "versions delete clips/z --source-version 1")
+	cluster.runCommandLines("put clips/k --versioning enabled --source-version 1", "versions delete clips/k --source-version 1",
+		"versions import "+writeInput(t, oneVersionLine))
+	cluster.requireKeys("k")
+}
+
+func TestVersionsImportUndoesNoRemovalAfterAConcurrentImport(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
 	config := cluster.newInterceptedConfig(nil)
 	config.Loader = cluster.connectLoader(callBeforeFirstImport(func() {
 		assert.Zero(t, cluster.runClientCommand("versions", "import", writeInput(t, oneVersionLine)).exitCode)
 		assert.Zero(t, cluster.runClientCommand("versions", "delete", "clips/k", "--source-version", "1").exitCode)
 	}))
-	_, err := importer.RunVersions(newContext(t), config, []importer.Input{{Reader: strings.NewReader(oneVersionLine + otherVersionLine)}})
-	require.NoError(t, err)
+	const input, refusal = oneVersionLine + otherVersionLine, "clips/k is in the key span of a concurrent import"
+	_, err := importer.RunVersions(newContext(t), config, []importer.Input{{Reader: strings.NewReader(input)}})
+	require.ErrorContains(t, err, refusal)
+	cluster.runClientCommand("versions", "import", writeInput(t, input)).requireFailure(t, 1, refusal)
+	cluster.requireKeys()
+	cluster.runCommandLines("versions import --recreate-deleted "+writeInput(t, input), "versions import "+writeInput(t, input))
 	cluster.requireKeys("k", "z")
 }
 
@@ -87,10 +98,11 @@ func TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies(t *testing.T) {
 	require.Empty(t, cluster.listGarbageLocations())
 	cluster.runClientCommand("restore", "--bucket", "preview", "--from", laterURL, "--recreate-deleted").requireFailure(t, 1, "the same bytes as bucket clips")
 
-	restored := startCluster(t, localcluster.Options{Caches: 1})
+	restored, restoredURL := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
 	restored.runCommandLines("restore --from " + laterURL)
 	restored.runClientCommand(strings.Fields(restore+" --confirm-bytes-kept")...).requireFailure(t, 1, "a copy whose record was lost")
-	restored.runCommandLines(restore + " --confirm-bytes-kept --allow-shared-bytes")
+	restored.runCommandLines(restore+" --confirm-bytes-kept --allow-shared-bytes", "backup --to "+restoredURL)
+	startCluster(t, localcluster.Options{Caches: 1}).runClientCommand("restore", "--bucket", "preview", "--from", restoredURL).requireFailure(t, 1, "a copy whose record was lost")
 }
 
 // startClusterWithUnfinishedRestores returns an empty cluster in which two overlapping restores of clips have failed.
@@ -126,15 +138,34 @@ func TestKnownBugRefusedBucketRestoreCountsAsACopy(t *testing.T) {
 	cluster.runCommandLines(restore + " --allow-shared-bytes")
 }
 
-func TestKnownBugBucketRestoreMissesACopyThatAnotherClusterHasMade(t *testing.T) {
+func TestKnownBugRestoredClusterRefusesABucketRestoreThatSharesNoBytes(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startClusterBesideBackup(t)
-	restore, laterURL := "restore --bucket clips --from file://"+directory, "file://"+t.TempDir()
-	cluster.runCommandLines(restore+" --as preview", "backup --to "+laterURL)
-	third := startCluster(t, localcluster.Options{Caches: 1})
-	third.runCommandLines(restore, "restore --bucket preview --from "+laterURL, "delete preview/a --enqueue-previous")
-	third.requireKeys("a")
-	require.Equal(t, []string{"blob"}, third.listGarbageLocations())
+	cluster.runCommandLines("restore --from file://"+directory, "delete clips/a")
+	cluster.runClientCommand("restore", "--bucket", "clips", "--from", "file://"+directory).requireFailure(t, 1, "a copy whose record was lost")
+}
+
+// The three buckets have the same location, and each is in the backup of another cluster.
+func TestBucketRestoreFindsTheCopiesThatOtherClustersHaveMade(t *testing.T) {
+	t.Parallel()
+	second, directory := startClusterBesideBackup(t)
+	third, previewURL, draftURL := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir(), "file://"+t.TempDir()
+	restoreClips, restorePreview, restoreDraft := "restore --bucket clips --from file://"+directory, "restore --bucket preview --from "+previewURL, "restore --bucket draft --from "+draftURL
+	second.runCommandLines(restoreClips+" --as preview", "backup --to "+previewURL)
+	third.runCommandLines(restorePreview+" --as draft", "backup --to "+draftURL)
+	third.runClientCommand(strings.Fields(restoreClips)...).requireFailure(t, 1, "the same bytes as bucket draft")
+	second.runClientCommand(strings.Fields(restoreDraft)...).requireFailure(t, 1, "the same bytes as bucket preview")
+
+	last := startCluster(t, localcluster.Options{Caches: 1})
+	last.runCommandLines(restoreClips)
+	for _, restore := range []string{restorePreview, restoreDraft} {
+		last.runClientCommand(strings.Fields(restore)...).requireFailure(t, 1, "the same bytes as bucket clips")
+	}
+	last.runCommandLines("delete clips/a --enqueue-previous")
+	last.runClientCommand(strings.Fields(restoreDraft)...).requireFailure(t, 1, "the garbage queue of bucket clips has 1 entries")
+	last.runCommandLines(restoreDraft + " --confirm-bytes-kept")
+	require.Empty(t, last.listGarbageLocations())
+	last.runClientCommand(strings.Fields(restorePreview)...).requireFailure(t, 1, "the same bytes as bucket draft")
 }
 
 func TestVersionsImportRefusesEveryKeyOfARestoredBucket(t *testing.T) {

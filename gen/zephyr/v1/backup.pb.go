@@ -568,8 +568,12 @@ type BackupPart struct {
 	AttachmentRecordCount uint64 `protobuf:"varint,31,opt,name=attachment_record_count,json=attachmentRecordCount,proto3" json:"attachment_record_count,omitempty"`
 	// The range had version 6 or later, and no key with versions. No count shows a key whose only version is current.
 	LacksHistories bool `protobuf:"varint,40,opt,name=lacks_histories,json=lacksHistories,proto3" json:"lacks_histories,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From range version 6 on, the range's records of restored copies, for the buckets in the span.
+	Copies []*BucketCopy `protobuf:"bytes,41,rep,name=copies,proto3" json:"copies,omitempty"`
+	// The range may have lost such records, in a restore, a recovery or a full import history.
+	MayLackCopies bool `protobuf:"varint,42,opt,name=may_lack_copies,json=mayLackCopies,proto3" json:"may_lack_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -756,6 +760,73 @@ func (x *BackupPart) GetLacksHistories() bool {
 	return false
 }
 
+func (x *BackupPart) GetCopies() []*BucketCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *BackupPart) GetMayLackCopies() bool {
+	if x != nil {
+		return x.MayLackCopies
+	}
+	return false
+}
+
+// BucketCopy says that one of two buckets was restored from a backup of the other, and so may have its locations.
+type BucketCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	OtherBucket   string                 `protobuf:"bytes,2,opt,name=other_bucket,json=otherBucket,proto3" json:"other_bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketCopy) Reset() {
+	*x = BucketCopy{}
+	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketCopy) ProtoMessage() {}
+
+func (x *BucketCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketCopy.ProtoReflect.Descriptor instead.
+func (*BucketCopy) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BucketCopy) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *BucketCopy) GetOtherBucket() string {
+	if x != nil {
+		return x.OtherBucket
+	}
+	return ""
+}
+
 // RangePosition identifies a state of a range.
 type RangePosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -768,7 +839,7 @@ type RangePosition struct {
 
 func (x *RangePosition) Reset() {
 	*x = RangePosition{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +851,7 @@ func (x *RangePosition) String() string {
 func (*RangePosition) ProtoMessage() {}
 
 func (x *RangePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +864,7 @@ func (x *RangePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangePosition.ProtoReflect.Descriptor instead.
 func (*RangePosition) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangePosition) GetRangeId() uint64 {
@@ -835,7 +906,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +918,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +931,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupFile) GetBackupNumber() uint32 {
@@ -956,7 +1027,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\v2\x15.zephyr.v1.BackupFileR\x04file\"p\n" +
 	"\x0eBackupProgress\x125\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x19.zephyr.v1.BackupManifestR\bmanifest\x12'\n" +
-	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\x8c\a\n" +
+	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\xe3\a\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -985,7 +1056,13 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x12may_have_revisions\x18\x11 \x01(\bR\x10mayHaveRevisions\x12#\n" +
 	"\rhistory_count\x18\x12 \x01(\x04R\fhistoryCount\x126\n" +
 	"\x17attachment_record_count\x18\x1f \x01(\x04R\x15attachmentRecordCount\x12'\n" +
-	"\x0flacks_histories\x18( \x01(\bR\x0elacksHistories\"z\n" +
+	"\x0flacks_histories\x18( \x01(\bR\x0elacksHistories\x12-\n" +
+	"\x06copies\x18) \x03(\v2\x15.zephyr.v1.BucketCopyR\x06copies\x12&\n" +
+	"\x0fmay_lack_copies\x18* \x01(\bR\rmayLackCopies\"G\n" +
+	"\n" +
+	"BucketCopy\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12!\n" +
+	"\fother_bucket\x18\x02 \x01(\tR\votherBucket\"z\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +
@@ -1013,7 +1090,7 @@ func file_zephyr_v1_backup_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_backup_proto_rawDescData
 }
 
-var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_zephyr_v1_backup_proto_goTypes = []any{
 	(*ExportPartRequest)(nil),     // 0: zephyr.v1.ExportPartRequest
 	(*ExportPartResponse)(nil),    // 1: zephyr.v1.ExportPartResponse
@@ -1022,30 +1099,32 @@ var file_zephyr_v1_backup_proto_goTypes = []any{
 	(*BackupSegment)(nil),         // 4: zephyr.v1.BackupSegment
 	(*BackupProgress)(nil),        // 5: zephyr.v1.BackupProgress
 	(*BackupPart)(nil),            // 6: zephyr.v1.BackupPart
-	(*RangePosition)(nil),         // 7: zephyr.v1.RangePosition
-	(*BackupFile)(nil),            // 8: zephyr.v1.BackupFile
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*BucketCopy)(nil),            // 7: zephyr.v1.BucketCopy
+	(*RangePosition)(nil),         // 8: zephyr.v1.RangePosition
+	(*BackupFile)(nil),            // 9: zephyr.v1.BackupFile
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 }
 var file_zephyr_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.ExportPartRequest.location:type_name -> zephyr.v1.BackupLocation
 	6,  // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
-	7,  // 2: zephyr.v1.ExportPartRequest.retained_view:type_name -> zephyr.v1.RangePosition
+	8,  // 2: zephyr.v1.ExportPartRequest.retained_view:type_name -> zephyr.v1.RangePosition
 	6,  // 3: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
-	9,  // 4: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
+	10, // 4: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
 	6,  // 5: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
 	4,  // 6: zephyr.v1.BackupManifest.segments:type_name -> zephyr.v1.BackupSegment
-	8,  // 7: zephyr.v1.BackupSegment.file:type_name -> zephyr.v1.BackupFile
+	9,  // 7: zephyr.v1.BackupSegment.file:type_name -> zephyr.v1.BackupFile
 	3,  // 8: zephyr.v1.BackupProgress.manifest:type_name -> zephyr.v1.BackupManifest
-	8,  // 9: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
-	8,  // 10: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
-	8,  // 11: zephyr.v1.BackupPart.patches:type_name -> zephyr.v1.BackupFile
-	7,  // 12: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
-	8,  // 13: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 9: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
+	9,  // 10: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
+	9,  // 11: zephyr.v1.BackupPart.patches:type_name -> zephyr.v1.BackupFile
+	8,  // 12: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
+	9,  // 13: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
+	7,  // 14: zephyr.v1.BackupPart.copies:type_name -> zephyr.v1.BucketCopy
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_backup_proto_init() }
@@ -1059,7 +1138,7 @@ func file_zephyr_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_backup_proto_rawDesc), len(file_zephyr_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

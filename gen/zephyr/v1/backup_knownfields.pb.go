@@ -139,6 +139,24 @@ func (m *BackupPart) CheckKnownFields() error {
 	if err := m.GetLoggedWrites().CheckKnownFields(); err != nil {
 		return err
 	}
+	for _, element := range m.Copies {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *BucketCopy) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -64,6 +64,8 @@ type bucketRestorer struct {
 	plan    importer.Plan
 	// otherBuckets are the original and the copies, besides the target, whose garbage may have restored locations.
 	otherBuckets []string
+	// backupCopies is the result of readBackupCopies.
+	backupCopies bucketCopies
 }
 
 // errStopped ends a visit early.
@@ -92,6 +94,9 @@ func RestoreBucket(ctx context.Context, files repository.Repository, options Buc
 			r.parts = append(r.parts, backup.NarrowPart(part, bounds))
 			return nil
 		})
+	}
+	if err == nil {
+		r.backupCopies, err = r.readBackupCopies(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -164,10 +169,8 @@ func (r *bucketRestorer) checkLoad(ctx context.Context, plan importer.Plan) erro
 
 // prepareLoad precedes the first object or version.
 func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) error {
-	if r.TargetBucket != r.Bucket {
-		if err := r.recordCopy(ctx); err != nil {
-			return err
-		}
+	if err := r.recordCopies(ctx); err != nil {
+		return err
 	}
 	// The span is open and the copy is recorded, so of two concurrent restores at least one now sees the other.
 	if err := r.checkBytesAreNotShared(ctx, "nothing was loaded, but later restores count bucket "+r.TargetBucket+" as an unfinished copy"); err != nil {

@@ -47,7 +47,7 @@ func (r *bucketRestorer) checkBytesAreNotShared(ctx context.Context, outcome str
 	}
 	reason := fmt.Sprintf("would refer to the same bytes as bucket %s and its other copies", sharingBucket)
 	if sharingBucket == "" {
-		reason = "may refer to the same bytes as a copy whose record was lost in a restore, a recovery or a full import history"
+		reason = "may refer to the same bytes as a copy whose record was lost in a restore, a recovery, a full import history or a partial backup"
 	}
 	return fmt.Errorf("bucket %s %s, so a write with enqueue_previous in one would free the bytes of the others; %s; "+
 		"--allow-shared-bytes confirms that no such write will be made, which rules out the S3 gateway if a copy exists", r.TargetBucket, reason, outcome)

@@ -1,64 +1,99 @@
 package backupclient
 
 import (
-	"bytes"
 	"context"
 	"slices"
-	"strings"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
-// This file records which buckets are restored copies of each other, and so have the same locations.
+// This file records which buckets are restored copies of each other, and so have the same locations. A backup has those
+// records, and a restore adds the ones of its bucket to the cluster. So they follow the locations into other clusters.
 
-// copyInputPrefix and the name of one bucket are the input ID of a span at the start of the other, which has no key.
-const copyInputPrefix = "copy as "
-
-// bucketCopies is the result of readCopies.
+// bucketCopies is what the records of copies say about a bucket.
 type bucketCopies struct {
-	// buckets has the original and its direct and indirect copies, without the target.
+	// buckets has that bucket and its direct and indirect copies, and records has the links between them.
 	buckets []string
-	// mayBeIncomplete means that a range may have lost the record of a copy.
+	records []*zephyrv1.BucketCopy
+	// mayBeIncomplete means that the record of a copy may have been lost.
 	mayBeIncomplete bool
 }
 
-// getCopyRecordSpan returns the span that records the copies of bucket.
-func getCopyRecordSpan(bucket string) storage.Span {
-	return storage.Span{Start: keys.Encode(bucket, ""), End: keys.Encode(bucket, "\x00")}
+// followRecords calls readRecords for each of c.buckets, and for each bucket that it adds.
+func (c *bucketCopies) followRecords(readRecords func(bucket string) error) (err error) {
+	for index := 0; index < len(c.buckets) && err == nil; index++ {
+		err = readRecords(c.buckets[index])
+	}
+	return err
 }
 
-// recordCopy lets later restores of r.Bucket and of r.TargetBucket find the other one.
-func (r *bucketRestorer) recordCopy(ctx context.Context) error {
-	for _, pair := range [][2]string{{r.Bucket, r.TargetBucket}, {r.TargetBucket, r.Bucket}} {
-		if err := r.markSpan(ctx, copyInputPrefix+pair[1], getCopyRecordSpan(pair[0])); err != nil {
-			return err
+// addRecords adds those of records that belong to bucket.
+func (c *bucketCopies) addRecords(bucket string, records []*zephyrv1.BucketCopy, mayLackRecords bool) {
+	c.mayBeIncomplete = c.mayBeIncomplete || mayLackRecords
+	for _, record := range records {
+		if record.Bucket == bucket && !slices.Contains(c.buckets, record.OtherBucket) {
+			c.buckets, c.records = append(c.buckets, record.OtherBucket), append(c.records, record)
+		}
+	}
+}
+
+// readBackupCopies follows the backup's records from r.Bucket.
+func (r *bucketRestorer) readBackupCopies(ctx context.Context) (bucketCopies, error) {
+	copies := bucketCopies{buckets: []string{r.Bucket}}
+	for _, part := range r.parts {
+		copies.addRecords(r.Bucket, part.Copies, false)
+	}
+	err := copies.followRecords(func(bucket string) error {
+		hasPart := false
+		err := backup.VisitManifest(ctx, r.files, r.manifest, encodeBounds(importhistory.GetCopySpan(bucket)), func(part *zephyrv1.BackupPart) error {
+			copies.addRecords(bucket, part.Copies, part.MayLackCopies)
+			hasPart = true
+			return nil
+		})
+		copies.mayBeIncomplete = copies.mayBeIncomplete || !hasPart
+		return err
+	})
+	return copies, err
+}
+
+// readCopies follows the cluster's records from r.backupCopies. The buckets of its result lack the target.
+func (r *bucketRestorer) readCopies(ctx context.Context) (bucketCopies, error) {
+	copies := bucketCopies{buckets: slices.Clone(r.backupCopies.buckets), mayBeIncomplete: r.backupCopies.mayBeIncomplete}
+	err := copies.followRecords(func(bucket string) error {
+		span := importhistory.GetCopySpan(bucket)
+		return r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
+			history := target.ImportHistory
+			copies.addRecords(bucket, importhistory.ListCopies(history, span), importhistory.MayLackCopies(history, target.Range.Generation))
+			return nil
+		})
+	})
+	copies.buckets = slices.DeleteFunc(copies.buckets, func(bucket string) bool { return bucket == r.TargetBucket })
+	return copies, err
+}
+
+// recordCopies lets a later restore of the target, or of any of r.backupCopies, find all the others.
+func (r *bucketRestorer) recordCopies(ctx context.Context) error {
+	records := slices.Clone(r.backupCopies.records)
+	if r.TargetBucket != r.Bucket {
+		records = append(records, &zephyrv1.BucketCopy{Bucket: r.Bucket, OtherBucket: r.TargetBucket})
+	}
+	for _, record := range records {
+		for _, pair := range [][2]string{{record.Bucket, record.OtherBucket}, {record.OtherBucket, record.Bucket}} {
+			span := importhistory.GetCopySpan(pair[0])
+			if pair[0] == r.TargetBucket { // A concurrent backup may have read the start of the target already.
+				span = getBucketSpan(pair[0], keys.Objects)
+			}
+			if err := r.markSpan(ctx, importhistory.CopyInputPrefix+pair[1], span); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
-}
-
-// readCopies follows the records of recordCopy from r.Bucket.
-func (r *bucketRestorer) readCopies(ctx context.Context) (copies bucketCopies, err error) {
-	buckets := []string{r.Bucket}
-	for index := 0; index < len(buckets) && err == nil; index++ {
-		span := getCopyRecordSpan(buckets[index])
-		err = r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
-			history := target.ImportHistory
-			copies.mayBeIncomplete = copies.mayBeIncomplete || isRecovered(target) || importhistory.IsRestored(history) || history.GetIsTruncated()
-			for _, record := range history.GetSpans() {
-				name, isCopy := strings.CutPrefix(string(record.Run.InputId), copyInputPrefix)
-				if isCopy && bytes.Equal(record.StartKey, span.Start) && !slices.Contains(buckets, name) {
-					buckets = append(buckets, name)
-				}
-			}
-			return nil
-		})
-	}
-	copies.buckets = slices.DeleteFunc(buckets, func(bucket string) bool { return bucket == r.TargetBucket })
-	return copies, err
 }
 
 // findSharingBucket returns the first of buckets that has a key or an unfinished import, or "".
