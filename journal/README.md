@@ -286,6 +286,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A full disk or change queue refused the retry of an applied write](bugs/full-disk-refuses-retry.md)
 - [A clock that was ahead causes a later write outage](bugs/future-dates-refuse-writes.md)
 - [ListGarbage never answered behind large, recent entries](bugs/garbage-listing-timeout.md)
+- [The garbage queue listed a location that a very large key still had](bugs/garbage-of-large-key.md)
 - [One key with many changes stalled every garbage pass](bugs/garbage-pass-rereads-changes.md)
 - [DeleteObjects went on long after its client had gone](bugs/gateway-abandoned-deletes.md)
 - [An abandoned gateway request reverted a bucket's settings](bugs/gateway-abandoned-settings.md)

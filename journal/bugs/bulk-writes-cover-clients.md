@@ -24,7 +24,11 @@ a span for the whole bucket.
 **Cost.** Such a later input needs `--recreate-deleted`, and so does a first one in a restored range or bucket, or between the keys of an earlier import. `versions import` needs the admin certificate, the native ports and cluster version 6. The limits of accounts do not apply to it, so it has `--max-rate`. It shares
 the limits of the import history: about 1,000 deletes ahead of it and 2,000 inputs per range. A bucket's restore copies its versions to `--temp-dir`.
 
-**What remains.** An earlier release has recorded no span, so its import is invisible once every key of the new input is empty. So is a different input that begins between the check and the first change of this one; the range would have to repeat the check when it opens the span. A `DeleteVersion` of a version that has not arrived yet has no effect, and is not recorded.
+A different input could still begin between the check and the first change. The command now reads the spans again after it has opened its own, from which on the ranges record removals for it. A repetition
+does so too until a span of its input is loaded, because a refused run leaves an open span. Two overlapping imports that start together can both refuse.
 
-**Tests.** `TestVersionsImportRefusesEveryKeyOfARestoredBucket`, `TestVersionsImportWritesNothingAfterAClient`, `TestDelayedWriteOfVersionsImportHasNoEffect`, `TestChangedInputOfVersionsImportUndoesNoRemoval`, `TestVersionsImportRefusesKeysWithoutARecordOfRemovals`,
+**What remains.** An earlier release has imported with ordinary writes, and an emptied key leaves no record. The range then equals one in which clients have written and removed other keys, so no check
+can tell the repetition from a first import. Refusing every first import in an upgraded cluster would make `--recreate-deleted` the usual command line, whose repetition recreates removed versions far more often. A `DeleteVersion` of a version that has not arrived yet has no effect, and is not recorded.
+
+**Tests.** `TestVersionsImportUndoesNoRemovalAfterAConcurrentImport`, `TestVersionsImportRefusesEveryKeyOfARestoredBucket`, `TestVersionsImportWritesNothingAfterAClient`, `TestDelayedWriteOfVersionsImportHasNoEffect`, `TestChangedInputOfVersionsImportUndoesNoRemoval`, `TestVersionsImportRefusesKeysWithoutARecordOfRemovals`,
 `TestImportedWriteFollowsNoDeleteThatItCouldUndo`, and the promise check.

@@ -12,4 +12,6 @@ needs no gate. A promoted object counts like a tombstone, so the existing limit 
 **Cost.** The first reply is whole, but a retry at a store whose disk was full gets `deadline_exceeded`. An exact retry needs the very bytes that the call must free. The first form of this fix
 answered it without `user_metadata`, which was a wrong answer instead of an error.
 
-**Test.** `TestPlainVersionDeletionPassesAFullDisk`.
+That weakens the promise of the first result, and is not necessary: the store could keep a bounded number of such results in memory. So it is a known issue.
+
+**Tests.** `TestPlainVersionDeletionPassesAFullDisk` and `TestKnownBugFullDiskForgetsTheResultOfAVersionDeletion`.

@@ -10,9 +10,10 @@ a version that the rule now kept.
 **Fix.** `if_latest_version` would miss the deletion of a noncurrent version, and needs cluster version 6. So the pass [announces](gateway-refused-intent.md)
 the versions that it has selected, and counts again. A client's deletion of a version changes the announced revisions of its key before it succeeds.
 
-**What is left.** `Update` cannot change the revision of a delete marker, so a noncurrent marker can still expire on the outdated count.
+At first `Update` could not change the revision of a delete marker, so a noncurrent marker still expired on the outdated count. From range version 6 on, a marker accepts an `Update`
+that has `if_revision` and stores nothing. No marker expires by a count before that version. Waiting for the pass's retry window instead would have made the fence depend on clocks.
 
 **Cost.** Two fsyncs for each page of such a rule, and one listing of a normally empty directory for each request that deletes versions. A full
 store can [refuse the fence](gateway-refused-fence.md).
 
-**Tests.** `TestExpiryKeepsAVersionThatHasBecomeOneOfTheNewest` and `TestKnownBugDeleteMarkerExpiresAlthoughItHasBecomeOneOfTheNewest`.
+**Tests.** `TestExpiryKeepsAVersionThatHasBecomeOneOfTheNewest`, `TestExpiryKeepsADeleteMarkerThatHasBecomeOneOfTheNewest` and `TestDeleteMarkerAcceptsOnlyAnUpdateOfItsRevisionFromVersion6`.

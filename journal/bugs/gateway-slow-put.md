@@ -10,10 +10,15 @@ A PUT whose body ended 10 s later replaced the null version.
 **Fix.** A PUT, copy or completion also reads the bucket after its content is stored. The first reading stays, because it refuses a missing
 bucket and detects a replaced one before the body is consumed.
 
-**What is left.** A setting is visible before its fence has ended, as in the previous release. If that call fails, a write that is delayed between
-its last reading and its commit follows the old setting. Two designs were rejected. With the protocol of a bucket's deletion, each write
-would fail the change, so a busy bucket could never change. If each reader finished a pending fence, a full store would fail reads.
+**A second fix.** A setting was still visible before its fence had ended. If that call failed, a write that was delayed between its last reading and its commit
+followed the old setting. The change now marks the bucket's record until its fence has ended. GetBucketVersioning, GetObjectLockConfiguration and
+GetBucketLifecycleConfiguration finish a marked fence before they answer. Other requests do not, so a full store fails no read of an object.
 
-**Cost.** One more cached read for each upload.
+Two designs were rejected. With the protocol of a bucket's deletion, each write would fail the change, so a busy bucket could never change. Reporting the old setting
+until the fence has ended is wrong for a suspension, whose writes would destroy null versions while the answer is still `Enabled`.
 
-**Tests.** `TestUploadFollowsVersioningThatWasEnabledWithoutAFenceDuringItsContent` and `TestKnownBugDelayedCommitMissesVersioningThatWasEnabledWithoutAFence`.
+Other writes follow the new setting at once, so the version ID of a PUT can reveal a change that no call has confirmed or reported.
+
+**Cost.** One more cached read for each upload, and one more write for each change of the settings. After a change has failed, a full store refuses those three reads while a write is in progress.
+
+**Tests.** `TestUploadFollowsVersioningThatWasEnabledWithoutAFenceDuringItsContent`, `TestWriteFollowsVersioningThatAClientHasRead` and `TestOnlyTheFirstReadOfUnfencedSettingsFences`.

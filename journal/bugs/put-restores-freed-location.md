@@ -13,10 +13,17 @@ put with `if_version` after a relocation would have been simpler, and would have
 
 The listing of the garbage queue withholds an entry whose location the object, a version or an attachment of its key has. A check in the write would have read all of those on every replica, and blocked the range's log meanwhile.
 
-**What remains.** A write without a condition can store a location that a put or delete has enqueued. Its entry is withheld from then on, but a collector may have listed it before.
-Refusing that would need a record of every location that a key has ever had, which no delete could remove, and a read in every put. The listing reads at most 2.5 MiB of a key's versions
-and of its attachments, because a page must end, and withholding the entries of larger keys would leak their bytes.
+A write without a condition could still store a location that another put had enqueued. That is the worst case, because it also enqueues the newer bytes. A put with `enqueue_previous` reads
+the object anyway, so it now adds the replaced location to the list, and every put that reads passes the last four hashes on to its own object. The model test showed
+that these hashes leaked into the objects of `Scan`, which appends fields behind them.
 
-**Cost.** 11 bytes for an object's first relocation, and 8 for each further one. A garbage listing makes three more seeks per key, which raised its time in the store from 1.5 to 5.4 µs per entry, with 100,000 keys in memory.
+**What remains, and why no fix exists.** A key forgets its list at a delete, at a put that reads nothing, and after four more overwrites. Locations are opaque, so only a record of every
+location that the key has enqueued tells a stale one from a new one. That record would grow with each overwrite, and would have to outlive the key, because after a delete and its
+acknowledgement the range otherwise equals one that never had the location. No store with bounded space can keep it. Checking only the entries that are still in the queue would add a seek to every put, and would
+end its protection just when the bytes are freed. The listing withholds a location that was written back, so a loss needs a read that is older than the collectors' `min_age`.
 
-**Tests.** `TestWriteStoresNoLocationThatAnUpdateHasEnqueued` and `TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation`.
+The listing's limit for large keys has [its own entry](garbage-of-large-key.md).
+
+**Cost.** 11 bytes for an object's first enqueued location, and 8 for each further one, which is at most 35 for one that was only put. In three alternating runs on a shared machine, evaluating a plain put took 34 to 42 ns before and 41 to 42 ns after the change for puts, and one with `enqueue_previous` 0.3 and 0.9 µs. Encoding an object of a response takes 3 to 12 ns more. A garbage listing makes three more seeks per key, which raised its time in the store from 1.5 to 5.4 µs per entry, with 100,000 keys in memory.
+
+**Tests.** `TestWriteStoresNoLocationThatAnUpdateHasEnqueued`, `TestWriteStoresNoneOfTheLastLocationsThatItsKeyHasEnqueued` and `TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation`.

@@ -111,6 +111,15 @@ func TestPlainVersionDeletionPassesAFullDisk(t *testing.T) {
 	require.Contains(t, s.waitForReply(s.startCall(s.writerCache, newRequest(request), callTimeout)).GetError().GetMessage(), "a full disk has not kept the first result")
 }
 
+func TestKnownBugFullDiskForgetsTheResultOfAVersionDeletion(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	version := s.putObject(&zephyrv1.PutRequest{Key: leftKey, Location: make([]byte, 300), Versioning: zephyrv1.Versioning_VERSIONING_ENABLED}).Version
+	s.setFreeSpace(s.getLeader(leftKey), reserveBytes*2/5)
+	request := &zephyrv1.DeleteVersionRequest{Bucket: simulation.Bucket, Key: leftKey, Version: &version, RequestId: "id", FirstSentAt: timestamppb.New(s.process.WallTime())}
+	s.requireSuccess(s.startCall(s.writerCache, method.DeleteVersion.Wrap(request), callTimeout))
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, s.waitForReply(s.startCall(s.writerCache, method.DeleteVersion.Wrap(request), callTimeout)).GetError().GetCode())
+}
+
 func TestRetryGetsItsFirstResultWhileTheDiskOrTheQueueIsFull(t *testing.T) {
 	for name, isDiskFull := range map[string]bool{"disk": true, "queue": false} {
 		t.Run(name, func(t *testing.T) {
